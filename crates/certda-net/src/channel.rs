@@ -21,6 +21,11 @@ const WRITE_BATCH_BYTES: usize = 128 << 10;
 const WRITE_BATCH_FRAMES: usize = 32;
 /// Bounds the time that one wake-up spends writing.
 const MAX_BATCHES_PER_POLL: usize = 4;
+/// rustls accepts any number of key updates between records that are almost or wholly empty, and
+/// admission never sees them. So ciphertext needs credit, which only plaintext earns. The cap holds
+/// two full records, and the rate pays for an empty frame in a record of its own.
+const MAX_CIPHERTEXT_CREDIT_BYTES: usize = 34 << 10;
+const CREDIT_PER_PLAINTEXT_BYTE: usize = 4;
 
 thread_local! {
     static SPARE_READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -63,6 +68,7 @@ pub(crate) struct Channel {
     read_buffer: Vec<u8>,
     /// The ciphertext in `read_buffer` that rustls has not taken yet.
     unprocessed: Range<usize>,
+    ciphertext_credit_bytes: usize,
     /// The permits of frames whose ciphertext is not completely written.
     encrypted_permits: Vec<Permit>,
     written_bytes: u64,
@@ -78,6 +84,7 @@ impl Channel {
             tls,
             read_buffer: Vec::new(),
             unprocessed: 0..0,
+            ciphertext_credit_bytes: MAX_CIPHERTEXT_CREDIT_BYTES,
             encrypted_permits: Vec::new(),
             written_bytes: 0,
         }
@@ -106,15 +113,16 @@ impl Channel {
                 ready!(self.poll_ciphertext(context))?;
             }
             let mut ciphertext = &self.read_buffer[self.unprocessed.clone()];
-            self.unprocessed.start += self.tls.read_tls(&mut ciphertext)?;
+            let byte_count = self.tls.read_tls(&mut ciphertext)?;
+            self.unprocessed.start += byte_count;
+            self.ciphertext_credit_bytes = (self.ciphertext_credit_bytes.checked_sub(byte_count))
+                .ok_or_else(|| {
+                io::Error::other("the TLS records carry too little plaintext")
+            })?;
             if self.unprocessed.is_empty() {
                 SPARE_READ_BUFFER.set(std::mem::take(&mut self.read_buffer));
             }
-            let state = self.tls.process_new_packets().map_err(io::Error::other)?;
-            // Each TLS key update request queues a reply, which the peer may never read.
-            if state.tls_bytes_to_write() > 2 * WRITE_BATCH_BYTES {
-                return Poll::Ready(Err(io::Error::other("too many unread TLS messages")));
-            }
+            self.tls.process_new_packets().map_err(io::Error::other)?;
         }
         Poll::Ready(match self.tls.reader().into_first_chunk() {
             Ok([]) => Err(create_closed_error()),
@@ -124,6 +132,8 @@ impl Channel {
 
     pub fn consume_plaintext(&mut self, byte_count: usize) {
         self.tls.reader().consume(byte_count);
+        self.ciphertext_credit_bytes = MAX_CIPHERTEXT_CREDIT_BYTES
+            .min(self.ciphertext_credit_bytes + CREDIT_PER_PLAINTEXT_BYTE * byte_count);
     }
 
     /// Fills `read_buffer` with at least one byte.

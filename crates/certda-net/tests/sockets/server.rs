@@ -43,6 +43,32 @@ async fn malformed_payloads_are_refused_and_the_connection_stays_open() {
 }
 
 #[tokio::test]
+async fn a_connection_survives_key_updates_between_requests() {
+    let fixture = Fixture::start();
+    let mut stream = fixture.open_stream().await;
+    for _ in 0..100 {
+        stream.get_mut().1.refresh_traffic_keys().unwrap();
+        assert_served(&mut stream).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_is_mostly_key_updates_closes_the_connection() {
+    let fixture = Fixture::start();
+    let mut stream = fixture.open_stream().await;
+    for byte in encode_frame(1, false, &create_echo_request(1000).0) {
+        // The most that rustls accepts between two records of application data.
+        for _ in 0..32 {
+            stream.get_mut().1.refresh_traffic_keys().unwrap();
+        }
+        if stream.write_all(&[byte]).await.is_err() || stream.flush().await.is_err() {
+            break;
+        }
+    }
+    assert_eq!(read_response(&mut stream).await, None);
+}
+
+#[tokio::test]
 async fn oversized_length_is_refused_before_its_payload() {
     let fixture = Fixture::start();
     let mut stream = fixture.open_stream().await;
