@@ -10,12 +10,13 @@ use crate::{BearerToken, GatewayConfig, GatewayLimits, StartError};
 use axum::extract::Request;
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader, Writer};
-use certda_core::{AppId, Certificate, Verified};
+use certda_core::{AppId, Certificate, CertificateError, Verified};
+use certda_net::JobClass;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tokio_util::task::TaskTracker;
 
-/// How long a read waits for room in the read budget before it is refused.
+/// How long a read waits for room in its budget before it is refused.
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a certificate lookup is charged: the answers of all validators.
 const LOOKUP_BYTES: u64 = 256 << 10;
@@ -35,6 +36,8 @@ pub struct GatewayContext {
     pub limits: GatewayLimits,
     pub write_budget: ByteBudget,
     pub read_budget: ByteBudget,
+    /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
+    lookup_budget: ByteBudget,
     pub write_tasks: TaskTracker,
     pub metrics: Metrics,
     pub status: StatusCache,
@@ -88,6 +91,7 @@ impl GatewayContext {
             limits: config.limits,
             write_budget: ByteBudget::new("write", max_buffered_bytes),
             read_budget: ByteBudget::new("read", max_buffered_bytes),
+            lookup_budget: ByteBudget::new("lookup", LOOKUP_BYTES.max(max_buffered_bytes / 4)),
             write_tasks: TaskTracker::new(),
             metrics: Metrics::new(),
             status: StatusCache::default(),
@@ -142,9 +146,28 @@ impl GatewayContext {
         &self,
         lookup: impl Future<Output = Result<T, ReadError>>,
     ) -> Result<T, ApiError> {
-        let size = LOOKUP_BYTES.min(self.limits.max_buffered_bytes);
-        let _reservation = self.read_budget.reserve(size, READ_QUEUE_TIMEOUT).await?;
+        let _reservation = self.reserve_lookup().await?;
         Ok(lookup.await?)
+    }
+
+    /// Verifies an anonymous client's certificate, at a lower priority than writes.
+    pub async fn verify_certificate(
+        &self,
+        certificate: Certificate,
+    ) -> Result<Result<Verified<Certificate>, CertificateError>, ApiError> {
+        let reservation = self.reserve_lookup().await?;
+        let network = self.client.network.clone();
+        // A disconnect drops this future but not the job, so the job holds the reservation.
+        let job = move || {
+            let _reservation = reservation;
+            certificate.verify(&network)
+        };
+        let environment = &self.client.environment;
+        Ok(environment.run_job(JobClass::Background, job).await)
+    }
+
+    async fn reserve_lookup(&self) -> Result<Reservation, ApiError> {
+        (self.lookup_budget.reserve(LOOKUP_BYTES, READ_QUEUE_TIMEOUT)).await
     }
 
     /// Reserves room for the largest blob, since a size is known only from the fragments.

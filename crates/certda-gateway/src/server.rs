@@ -7,7 +7,7 @@ use crate::transfer_deadline::DeadlineStream;
 use crate::{GatewayConfig, StartError};
 use axum::Router;
 use axum::serve::Listener;
-use certda_client::Client;
+use certda_client::{Client, Writer};
 use certda_core::AppId;
 use futures::StreamExt;
 use hyper::server::conn::http1;
@@ -28,6 +28,7 @@ const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each synchronization queries every validator, so hundreds at once would fill the queues.
 const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
+const SYNCHRONIZATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A gateway that has locked its app directories and bound its address.
 pub struct Gateway {
@@ -116,15 +117,30 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAdd
 }
 
 /// Finishes the proposals that a crash left pending, without waiting for each app's next write.
+/// Repeats until the validators answer: after a power loss they may start later than the gateway.
 async fn synchronize_writers(context: Arc<GatewayContext>) {
-    futures::stream::iter(context.apps.values())
-        .for_each_concurrent(MAX_CONCURRENT_SYNCHRONIZATIONS, |app| async move {
-            if let Err(error) = app.writer.synchronize().await {
-                let app_id = app.writer.app_id();
-                tracing::warn!(%app_id, %error, "not synchronized; the app's next write retries");
-            }
-        })
-        .await;
+    let mut writers: Vec<Writer> = context
+        .apps
+        .values()
+        .map(|app| app.writer.clone())
+        .collect();
+    while !writers.is_empty() {
+        writers = futures::stream::iter(writers)
+            .map(synchronize_writer)
+            .buffer_unordered(MAX_CONCURRENT_SYNCHRONIZATIONS)
+            .filter_map(std::future::ready)
+            .collect()
+            .await;
+        tokio::time::sleep(SYNCHRONIZATION_RETRY_DELAY).await;
+    }
+}
+
+/// Returns `writer` if another attempt may succeed.
+async fn synchronize_writer(writer: Writer) -> Option<Writer> {
+    let error = writer.synchronize().await.err()?;
+    let (app_id, will_retry) = (writer.app_id(), error.is_retryable());
+    tracing::warn!(%app_id, %error, will_retry, "cannot synchronize the app with the validators");
+    will_retry.then_some(writer)
 }
 
 async fn serve_connection(

@@ -123,10 +123,7 @@ pub async fn get_payload(
         Ok(certificate) => certificate,
         Err(error) => return Ok(create_drop_response(DROP_UNPARSABLE_CERTIFICATE, error)),
     };
-    let network = context.client.network.clone();
-    let verify =
-        async { Ok(tokio::task::spawn_blocking(move || certificate.verify(&network)).await) };
-    let certificate = match context.run_lookup(verify).await?? {
+    let certificate = match context.verify_certificate(certificate).await? {
         Ok(certificate) => certificate,
         Err(error) => return Ok(create_drop_response(DROP_INVALID_CERTIFICATE, error)),
     };

@@ -4,6 +4,7 @@ use crate::exit::ExitReason;
 use crate::input::read_text;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
+use crate::resources::get_descriptor_limit;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result, ensure};
 use certda_client::APP_KEY_FILE;
@@ -21,6 +22,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Not an option, because other users can read a process's arguments.
 const TOKEN_VARIABLE: &str = "CERTDA_GATEWAY_TOKEN";
+/// The locked directory and the two files of the write-ahead log.
+const DESCRIPTORS_PER_APP: usize = 3;
+/// For the standard streams, the runtime, the listener and name resolution.
+const SPARE_DESCRIPTORS: usize = 64;
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -58,16 +63,21 @@ pub struct GatewayArguments {
 pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -> Result<()> {
     let client = options.create_client()?;
     let defaults = GatewayLimits::default();
+    let app_directories = collect_app_directories(&arguments)?;
+    let max_connections = limit_connections(
+        (arguments.max_connections).map_or(defaults.max_connections, NonZeroUsize::get),
+        client.network.validators().len(),
+        app_directories.len(),
+    );
     let config = GatewayConfig {
         listen: arguments.listen,
-        app_directories: collect_app_directories(&arguments)?,
+        app_directories,
         token: read_token(arguments.token_file.as_deref())?,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
         limits: GatewayLimits {
             max_buffered_bytes: (arguments.max_buffered).unwrap_or(defaults.max_buffered_bytes),
-            max_connections: (arguments.max_connections)
-                .map_or(defaults.max_connections, NonZeroUsize::get),
+            max_connections,
             client_timeout: arguments.client_timeout.unwrap_or(defaults.client_timeout),
         },
     };
@@ -99,6 +109,21 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         })
         .await;
     Ok(())
+}
+
+/// Lowers `requested_count` so that HTTP clients cannot take the descriptors that a write needs.
+fn limit_connections(requested_count: usize, validator_count: usize, app_count: usize) -> usize {
+    let descriptor_limit = usize::try_from(get_descriptor_limit()).unwrap_or(usize::MAX);
+    let reserved_count = SPARE_DESCRIPTORS + validator_count + DESCRIPTORS_PER_APP * app_count;
+    let max_connections = descriptor_limit.saturating_sub(reserved_count).max(1);
+    if max_connections < requested_count {
+        tracing::warn!(
+            descriptor_limit,
+            max_connections,
+            "the limit on open descriptors lowers --max-connections"
+        );
+    }
+    max_connections.min(requested_count)
 }
 
 /// A directory that is named twice, such as by CERTDA_APP_DIR and --apps-dir, counts once.

@@ -78,6 +78,25 @@ async fn a_restart_after_a_crash_finishes_the_pending_write() {
 }
 
 #[tokio::test]
+async fn a_restart_during_an_outage_finishes_the_pending_write_once_the_outage_ends() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    let _socket = begin_blocked_write(&network, &gateway).await;
+    drop(gateway);
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 2s")).await;
+    // These outlast the gateway's first attempt.
+    for _ in 0..2 {
+        expect_error(gateway.get("/v1/apps/{app}/head"), 503, "unavailable").await;
+    }
+    network.run_localnet("resume 2-3");
+    wait_until("block 1", async || {
+        let response = gateway.get("/v1/apps/{app}/blocks/1").send().await;
+        response.unwrap().text().await.unwrap() == "block number 1"
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_conflicting_post_after_a_crash_submits_the_pending_states_certificate() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(OPTIONS).await;

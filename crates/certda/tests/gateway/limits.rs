@@ -1,6 +1,9 @@
 //! Oversized bodies, slow clients and overload.
 
 use crate::support::*;
+use rustix::process::{Resource, Rlimit, setrlimit};
+use serde_json::Value;
+use std::os::unix::process::CommandExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const BLOB_PATH: &str = "/v1/apps/{app}/blobs";
@@ -85,7 +88,15 @@ async fn an_unread_response_counts_against_the_read_budget_until_it_times_out() 
     let mut stalled = gateway.begin_request("GET", &path, "Accept: */*").await;
     stalled.read_u8().await.unwrap();
     expect_error(gateway.get(&path), 429, "overloaded").await;
-    expect_json(gateway.put(BLOB_PATH, "writes have their own budget")).await;
+    let state = expect_json(gateway.put_block(0, "writes have their own budget")).await;
+    let head_path = "/v1/apps/{app}/head";
+    wait_until("a lookup, which has its own budget", async || {
+        let response = gateway.get(head_path).send().await.unwrap();
+        assert_ne!(response.status(), 429);
+        let head: Value = response.json().await.unwrap();
+        head["header_hash"] == state["header_hash"]
+    })
+    .await;
 
     let reader = network.start_gateway("--client-timeout 2s").await;
     let mut stalled = reader.begin_request("GET", &path, "Accept: */*").await;
@@ -102,4 +113,30 @@ async fn a_connection_beyond_the_limit_waits_for_a_free_one() {
     expect_json(gateway.get("/health")).await;
     // The answer came only after the gateway had closed the idle connection.
     assert_eq!(idle.peek(&mut [0]).unwrap(), 0);
+}
+
+#[tokio::test]
+async fn idle_connections_leave_descriptors_for_the_validators() {
+    const DESCRIPTOR_LIMIT: u64 = 100;
+    let network = TestNetwork::start();
+    network.run_localnet("kill");
+    let mut command = network.create_gateway_command("--app-dir apps/app-0 --client-timeout 10m");
+    let limit = Rlimit {
+        current: Some(DESCRIPTOR_LIMIT),
+        maximum: Some(DESCRIPTOR_LIMIT),
+    };
+    // SAFETY: `setrlimit` is one system call, which neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+    let gateway = TestGateway::start(command).await;
+
+    let headers = "Content-Length: 1\r\nConnection: close";
+    let mut write = gateway.begin_request("PUT", BLOB_PATH, headers).await;
+    let mut idle_connections = Vec::new();
+    for _ in 0..DESCRIPTOR_LIMIT {
+        idle_connections.push(gateway.connect().await);
+    }
+    network.run_localnet("start");
+    write.write_all(b"x").await.unwrap();
+    let response = read_until_closed(write).await;
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
 }

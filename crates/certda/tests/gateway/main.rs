@@ -4,6 +4,7 @@
 mod access;
 mod alt_da;
 mod api;
+mod cancellation;
 mod dishonest_app;
 #[expect(dead_code, reason = "shared with the tests of the other commands")]
 #[path = "../command_line/harness.rs"]
