@@ -135,6 +135,20 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError>
     result.map_err(|error| FileError::new(path, error))
 }
 
+/// Creates `path` and its missing ancestors durably. Syncing a file and its directory does not
+/// make that directory's own entry durable.
+pub fn create_directory(path: &Path) -> Result<(), FileError> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let new_directories: Vec<&Path> = path.ancestors().take_while(is_missing).collect();
+    std::fs::create_dir_all(path)
+        .and_then(|()| {
+            new_directories
+                .into_iter()
+                .try_for_each(sync_parent_directory)
+        })
+        .map_err(|error| FileError::new(path, format!("cannot create the directory: {error}")))
+}
+
 /// Reads a UTF-8 file of at most 4 MiB, without its byte order mark.
 pub fn read_text_file(path: &Path) -> Result<String, FileError> {
     let mut text = String::new();
@@ -151,7 +165,7 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
 }
 
 /// Makes the directory entry of `path` durable.
-pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()
 }
 

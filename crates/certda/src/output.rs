@@ -3,10 +3,11 @@
 use crate::input::is_standard_stream;
 use anyhow::{Context, Result, ensure};
 use certda_client::{is_key_file, write_file_atomically};
+use rustix::fs::{Stat, fstat, stat};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{Write, stderr, stdout};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Prints `result` as one line of JSON, or as aligned text with the same field names.
 pub fn print_result(is_json: bool, result: &impl Serialize) -> Result<()> {
@@ -19,8 +20,7 @@ pub fn print_summary(
     result: &impl Serialize,
     output_path: Option<&Path>,
 ) -> Result<()> {
-    if output_path.is_some_and(|path| is_standard_stream(path) || path == Path::new("/dev/stdout"))
-    {
+    if output_path.is_some_and(is_standard_output) {
         Ok(stderr().write_all(format_result(is_json, result)?.as_bytes())?)
     } else {
         print_result(is_json, result)
@@ -35,42 +35,51 @@ pub fn write_standard_output(bytes: &[u8]) -> Result<()> {
         .context("cannot write to standard output")
 }
 
-/// Writes to standard output, a pipe or device, or a regular file. A file appears whole or not at all.
-pub fn write_output(path: &Path, bytes: &[u8]) -> Result<()> {
-    if is_standard_stream(path) {
-        write_standard_output(bytes)
-    } else if is_special_file(path) {
-        std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
-    } else {
-        // The rename must replace the target of a symbolic link, not the link.
-        let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-        Ok(write_file_atomically(&target, bytes)?)
-    }
+/// Whether `path` is `-`, or a link to standard output such as `/dev/stdout`. Replacing the target
+/// of such a link would destroy a file that the shell opened for appending.
+pub fn is_standard_output(path: &Path) -> bool {
+    let get_identity = |status: Stat| (status.st_dev, status.st_ino);
+    let is_same_file = || {
+        let identity = stat(path).map(get_identity);
+        identity.is_ok() && identity == fstat(stdout()).map(get_identity)
+    };
+    is_standard_stream(path) || (path.is_symlink() && is_same_file())
 }
 
-/// Fails if [`write_output`] cannot succeed or would destroy a secret key, so that a command stops
-/// before it has any effect.
+/// Writes to standard output, a pipe or device, or a regular file. A file appears whole or not at all.
+pub fn write_output(path: &Path, bytes: &[u8]) -> Result<()> {
+    if is_standard_output(path) {
+        return write_standard_output(bytes);
+    }
+    Ok(write_file_atomically(&resolve_target(path)?, bytes)?)
+}
+
+/// Fails if [`write_output`] cannot succeed, so that a command stops before it has any effect.
 pub fn check_output(path: &Path) -> Result<()> {
-    ensure!(
-        !path.is_dir(),
-        "cannot write {}: it is a directory",
-        path.display()
-    );
-    if !is_standard_stream(path) && !is_special_file(path) {
-        ensure!(
-            !is_key_file(path),
-            "cannot write {}: it is a secret key file, which is never overwritten",
-            path.display()
-        );
-        let absolute_path = std::path::absolute(path)?;
-        tempfile::tempfile_in(absolute_path.parent().unwrap_or(&absolute_path))
+    if is_standard_output(path) {
+        return Ok(());
+    }
+    let target = resolve_target(path)?;
+    if target.is_file() || !target.exists() {
+        tempfile::tempfile_in(target.parent().unwrap_or(&target))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
 }
 
-fn is_special_file(path: &Path) -> bool {
-    path.metadata().is_ok_and(|metadata| !metadata.is_file())
+/// The absolute path to replace: the target of a symbolic link, not the link.
+fn resolve_target(path: &Path) -> Result<PathBuf> {
+    ensure!(
+        !path.is_dir(),
+        "cannot write {}: it is a directory",
+        path.display()
+    );
+    ensure!(
+        !is_key_file(path),
+        "cannot write {}: it is a secret key file, which is never overwritten",
+        path.display()
+    );
+    Ok(path.canonicalize().or_else(|_| std::path::absolute(path))?)
 }
 
 fn format_result(is_json: bool, result: &impl Serialize) -> Result<String> {

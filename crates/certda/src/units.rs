@@ -17,8 +17,9 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 
 /// Parses `30s`, `1h 30m` and the like.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let mut units = text.split(|character: char| !character.is_alphabetic());
     match humantime::parse_duration(&text.trim().to_lowercase()) {
-        Ok(_) if text.ends_with('M') => {
+        Ok(_) if units.any(|unit| unit == "M") => {
             Err(format!("{text:?} is ambiguous: write `min` or `months`"))
         }
         Ok(duration) if duration > MAX_DURATION => {
@@ -74,7 +75,9 @@ mod tests {
         assert!(parse_size("-1").is_err());
         assert!(parse_byte_rate("0").is_err());
         assert!(parse_duration("30").is_err());
-        assert!(parse_duration("5M").is_err());
+        for text in ["5M", "5M ", "6M 15d", "6 M15d"] {
+            assert!(parse_duration(text).is_err(), "{text}");
+        }
         assert!(parse_duration("1000years").is_err());
         assert!(parse_positive_duration("0s").is_err());
         assert!(parse_rate("NaN").is_err());

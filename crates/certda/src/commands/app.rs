@@ -2,13 +2,11 @@
 
 use super::parameters::QuotaArguments;
 use crate::exit::ExitReason;
-use crate::input::is_standard_stream;
 use crate::options::GlobalOptions;
-use crate::output::{print_result, write_standard_output};
+use crate::output::{is_standard_output, print_result, write_output};
 use anyhow::{Result, ensure};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, KeyRole, format_grant_file, read_grant_file, read_key_file,
-    write_grant_file,
 };
 use certda_core::{AppGrant, AppId, Ed25519SecretKey, MAX_LABEL_BYTES};
 use certda_net::get_system_environment;
@@ -62,7 +60,8 @@ fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()
         network.admin_key()
     );
     let output = &arguments.output;
-    if output.exists() && read_grant_file(output).is_err() {
+    let is_printed = is_standard_output(output);
+    if !is_printed && output.is_file() && read_grant_file(output).is_err() {
         return Err(ExitReason::Usage.to_error(format!(
             "--output {} exists and is not a grant file",
             output.display()
@@ -76,10 +75,10 @@ fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()
         (arguments.serial_number).unwrap_or_else(|| get_system_environment().now().0),
         arguments.quota.to_quota(),
     );
-    if is_standard_stream(output) {
-        return write_standard_output(format_grant_file(output, &grant)?.as_bytes());
+    write_output(output, format_grant_file(output, &grant)?.as_bytes())?;
+    if is_printed {
+        return Ok(());
     }
-    write_grant_file(output, &grant)?;
     print_result(options.json, &grant)
 }
 

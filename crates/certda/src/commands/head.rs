@@ -2,6 +2,7 @@
 
 use super::certificate_summary::report_certificate;
 use crate::options::GlobalOptions;
+use crate::output::check_output;
 use anyhow::{Context, Result};
 use certda_client::Reader;
 use certda_core::AppId;
@@ -19,14 +20,11 @@ pub struct HeadArguments {
 
 pub async fn run_head(options: &GlobalOptions, arguments: HeadArguments) -> Result<()> {
     let client = options.create_client()?;
+    let output_path = arguments.certificate.as_deref();
+    output_path.map(check_output).transpose()?;
     let head = Reader::new(client.clone())
         .get_head(arguments.app_id)
         .await
         .with_context(|| format!("head of app {}", arguments.app_id))?;
-    report_certificate(
-        options,
-        &client.network,
-        &head,
-        arguments.certificate.as_deref(),
-    )
+    report_certificate(options, &client.network, &head, output_path)
 }

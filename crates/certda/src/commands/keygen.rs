@@ -2,11 +2,10 @@
 
 use super::parameters::parse_address;
 use crate::exit::ExitReason;
-use crate::input::is_standard_stream;
 use crate::options::GlobalOptions;
-use crate::output::{check_output, print_result, print_summary, write_output};
-use anyhow::{Context, Result, ensure};
-use certda_client::{APP_KEY_FILE, KeyRole, create_key_file};
+use crate::output::{check_output, is_standard_output, print_result, print_summary, write_output};
+use anyhow::{Result, ensure};
+use certda_client::{APP_KEY_FILE, KeyRole, create_directory, create_key_file};
 use certda_core::{Ed25519SecretKey, ValidatorKeys};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -47,8 +46,7 @@ pub fn run_keygen(options: &GlobalOptions, command: KeygenCommand) -> Result<()>
         }
         KeygenCommand::App => {
             let directory = options.get_app_directory()?;
-            std::fs::create_dir_all(directory)
-                .with_context(|| format!("cannot create {}", directory.display()))?;
+            create_directory(directory)?;
             let path = directory.join(APP_KEY_FILE);
             let key = Ed25519SecretKey::from_seed(create_secret_key(&path, KeyRole::App)?);
             let summary = json!({"key_file": path.to_string_lossy(), "app_id": key.app_id()});
@@ -91,7 +89,7 @@ fn create_validator_keys(
 }
 
 fn create_secret_key(path: &Path, role: KeyRole) -> Result<[u8; 32]> {
-    if is_standard_stream(path) {
+    if is_standard_output(path) {
         return Err(
             ExitReason::Usage.to_error("--output must be a file: secret keys are never printed")
         );

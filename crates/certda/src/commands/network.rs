@@ -6,7 +6,7 @@ use super::parameters::{
 use crate::input::read_text;
 use crate::localnet::{NetworkSpec, generate_network};
 use crate::options::GlobalOptions;
-use crate::output::{print_result, print_summary, write_output};
+use crate::output::{is_standard_output, print_result, print_summary, write_output};
 use anyhow::{Context, Result, anyhow, ensure};
 use certda_core::{Ed25519PublicKey, Network, ValidatorInfo, to_milliseconds};
 use serde_json::{Value, json};
@@ -79,7 +79,7 @@ pub fn run_network(options: &GlobalOptions, command: NetworkCommand) -> Result<(
 fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> Result<()> {
     // Certificates verify only against the network file that they were made for.
     ensure!(
-        !arguments.output.is_file(),
+        is_standard_output(&arguments.output) || !arguments.output.is_file(),
         "--output {} already exists",
         arguments.output.display()
     );

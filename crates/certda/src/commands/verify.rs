@@ -31,7 +31,10 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
             serde_json::to_value(CertificateSummary::new(&network, &certificate))?,
         ),
         VerifiedArtifact::InvalidEncodingProof(blob_id, proof) => (
-            "the fragments that the blob id commits to are not the encoding of any blob".to_owned(),
+            // Anyone can commit to invalid fragments under any app id.
+            "the fragments that the blob id commits to are not the encoding of any blob; only a \
+             certificate for this blob id shows that the app posted them"
+                .to_owned(),
             json!({
                 "kind": "invalid_encoding_proof",
                 "app_id": proof.fragments.first().map(|fragment| fragment.header.app_id),

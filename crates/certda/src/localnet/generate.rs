@@ -4,10 +4,10 @@
 use super::NetworkLayout;
 use super::layout::{DATA_DIRECTORY, NETWORK_FILE, VALIDATOR_KEY_FILE};
 use crate::resources::{get_core_count, map_in_parallel};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use certda_client::{
-    APP_GRANT_FILE, APP_KEY_FILE, KeyRole, create_key_file, read_key_file, write_file_atomically,
-    write_grant_file,
+    APP_GRANT_FILE, APP_KEY_FILE, KeyRole, create_directory, create_key_file, read_key_file,
+    write_file_atomically, write_grant_file,
 };
 use certda_core::{
     AppGrant, Ed25519SecretKey, Network, NetworkId, Parameters, Quota, Thresholds, ValidatorIndex,
@@ -171,8 +171,4 @@ fn write_config(
     config.extend(settings);
     let path = layout.validator(index).config_file();
     Ok(write_file_atomically(&path, config.to_string().as_bytes())?)
-}
-
-fn create_directory(path: &Path) -> Result<()> {
-    std::fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,8 +1,9 @@
 //! Each kind of bad input gets a specific error, and consumes no sequence.
 
-use crate::harness::{Workspace, assert_exit_code, format_root, get_text};
+use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use certda_client::read_network_file;
 use certda_core::{Artifact, Certificate, SignerBitmap};
+use std::fs::File;
 use std::io::Write;
 
 #[test]
@@ -204,7 +205,11 @@ fn usage_errors_exit_with_2() {
 fn output_flags_never_overwrite_a_secret_key() {
     let workspace = Workspace::with_localnet("");
     workspace.write_blob("blob", 100);
-    workspace.run_json("post blob --certificate certificate");
+    let root = format_root(1);
+    workspace.run_json(&format!(
+        "post blob --state-root {root} --certificate certificate"
+    ));
+    let head = format!("head --app-id {} --certificate", workspace.get_app_id());
     std::os::unix::fs::symlink("net/admin.key", workspace.resolve_path("link")).unwrap();
     for key_path in [
         "net/apps/app-0/app.key",
@@ -213,6 +218,7 @@ fn output_flags_never_overwrite_a_secret_key() {
     ] {
         let key = workspace.read_file(key_path);
         for command in [
+            &head,
             "post blob --certificate",
             "get --certificate certificate --output",
             "get --certificate certificate --output - --proof",
@@ -231,6 +237,38 @@ fn blob_written_to_dev_stdout_has_no_summary_appended() {
     let output = workspace.run_command("get --certificate certificate --output /dev/stdout");
     assert_exit_code(&output, 0);
     assert_eq!(output.stdout, workspace.read_file("blob"));
+}
+
+#[test]
+fn dev_stdout_appends_to_the_file_that_it_is_redirected_to() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_file("blob", "blob");
+    workspace.run_json("post blob --certificate certificate");
+    workspace.write_file("log", "previous ");
+    for path in ["/dev/stdout", "/dev/fd/1"] {
+        let log = File::options()
+            .append(true)
+            .open(workspace.resolve_path("log"));
+        let mut command =
+            workspace.build_command(&format!("get --certificate certificate --output {path}"));
+        assert_exit_code(&command.stdout(log.unwrap()).output().unwrap(), 0);
+    }
+    assert_eq!(workspace.read_file("log"), b"previous blobblob");
+}
+
+#[test]
+fn grant_can_be_written_to_a_pipe() {
+    let workspace = Workspace::with_localnet("");
+    let mut command = workspace.build_command(&format!(
+        "app grant --admin-key net/admin.key --app-id {} --label piped --output /dev/stdout",
+        workspace.get_app_id()
+    ));
+    let mut child = command.spawn().unwrap();
+    wait_until(|| child.try_wait().unwrap().is_some());
+    let output = child.wait_with_output().unwrap();
+    assert_exit_code(&output, 0);
+    workspace.write_file("net/apps/app-0/grant.toml", output.stdout);
+    assert_eq!(workspace.run_json("app show")["grant"]["label"], "piped");
 }
 
 #[test]
