@@ -66,6 +66,9 @@ pub enum CertificateError {
 impl Certificate {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
         let signature = self.decode_signature(network.thresholds())?;
+        if !signature.is_in_subgroup() {
+            return Err(PointError::NotInSubgroup.into());
+        }
         let message = VoteMessage::resolve_point(None, network.id(), &self);
         let keys = network.vote_keys();
         if keys
@@ -78,7 +81,7 @@ impl Certificate {
         }
     }
 
-    /// Makes every check that needs no pairing, cheapest first.
+    /// Makes every check before those of the subgroup and the pairing, cheapest first.
     pub(crate) fn decode_signature(
         &self,
         thresholds: Thresholds,
@@ -104,6 +107,6 @@ impl Certificate {
                 quorum,
             });
         }
-        Ok(G1Point::decompress(&self.signature.0)?)
+        Ok(G1Point::decompress_on_curve(&self.signature.0)?)
     }
 }

@@ -2,15 +2,24 @@
 //!
 //! With random weights `r`, all certificates are valid when
 //! `e(sum(r * signature), generator) = product(e(r * message, signers' key))`. The right side is
-//! regrouped to need few Miller loops: one for each distinct bitmap or, if that is fewer, one for
+//! regrouped to need few Miller loops: one for each distinct bitmap or, if that is cheaper, one for
 //! the whole committee and one for each set of validators that are absent from the same bitmaps.
 //! Validators that vote at random thus cannot force a Miller loop for each certificate.
 
-use crate::bls::{G1Point, G2Point, Residual, find_invalid_items, generate_weights};
-use crate::{
-    Certificate, CertificateError, Network, SignerBitmap, ValidatorIndex, Verified, VoteMessage,
+use crate::bls::{
+    G1Point, Pair, Residual, find_invalid_items, find_points_outside_subgroup, generate_weights,
 };
+use crate::{
+    Certificate, CertificateError, Network, PointError, SignerBitmap, ValidatorIndex, Verified,
+    VoteMessage,
+};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+
+/// The relative time of a Miller loop with one validator's key, whose lines are cached.
+const CACHED_KEY_LOOP_COST: usize = 3;
+/// The same with a sum of keys, which is computed and prepared each time.
+const SUMMED_KEY_LOOP_COST: usize = 5;
 
 /// A certificate to check, with its hashed message if the caller already has it.
 pub struct BatchItem {
@@ -101,6 +110,11 @@ fn decode_claims<'a>(
             Err(error) => results[item_index] = Err(error),
         }
     }
+    let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
+    for index in find_points_outside_subgroup(&signatures, &random_seed) {
+        results[claims[index].item_index] = Err(PointError::NotInSubgroup.into());
+    }
+    claims.retain(|claim| results[claim.item_index].is_ok());
     // Equal bitmaps become adjacent, in every half of a bisection too.
     claims.sort_by_key(|claim| claim.signers);
     for (claim, weight) in claims.iter_mut().zip(generate_weights(&random_seed)) {
@@ -121,30 +135,22 @@ fn compute_residual(network: &Network, claims: &[Claim]) -> Residual {
         .collect();
     let signature =
         G1Point::sum_weighted(claims.iter().map(|claim| (claim.weight, claim.signature)));
-    if let [group] = &groups[..] {
-        return network
-            .vote_keys()
-            .compute_residual(group.signers, group.message_sum, signature);
-    }
     let pairs =
         pair_by_non_signer(network, &groups).unwrap_or_else(|| pair_by_bitmap(network, &groups));
-    Residual::compute(signature, pairs)
+    Residual::compute_prepared(signature, &pairs)
 }
 
-fn pair_by_bitmap(network: &Network, groups: &[BitmapGroup]) -> Vec<(G1Point, G2Point)> {
+fn pair_by_bitmap<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Vec<Pair<'a>> {
     let keys = network.vote_keys();
     groups
         .iter()
-        .map(|group| (group.message_sum, keys.sum_quorum_keys(group.signers)))
+        .map(|group| (group.message_sum, keys.prepare_quorum_key(group.signers)))
         .collect()
 }
 
 /// Pairs all messages with the whole committee's key, and takes the non-signers back out. Returns
-/// `None` unless that needs fewer Miller loops than [`pair_by_bitmap`].
-fn pair_by_non_signer(
-    network: &Network,
-    groups: &[BitmapGroup],
-) -> Option<Vec<(G1Point, G2Point)>> {
+/// `None` unless that is cheaper than [`pair_by_bitmap`].
+fn pair_by_non_signer<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Option<Vec<Pair<'a>>> {
     // Two distinct bitmaps have a non-signer, so this plan needs two loops as well.
     if groups.len() <= 2 {
         return None;
@@ -161,7 +167,13 @@ fn pair_by_non_signer(
                 .push(validator);
         }
     }
-    if 1 + validators_by_absences.len() >= groups.len() {
+    let correction_cost: usize = (validators_by_absences.values())
+        .map(|validators| match validators.len() {
+            1 => CACHED_KEY_LOOP_COST,
+            _ => SUMMED_KEY_LOOP_COST,
+        })
+        .sum();
+    if CACHED_KEY_LOOP_COST + correction_cost >= groups.len() * SUMMED_KEY_LOOP_COST {
         return None;
     }
     let keys = network.vote_keys();
@@ -171,7 +183,11 @@ fn pair_by_non_signer(
         .map(|(absences, validators)| {
             let messages =
                 G1Point::sum(absences.into_iter().map(|index| groups[index].message_sum));
-            (messages, keys.sum_keys(validators).negate())
+            (messages.negate(), keys.prepare_sum(&validators))
         });
-    Some(corrections.chain([(all_messages, keys.total())]).collect())
+    Some(
+        corrections
+            .chain([(all_messages, Cow::Borrowed(keys.total()))])
+            .collect(),
+    )
 }

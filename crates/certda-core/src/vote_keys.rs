@@ -4,6 +4,8 @@ use crate::bls::{
     G1Point, G2Point, PreparedG2Point, Residual, find_invalid_items, generate_weights,
 };
 use crate::{NetworkError, SignerBitmap, ValidatorIndex, ValidatorInfo, hash_with_domain};
+use std::borrow::Cow;
+use std::sync::OnceLock;
 use std::thread;
 
 /// A key takes about 0.5 ms to check, so fewer keys than this do not repay a thread.
@@ -13,6 +15,8 @@ const MIN_KEYS_PER_THREAD: usize = 16;
 #[derive(Debug)]
 pub(crate) struct VoteKeys {
     keys: Vec<G2Point>,
+    /// Filled for a validator when a batch first pairs with its key alone.
+    prepared_keys: Vec<OnceLock<PreparedG2Point>>,
     total: PreparedG2Point,
 }
 
@@ -45,12 +49,27 @@ impl VoteKeys {
         });
         let keys = chunks?.concat();
         let total = PreparedG2Point::new(G2Point::sum(keys.iter().copied()));
-        Ok(Self { keys, total })
+        Ok(Self {
+            prepared_keys: vec![OnceLock::new(); keys.len()],
+            keys,
+            total,
+        })
     }
 
     /// The sum of all keys.
-    pub fn total(&self) -> G2Point {
-        self.total.point()
+    pub fn total(&self) -> &PreparedG2Point {
+        &self.total
+    }
+
+    /// [`Self::sum_keys`], prepared for a pairing.
+    pub fn prepare_sum(&self, validators: &[ValidatorIndex]) -> Cow<'_, PreparedG2Point> {
+        let prepare = || PreparedG2Point::new(self.sum_keys(validators.iter().copied()));
+        match validators {
+            [validator] => {
+                Cow::Borrowed(self.prepared_keys[validator.to_usize()].get_or_init(prepare))
+            }
+            _ => Cow::Owned(prepare()),
+        }
     }
 
     /// The sum of the keys of `validators`, which must be in the committee.
@@ -63,12 +82,16 @@ impl VoteKeys {
     }
 
     /// The key of a quorum. Its non-signers are fewer than its signers, so they are subtracted.
-    pub fn sum_quorum_keys(&self, signers: &SignerBitmap) -> G2Point {
+    pub fn prepare_quorum_key(&self, signers: &SignerBitmap) -> Cow<'_, PreparedG2Point> {
+        if signers.signer_count() == self.keys.len() {
+            return Cow::Borrowed(&self.total);
+        }
         let negated_non_signers = (0..=u16::MAX)
             .zip(&self.keys)
             .filter(|(index, _)| !signers.contains(ValidatorIndex(*index)))
             .map(|(_, key)| key.negate());
-        G2Point::sum(negated_non_signers.chain([self.total()]))
+        let key = G2Point::sum(negated_non_signers.chain([self.total.point()]));
+        Cow::Owned(PreparedG2Point::new(key))
     }
 
     /// The residual of a quorum's `signature` over `message`.
@@ -78,11 +101,7 @@ impl VoteKeys {
         message: G1Point,
         signature: G1Point,
     ) -> Residual {
-        if signers.signer_count() == self.keys.len() {
-            Residual::compute_prepared(signature, message, &self.total)
-        } else {
-            Residual::compute(signature, [(message, self.sum_quorum_keys(signers))])
-        }
+        Residual::compute_prepared(signature, &[(message, self.prepare_quorum_key(signers))])
     }
 }
 

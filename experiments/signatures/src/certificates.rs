@@ -13,6 +13,7 @@ struct Committee {
     keys: Vec<ValidatorKeys>,
 }
 
+type SelectNonSigners = dyn Fn(usize) -> Vec<usize> + Sync;
 type Signed = (Certificate, VoteMessage);
 
 pub fn run_benchmarks() {
@@ -115,17 +116,23 @@ impl Committee {
     }
 
     fn compare_batches(&self) {
-        let create_batch = |select_non_signers: &dyn Fn(usize) -> Vec<usize>| -> Vec<Signed> {
-            (0..256)
-                .map(|index| self.certify(index, &select_non_signers(index)))
-                .collect()
+        let create_batch = |select_non_signers: &SelectNonSigners| -> Vec<Signed> {
+            let certify = |index| self.certify(index, &select_non_signers(index));
+            std::thread::scope(|scope| {
+                let jobs = [0, 1, 2, 3].map(|part| {
+                    scope.spawn(move || Vec::from_iter((part * 512..(part + 1) * 512).map(certify)))
+                });
+                jobs.into_iter()
+                    .flat_map(|job| job.join().unwrap())
+                    .collect()
+            })
         };
         let equal = create_batch(&|_| Vec::new());
-        for count in [1, 2, 4, 16, 64, 256] {
+        for count in [1, 2, 4, 16, 64, 256, 2048] {
             self.report_batch("equal bitmaps", &equal[..count], true, 0);
         }
         self.report_batch("equal bitmaps, message not cached", &equal[..64], false, 0);
-        let scenarios: [(&str, &dyn Fn(usize) -> Vec<usize>); 3] = [
+        let scenarios: [(&str, &SelectNonSigners); 3] = [
             ("one in four lacks one of 100", &|index| {
                 shuffle_validators(100, index)[..usize::from(index % 4 == 0)].to_vec()
             }),
@@ -138,7 +145,7 @@ impl Committee {
         ];
         for (label, select_non_signers) in scenarios {
             let batch = create_batch(select_non_signers);
-            for count in [4, 64, 256] {
+            for count in [4, 16, 64, 128, 160, 256, 512, 2048] {
                 self.report_batch(label, &batch[..count], true, 0);
             }
         }

@@ -1,22 +1,31 @@
-//! Safe wrappers of the blst functions that its Rust API does not expose. All `unsafe` code of the
-//! signature scheme is here.
+//! Safe wrappers of the blst point functions that its Rust API does not expose.
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
 use blst::{
-    BLST_ERROR, MultiPoint, blst_fp6, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine,
-    blst_scalar,
+    BLST_ERROR, MultiPoint, blst_fp, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar,
 };
 use std::ptr::null;
 use std::sync::LazyLock;
 
-/// The line functions in one Miller loop.
-const LINE_COUNT: usize = 68;
-const WEIGHT_BITS: usize = u128::BITS as usize;
+/// The bits in each half of a weight.
+const HALF_WEIGHT_BITS: usize = u64::BITS as usize;
 
-static NEGATED_GENERATOR: LazyLock<PreparedG2Point> = LazyLock::new(|| {
-    // SAFETY: the constant is initialized at compile time and never written.
-    PreparedG2Point::new(G2Point(unsafe { blst::BLS12_381_NEG_G2 }))
+/// A primitive cube root of unity in the base field. Multiplying a point's `x` by it multiplies
+/// the point by `lambda`, a primitive cube root of unity modulo the group order.
+static CUBE_ROOT_OF_UNITY: LazyLock<blst_fp> = LazyLock::new(|| {
+    let limbs: [u64; 6] = [
+        0x8bfd_0000_0000_aaac,
+        0x4094_27eb_4f49_fffd,
+        0x897d_2965_0fb8_5f9b,
+        0xaa0d_857d_8975_9ad4,
+        0xec02_4086_63d4_de85,
+        0x1a01_11ea_397f_e699,
+    ];
+    let mut root = blst_fp::default();
+    // SAFETY: blst reads exactly six limbs.
+    unsafe { blst::blst_fp_from_uint64(&mut root, limbs.as_ptr()) };
+    root
 });
 
 /// Why bytes are not a usable key or signature.
@@ -40,7 +49,7 @@ fn convert_error(error: BLST_ERROR) -> PointError {
 
 /// An affine point on the curve of G1. The default is the point at infinity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct G1Point(blst_p1_affine);
+pub(crate) struct G1Point(pub(super) blst_p1_affine);
 
 impl G1Point {
     pub fn hash(message: &[u8], domain: &[u8]) -> Self {
@@ -62,8 +71,15 @@ impl G1Point {
 
     /// Accepts only a finite point of the subgroup.
     pub fn decompress(bytes: &[u8; 48]) -> Result<Self, PointError> {
-        let signature = blst::min_sig::Signature::sig_validate(bytes, true);
-        Ok(Self(signature.map_err(convert_error)?.into()))
+        let point = Self::decompress_on_curve(bytes)?;
+        (point.is_in_subgroup().then_some(point)).ok_or(PointError::NotInSubgroup)
+    }
+
+    /// Accepts any finite point on the curve: the caller checks the subgroup.
+    pub fn decompress_on_curve(bytes: &[u8; 48]) -> Result<Self, PointError> {
+        let signature = blst::min_sig::Signature::uncompress(bytes);
+        let point = Self(signature.map_err(convert_error)?.into());
+        ((!point.is_infinity()).then_some(point)).ok_or(PointError::Infinity)
     }
 
     /// Accepts any finite point on the curve: the caller checks the subgroup.
@@ -90,6 +106,20 @@ impl G1Point {
         unsafe { blst::blst_p1_affine_in_g1(&self.0) }
     }
 
+    pub fn negate(&self) -> Self {
+        let mut negated = *self;
+        // SAFETY: both pointers are references. Zero, the `y` of infinity, stays zero.
+        unsafe { blst::blst_fp_cneg(&mut negated.0.y, &self.0.y, true) };
+        negated
+    }
+
+    fn multiply_by_lambda(&self) -> Self {
+        let mut product = *self;
+        // SAFETY: all pointers are references. Zero, the `x` of infinity, stays zero.
+        unsafe { blst::blst_fp_mul(&mut product.0.x, &self.0.x, &*CUBE_ROOT_OF_UNITY) };
+        product
+    }
+
     /// Multiplies by the secret key in constant time.
     pub fn sign(&self, key: &blst::min_sig::SecretKey) -> Self {
         let scalar: &blst_scalar = key.into();
@@ -112,19 +142,25 @@ impl G1Point {
         }
     }
 
-    /// The sum of `weight * point`, by blst's multi-scalar multiplication. A weight of 1 is free.
+    /// The sum of `(low + high * lambda) * point`, where `low` and `high` are the halves of the
+    /// weight, by blst's multi-scalar multiplication. A weight of 1 is free.
+    ///
+    /// This takes half the doublings of a 128-bit scalar. Distinct weights give distinct scalars:
+    /// `a + b * lambda` is zero only if the 255-bit group order divides `a^2 - ab + b^2`, which is
+    /// below 2^130.
     pub fn sum_weighted(terms: impl IntoIterator<Item = (u128, Self)>) -> Self {
         let (mut summands, mut points, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for (weight, point) in terms {
             if weight == 1 {
                 summands.push(point);
             } else {
-                points.push(point.0);
+                points.extend([point.0, point.multiply_by_lambda().0]);
                 weights.extend(weight.to_le_bytes());
             }
         }
         if !points.is_empty() {
-            summands.push(Self::from_projective(&points.mult(&weights, WEIGHT_BITS)));
+            let sum = points.mult(&weights, HALF_WEIGHT_BITS);
+            summands.push(Self::from_projective(&sum));
         }
         Self::sum(summands)
     }
@@ -139,7 +175,7 @@ impl G1Point {
 
 /// An affine point of G2. The default is the point at infinity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct G2Point(blst_p2_affine);
+pub(crate) struct G2Point(pub(super) blst_p2_affine);
 
 impl G2Point {
     /// Accepts only a finite point of the subgroup.
@@ -173,78 +209,5 @@ impl G2Point {
                 affine
             }
         }
-    }
-}
-
-/// A fixed G2 point, with the part of a Miller loop that depends only on it.
-#[derive(Debug)]
-pub(crate) struct PreparedG2Point {
-    point: G2Point,
-    lines: Box<[blst_fp6; LINE_COUNT]>,
-}
-
-impl PreparedG2Point {
-    pub fn new(point: G2Point) -> Self {
-        let mut lines = Box::new([blst_fp6::default(); LINE_COUNT]);
-        // SAFETY: blst writes exactly `LINE_COUNT` lines.
-        unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), &point.0) };
-        Self { point, lines }
-    }
-
-    pub fn point(&self) -> G2Point {
-        self.point
-    }
-
-    fn run_miller_loop(&self, g1_point: G1Point) -> blst_fp12 {
-        // The default is 1, which is the pairing with infinity.
-        let mut value = blst_fp12::default();
-        if !g1_point.is_infinity() && !self.point.is_infinity() {
-            // SAFETY: blst reads exactly `LINE_COUNT` lines; the other arguments are references.
-            unsafe { blst::blst_miller_loop_lines(&mut value, self.lines.as_ptr(), &g1_point.0) };
-        }
-        value
-    }
-}
-
-/// `e(signature, -generator)` times the product of `e(message, key)`: 1 exactly when the signature
-/// is valid. The residual of a union of disjoint sets is the product of their residuals.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Residual(blst_fp12);
-
-impl Residual {
-    pub fn compute(
-        signature: G1Point,
-        pairs: impl IntoIterator<Item = (G1Point, G2Point)>,
-    ) -> Self {
-        // A pairing with infinity is 1, but blst's combined loop does not handle that case.
-        let (g1_points, g2_points): (Vec<_>, Vec<_>) = pairs
-            .into_iter()
-            .chain([(signature, NEGATED_GENERATOR.point)])
-            .filter(|(g1_point, g2_point)| !g1_point.is_infinity() && !g2_point.is_infinity())
-            .map(|(g1_point, g2_point)| (g1_point.0, g2_point.0))
-            .unzip();
-        if g1_points.is_empty() {
-            return Self(blst_fp12::default());
-        }
-        Self(blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp())
-    }
-
-    /// [`Self::compute`] for one pair with a fixed key. blst cannot share squarings between loops
-    /// with precomputed lines, so they pay only when every G2 point has them.
-    pub fn compute_prepared(signature: G1Point, message: G1Point, key: &PreparedG2Point) -> Self {
-        let product = NEGATED_GENERATOR.run_miller_loop(signature) * key.run_miller_loop(message);
-        Self(product.final_exp())
-    }
-
-    pub fn is_valid(&self) -> bool {
-        // SAFETY: the argument is a reference.
-        unsafe { blst::blst_fp12_is_one(&self.0) }
-    }
-
-    /// The residual of this set without the subset whose residual is `subset`.
-    pub fn remove_subset(self, mut subset: Self) -> Self {
-        // SAFETY: the argument is a reference. In the target group, the conjugate is the inverse.
-        unsafe { blst::blst_fp12_conjugate(&mut subset.0) };
-        Self(self.0 * subset.0)
     }
 }

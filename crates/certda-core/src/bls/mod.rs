@@ -2,10 +2,12 @@
 
 mod batch;
 mod curve;
+mod pairing;
 
-pub(crate) use batch::{find_invalid_items, generate_weights};
+pub(crate) use batch::{find_invalid_items, find_points_outside_subgroup, generate_weights};
 pub use curve::PointError;
-pub(crate) use curve::{G1Point, G2Point, PreparedG2Point, Residual};
+pub(crate) use curve::{G1Point, G2Point};
+pub(crate) use pairing::{Pair, PreparedG2Point, Residual};
 
 use crate::encoding::define_byte_array;
 

@@ -124,3 +124,76 @@ fn ignores_a_cached_message_of_another_subject() {
     assert_eq!(results[0], Err(CertificateError::InvalidSignature));
     assert!(results[1].is_ok());
 }
+
+/// Distinct bitmaps in which each validator is absent from other certificates, so that every
+/// validator's key gets a Miller loop. 150 certificates select the batched subgroup check.
+fn create_diverse_batch(committee: &Committee, length: u16) -> Vec<Certificate> {
+    (0..length)
+        .map(|index| {
+            let mut signers: Vec<u16> = (0..13).collect();
+            signers.sort_by_key(|signer| hash_with_domain("order", &(index, *signer)));
+            signers.truncate(9 + usize::from(index % 5));
+            committee.certify(create_subject(index), signers)
+        })
+        .collect()
+}
+
+#[test]
+fn finds_an_invalid_certificate_at_every_index_of_a_diverse_batch() {
+    let committee = Committee::new(13);
+    let valid = create_diverse_batch(&committee, 24);
+    check_batch(&committee, &valid, &[]);
+    for index in 0..valid.len() {
+        let mut batch = valid.clone();
+        match index % 2 {
+            0 => batch[index].timestamp.0 += 1,
+            _ => batch[index].signers = valid[index - 1].signers.clone(),
+        }
+        check_batch(&committee, &batch, &[index]);
+        let result = verify_all_certificates(&committee.network, batch, [7; 32]);
+        assert_eq!(result, Err(CertificateError::InvalidSignature));
+    }
+}
+
+/// The hardest case for random sums: a third of all coefficients removes this point.
+fn create_point_of_order_3() -> blst::min_sig::Signature {
+    let mut point = blst::blst_p1_affine::default();
+    // SAFETY: blst reads exactly six limbs.
+    unsafe { blst::blst_fp_from_uint64(&mut point.y, [2, 0, 0, 0, 0, 0].as_ptr()) };
+    point.into()
+}
+
+#[test]
+fn refuses_a_point_outside_the_subgroup_at_every_index_of_a_large_batch() {
+    let committee = Committee::new(13);
+    let valid = create_diverse_batch(&committee, 150);
+    check_batch(&committee, &valid, &[]);
+    let offset = create_point_of_order_3();
+    for (seed, index) in (0..).zip(0..valid.len()) {
+        let mut batch = valid.clone();
+        batch[index].signature = shift_signature(batch[index].signature, offset);
+        let result = verify_all_certificates(&committee.network, batch, [seed; 32]);
+        assert_eq!(
+            result,
+            Err(PointError::NotInSubgroup.into()),
+            "item {index}"
+        );
+    }
+}
+
+#[test]
+fn refuses_errors_that_cancel_in_a_large_diverse_batch() {
+    let committee = Committee::new(13);
+    let valid = create_diverse_batch(&committee, 150);
+    let subgroup_point = parse_point(&committee.sign_vote(0, &create_subject(999)).0);
+    for offset in [
+        create_point_of_order_3(),
+        create_cofactor_point(),
+        subgroup_point,
+    ] {
+        let mut batch = valid.clone();
+        batch[0].signature = shift_signature(batch[0].signature, offset);
+        batch[149].signature = shift_signature(batch[149].signature, negate_point(offset));
+        check_batch(&committee, &batch, &[0, 149]);
+    }
+}

@@ -93,9 +93,11 @@ pub fn sum_points(points: impl IntoIterator<Item = Signature>) -> Signature {
 }
 
 pub fn negate_point(point: Signature) -> Signature {
-    let mut bytes = point.compress();
-    bytes[0] ^= 0x20;
-    parse_point(&bytes)
+    let point = blst_p1_affine::from(point);
+    let mut negated = point;
+    // SAFETY: both pointers are references.
+    unsafe { blst::blst_fp_cneg(&mut negated.y, &point.y, true) };
+    negated.into()
 }
 
 pub fn shift_signature(signature: BlsSignature, offset: Signature) -> BlsSignature {
