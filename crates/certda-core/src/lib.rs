@@ -23,6 +23,8 @@ mod proposal;
 mod record;
 mod refusal;
 mod subject;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod thresholds;
 mod timestamp;
 mod verified;

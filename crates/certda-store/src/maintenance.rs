@@ -59,18 +59,13 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(index: &Index, has_lost_locks: bool) -> Self {
+    pub fn new(index: &Index) -> Self {
         Self {
             segment: None,
             has_checkpoint: false,
             elapsed: Duration::ZERO,
             checkpointed_at: Duration::ZERO,
-            // Until the mark is saved, a tombstone could hide the only sign of the loss.
-            checkpointed_segment_id: if has_lost_locks {
-                0
-            } else {
-                index.loaded_segment_id
-            },
+            checkpointed_segment_id: index.loaded_segment_id,
             checkpointed_damage_count: 0,
             previous_committed: LogAmount::default(),
             preallocation_bytes: 0,
@@ -257,6 +252,8 @@ impl Store {
         let is_covered = |segment_id: &SegmentId| *segment_id < state.checkpointed_segment_id;
         // With no room for a checkpoint, expiry is the only way to make some.
         if result.as_ref().is_err_and(is_disk_full) {
+            // A tombstone could hide the only sign of a loss.
+            self.mark.lock().save_lock_loss(&*self.disk)?;
             for segment_id in state.dropped_segments.iter().copied().filter(is_covered) {
                 replace_with_tombstone(&*self.disk, segment_id)?;
             }

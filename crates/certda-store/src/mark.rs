@@ -6,7 +6,7 @@
 
 use crate::disk::{BLOCK_BYTES, Disk, FileIdentity};
 use crate::envelope::{seal_value, unseal_value};
-use crate::error::allow_missing;
+use crate::error::{allow_missing, is_disk_full};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{NetworkId, ValidatorIndex};
 use std::io;
@@ -73,8 +73,12 @@ impl Mark {
         };
         owner.check_file(mark.owner, MARK_FILE)?;
         let anchor = allow_missing(disk.open_file(&mark.format_anchor_name()))?;
-        if anchor.map(|anchor| anchor.get_identity()).transpose()? != Some(mark.anchor_identity) {
-            mark.add_lock_loss("the data directory was copied or restored from a backup");
+        match anchor.map(|anchor| anchor.get_identity()).transpose()? {
+            Some(identity) if identity == mark.anchor_identity => {}
+            Some(_) => mark.add_lock_loss("the data directory was copied or restored from a backup"),
+            None => mark.add_lock_loss(
+                "the anchor file is missing: files were restored, or locks were lost on a full disk",
+            ),
         }
         Ok(mark)
     }
@@ -106,15 +110,34 @@ impl Mark {
         disk.rename_file(TEMPORARY_MARK_FILE, MARK_FILE)?;
         disk.sync_directory()?;
         self.is_saved = true;
-        for name in disk.list_files()? {
-            if name.starts_with(ANCHOR_PREFIX) && name != anchor_name {
-                disk.remove_file(&name)?;
-            }
+        remove_anchors(disk, Some(&anchor_name))
+    }
+
+    /// Makes a lock loss, if there is one, durable even on a full disk: removing the anchor needs no
+    /// space, and the next `load` reports it.
+    pub fn save_lock_loss(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.lock_loss.is_none() {
+            return Ok(());
         }
-        Ok(())
+        match self.save(disk) {
+            Err(error) if is_disk_full(&error) => {
+                remove_anchors(disk, None)?;
+                disk.sync_directory()
+            }
+            result => result,
+        }
     }
 
     fn format_anchor_name(&self) -> String {
         format!("{ANCHOR_PREFIX}{}", self.generation)
     }
+}
+
+fn remove_anchors(disk: &dyn Disk, kept_name: Option<&str>) -> io::Result<()> {
+    for name in disk.list_files()? {
+        if name.starts_with(ANCHOR_PREFIX) && Some(name.as_str()) != kept_name {
+            disk.remove_file(&name)?;
+        }
+    }
+    Ok(())
 }

@@ -6,8 +6,8 @@ use crate::index::{Index, StateEntry, keys};
 use crate::log::{Location, frame::FrameHeader, segment::format_segment_name};
 use crate::{BlobStatus, FragmentInfo, MissingBlob, Store, StoreError};
 use certda_core::{
-    AppId, BlobId, Bucket, BucketSummary, Certificate, CertificateKey, Fragment, Record, Timestamp,
-    UncertifiedBlob,
+    AppId, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey, Fragment,
+    Record, Timestamp, UncertifiedBlob,
 };
 use std::io;
 
@@ -36,6 +36,26 @@ impl Store {
                 Ok(None)
             }
         }
+    }
+
+    /// The record that keeps the stored fragment of `blob_id` for the retention from `timestamp`,
+    /// and the blob's header. It is a promise if that suffices, and otherwise a new copy.
+    pub fn create_renewal(
+        &self,
+        blob_id: BlobId,
+        timestamp: Timestamp,
+    ) -> Result<Option<(Record, BlobHeader)>, StoreError> {
+        Ok(self.read_fragment(blob_id)?.map(|(fragment, stored)| {
+            let record = if self.can_extend_promise(&stored, timestamp) {
+                Record::Promise { blob_id, timestamp }
+            } else {
+                Record::Fragment {
+                    fragment,
+                    timestamp,
+                }
+            };
+            (record, stored.header)
+        }))
     }
 
     pub fn get_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus, StoreError> {

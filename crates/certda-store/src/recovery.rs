@@ -33,6 +33,7 @@ pub(crate) fn recover_index(
             counts: index.progress.cursor.counts,
             index,
             gap: None,
+            group: None,
             torn_losses: Vec::new(),
             unsaved_record_count: 0,
         };
@@ -74,6 +75,14 @@ enum Cause {
     Damage,
 }
 
+/// The records of one commit.
+struct Group {
+    segment_id: SegmentId,
+    first_record_count: u32,
+    /// What the replay expected when it reached the group.
+    expected_counts: FrameCounts,
+}
+
 struct Replay<'a> {
     disk: &'a dyn Disk,
     codec: Codec,
@@ -84,6 +93,8 @@ struct Replay<'a> {
     counts: FrameCounts,
     /// Set if unreadable bytes follow the last intact header.
     gap: Option<(Cause, SegmentId)>,
+    /// That of the last intact header.
+    group: Option<Group>,
     torn_losses: Vec<Loss>,
     unsaved_record_count: u64,
 }
@@ -187,6 +198,7 @@ impl Replay<'_> {
                 unreadable.get_or_insert(range.start);
                 continue;
             };
+            self.track_group(&header, segment_id);
             self.check_counts(&header, segment_id)?;
             let Some(record) = header.decode_record(&bytes) else {
                 let loss = Loss {
@@ -212,6 +224,28 @@ impl Replay<'_> {
             self.limit_overlay()?;
         }
         Ok(())
+    }
+
+    /// A group that did not fit on the disk is written again, possibly to the next segment. The
+    /// first attempt was never synced, so its missing frames are no loss.
+    fn track_group(&mut self, header: &FrameHeader, segment_id: SegmentId) {
+        let first_record_count =
+            (header.counts.record_count).wrapping_sub(header.group_index.into());
+        match &mut self.group {
+            Some(group) if group.first_record_count == first_record_count => {
+                if mem::replace(&mut group.segment_id, segment_id) != segment_id {
+                    self.counts = group.expected_counts;
+                    self.torn_losses.clear();
+                }
+            }
+            group => {
+                *group = Some(Group {
+                    segment_id,
+                    first_record_count,
+                    expected_counts: self.counts,
+                });
+            }
+        }
     }
 
     /// Accounts for the frames between the previous intact header and `header`.

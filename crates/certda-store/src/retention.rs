@@ -50,16 +50,25 @@ enum TimeEvidence {
     /// The latest certificate's timestamp.
     Certificate(Timestamp),
     /// Only this validator's clock accepted `timestamp`. It counts after a whole retention period
-    /// without any certificate, so that such a store still expires its fragments.
+    /// without any certificate, so that such a store still expires its fragments. The time that
+    /// follows from it is provisional: the first certificate replaces it.
     FirstFragment { timestamp: Timestamp, age_ms: u64 },
 }
 
 impl ExpiryClock {
+    /// Whether no certificate has been observed, so that the time may be wrong.
+    pub fn is_provisional(&self) -> bool {
+        !matches!(self.evidence, TimeEvidence::Certificate(_))
+    }
+
     pub fn observe_certificate(&mut self, timestamp: Timestamp) {
-        self.evidence = TimeEvidence::Certificate(match self.evidence {
-            TimeEvidence::Certificate(latest) => latest.max(timestamp),
-            _ => timestamp,
-        });
+        match &mut self.evidence {
+            TimeEvidence::Certificate(latest) => *latest = timestamp.max(*latest),
+            _ => {
+                self.proven_time = Timestamp(0);
+                self.evidence = TimeEvidence::Certificate(timestamp);
+            }
+        }
     }
 
     pub fn observe_fragment(&mut self, timestamp: Timestamp) {
@@ -80,6 +89,10 @@ impl ExpiryClock {
             TimeEvidence::None => None,
             TimeEvidence::Certificate(timestamp) => Some(*timestamp),
             TimeEvidence::FirstFragment { timestamp, age_ms } => {
+                if *timestamp > now + retention.clock_allowance {
+                    // The clock has been set back since it accepted `timestamp`.
+                    (*timestamp, *age_ms) = (now, 0);
+                }
                 *age_ms = age_ms.saturating_add(to_milliseconds(interval));
                 (*age_ms >= to_milliseconds(retention.period))
                     .then(|| *timestamp + retention.period)

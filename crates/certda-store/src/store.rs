@@ -88,7 +88,7 @@ impl Store {
             owner,
             retention: Retention::from_parameters(network.parameters()),
             log: Log::new(index.progress.cursor.counts),
-            maintenance: Mutex::new(Maintenance::new(&index, lock_loss.is_some())),
+            maintenance: Mutex::new(Maintenance::new(&index)),
             index: RwLock::new(index),
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),
@@ -106,11 +106,12 @@ impl Store {
         }
     }
 
-    /// Makes every later `open` report `reason`. After `DiskFull`, `maintain` retries the write.
+    /// Makes every later `open` report `reason`. On a full disk the loss is durable at once,
+    /// and the reason when `maintain` finds room.
     pub fn mark_lock_loss(&self, reason: &str) -> Result<(), StoreError> {
         let mut mark = self.mark.lock();
         mark.add_lock_loss(reason);
-        Ok(mark.save(&*self.disk)?)
+        Ok(mark.save_lock_loss(&*self.disk)?)
     }
 
     /// First flushes, so that the recovered locks are durable and the signs of loss are behind the
@@ -134,8 +135,10 @@ impl Store {
 
     /// Finds a fragment appended in the last seconds, committed or not. Never blocks on the disk.
     pub fn get_recent_fragment(&self, blob_id: BlobId) -> Option<FragmentInfo> {
+        // Read first, because the recent fragments are cleared before a lower horizon is published.
+        let horizon = self.published.lock().1;
         let info = self.log.get_recent_fragment(blob_id)?;
-        (info.stored_timestamp >= self.published.lock().1).then_some(info)
+        (info.stored_timestamp >= horizon).then_some(info)
     }
 
     /// Whether a `Record::Promise` at `timestamp` keeps the fragment long enough; otherwise the caller appends a new copy.
@@ -195,7 +198,7 @@ impl Store {
         let mut index = self.index.write();
         let result = update(&mut index);
         let (statistics, horizon) = &mut *self.published.lock();
-        if statistics.damage_count != index.damage_count {
+        if statistics.damage_count != index.damage_count || index.progress.horizon < *horizon {
             self.log.clear_recent_fragments();
         }
         statistics.damage_count = index.damage_count;

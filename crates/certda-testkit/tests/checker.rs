@@ -21,14 +21,8 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let keys: Vec<_> = (0..4)
-            .map(|seed| ValidatorKeys::from_seed([seed; 32]))
-            .collect();
-        let validators =
-            (keys.iter().zip(1..)).map(|(keys, port)| keys.to_info(format!("127.0.0.1:{port}")));
-        let admin_key = keys[0].identity_key.public_key();
-        let network =
-            Arc::new(Network::new(admin_key, Parameters::default(), validators.collect()).unwrap());
+        let keys: Vec<_> = (0..4).map(testing::create_validator_keys).collect();
+        let network = testing::create_network(4, Parameters::default());
         let blob_id = network
             .codec()
             .encode_blob(APP_ID, BYTES.into())

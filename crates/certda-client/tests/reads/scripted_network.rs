@@ -16,7 +16,6 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(2);
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const RETENTION: Duration = Duration::from_secs(3600);
 const START_TIME: Timestamp = Timestamp(1_700_000_000_000);
-const ADMIN_SEED: [u8; 32] = [0xad; 32];
 
 pub struct ScriptedNetwork {
     pub network: Arc<Network>,
@@ -33,18 +32,10 @@ impl ScriptedNetwork {
 
     pub fn with_retention(validator_count: u8, retention: Option<Duration>) -> Arc<Self> {
         let keys: Vec<_> = (0..validator_count)
-            .map(|index| ValidatorKeys::from_seed([index; 32]))
+            .map(testing::create_validator_keys)
             .collect();
-        let infos = (keys.iter().zip(1000..))
-            .map(|(keys, port)| keys.to_info(format!("127.0.0.1:{port}")))
-            .collect();
-        let admin_key = Ed25519SecretKey::from_seed(ADMIN_SEED).public_key();
-        let parameters = Parameters {
-            retention,
-            ..Parameters::default()
-        };
         Arc::new(Self {
-            network: Arc::new(Network::new(admin_key, parameters, infos).unwrap()),
+            network: testing::create_network_with_retention(validator_count, retention),
             validators: Mutex::new(vec![ScriptedValidator::default(); keys.len()]),
             keys,
             random: Mutex::new(fastrand::Rng::with_seed(1)),
@@ -151,7 +142,7 @@ impl ScriptedNetwork {
     /// Gives all validators a grant for a new app.
     pub fn add_app(&self) -> Ed25519SecretKey {
         let key = Ed25519SecretKey::from_seed(self.generate_seed());
-        let admin_key = Ed25519SecretKey::from_seed(ADMIN_SEED);
+        let admin_key = testing::create_admin_key();
         let (network_id, app_id) = (self.network.id(), key.app_id());
         let grant = AppGrant::sign(
             &admin_key,

@@ -45,7 +45,7 @@ impl Cluster {
     pub fn with_parameters(mut parameters: Parameters) -> Arc<Self> {
         parameters.max_blob_bytes = MAX_BLOB_BYTES as u64;
         let create_validator = |index| Validator {
-            keys: ValidatorKeys::from_seed([u8::try_from(index).unwrap(); 32]),
+            keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
             round_trip: ROUND_TRIP,
             clock_skew_ms: 0,
@@ -55,17 +55,15 @@ impl Cluster {
             requests: Vec::new(),
         };
         let validators: Vec<_> = ALL.map(create_validator).collect();
-        let get_info = |index: usize| {
-            let address = format!("127.0.0.1:{}", index + 1);
-            validators[index].keys.to_info(address)
-        };
-        let [admin_key, key] = [[100; 32], [101; 32]].map(Ed25519SecretKey::from_seed);
-        let infos = ALL.map(get_info).collect();
-        let network = Network::new(admin_key.public_key(), parameters, infos).unwrap();
+        let (admin_key, key) = (
+            testing::create_admin_key(),
+            Ed25519SecretKey::from_seed([101; 32]),
+        );
+        let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
         let (label, quota) = (String::new(), Quota::default());
         Arc::new(Self {
             grant: AppGrant::sign(&admin_key, network.id(), key.app_id(), label, 0, quota),
-            network: Arc::new(network),
+            network,
             key,
             validators: Mutex::new(validators),
             connections: Mutex::default(),

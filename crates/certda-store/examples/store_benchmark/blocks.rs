@@ -1,30 +1,12 @@
 //! Synthetic blocks of 300 apps. Their signatures are filler, which the store does not check.
 
-use anyhow::Result;
 use certda_core::*;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Also the blocks a second.
 pub const APP_COUNT: u64 = 300;
 /// Fixed, so that a later run computes the same certificate keys.
 pub const START: Timestamp = Timestamp(1_700_000_000_000);
-
-pub fn create_network(validator_count: u8, retention: Option<Duration>) -> Result<Arc<Network>> {
-    let validators = (0..validator_count).map(|index| {
-        ValidatorKeys::from_seed([index; 32])
-            .to_info(format!("127.0.0.1:{}", 1000 + u16::from(index)))
-    });
-    let parameters = Parameters {
-        retention,
-        ..Parameters::default()
-    };
-    let admin_key = Ed25519SecretKey::from_seed([255; 32]).public_key();
-    Ok(Arc::new(Network::new(
-        admin_key,
-        parameters,
-        validators.collect(),
-    )?))
-}
 
 pub fn compute_app_id(block_index: u64) -> AppId {
     AppId(hash_with_domain(

@@ -1,8 +1,9 @@
 //! Memory, index size, restart time and lookup time with millions of blobs stored.
 
-use crate::blocks::{APP_COUNT, Chains, compute_app_id, compute_timestamp, create_network};
+use crate::blocks::{APP_COUNT, Chains, compute_app_id, compute_timestamp};
 use crate::{format_percentiles, measure_peak_rss_mib};
 use anyhow::{Result, ensure};
+use certda_core::testing::create_network_with_retention;
 use certda_core::*;
 use certda_store::{Store, open_directory};
 use std::time::{Duration, Instant};
@@ -33,7 +34,7 @@ pub struct Arguments {
 fn load_network(arguments: &Arguments) -> Result<Arc<Network>> {
     match &arguments.network {
         Some(path) => Ok(Arc::new(Network::from_toml(&fs::read_to_string(path)?)?)),
-        None => create_network(4, None),
+        None => Ok(create_network_with_retention(4, None)),
     }
 }
 

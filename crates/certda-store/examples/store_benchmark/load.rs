@@ -1,8 +1,9 @@
 //! Commit latency and CPU time at nominal load. Open loop: latency counts from the scheduled time.
 
-use crate::blocks::{APP_COUNT, Chains, START, compute_app_id, create_network};
+use crate::blocks::{APP_COUNT, Chains, START, compute_app_id};
 use crate::{format_percentiles, measure_cpu_time};
 use anyhow::{Result, anyhow};
+use certda_core::testing::create_network_with_retention;
 use certda_core::*;
 use certda_store::{Store, open_directory};
 use rustix::time::ClockId;
@@ -75,7 +76,10 @@ fn maintain_store(store: &Store, start: Instant, seconds: u64) -> Result<Duratio
 }
 
 pub fn run_load(arguments: &Arguments) -> Result<()> {
-    let (network, validator) = (create_network(100, arguments.retention)?, ValidatorIndex(0));
+    let (network, validator) = (
+        create_network_with_retention(100, arguments.retention),
+        ValidatorIndex(0),
+    );
     let blob = network
         .codec()
         .encode_blob(AppId::ZERO, vec![1; 512 << 10].into())?;

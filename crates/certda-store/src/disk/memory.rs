@@ -28,6 +28,7 @@ pub(super) struct DiskState {
     pub epoch: u64,
     pub last_inode: u64,
     pub capacity_bytes: Option<u64>,
+    pub rename_bytes: u64,
     pub writes_until_error: Option<u64>,
     pub is_failing_reads: bool,
 }
@@ -62,6 +63,12 @@ impl DiskState {
         files.map(|file| file.bytes.len() as u64).sum::<u64>() + self.content.index_bytes
     }
 
+    fn count_free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(u64::MAX, |capacity| {
+            capacity.saturating_sub(self.count_used_bytes())
+        })
+    }
+
     /// Fails as injected, or if `added_bytes` do not fit.
     fn begin_write(&mut self, added_bytes: u64) -> io::Result<()> {
         if let Some(count) = &mut self.writes_until_error {
@@ -69,12 +76,10 @@ impl DiskState {
                 .checked_sub(1)
                 .ok_or_else(|| io::Error::other("injected write error"))?;
         }
-        match self.capacity_bytes {
-            Some(capacity) if added_bytes > capacity.saturating_sub(self.count_used_bytes()) => {
-                Err(io::ErrorKind::StorageFull.into())
-            }
-            _ => Ok(()),
+        if added_bytes > self.count_free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        Ok(())
     }
 
     fn begin_read(&self) -> io::Result<()> {
@@ -153,6 +158,9 @@ impl Disk for MemoryDisk {
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.state.lock();
+        if state.rename_bytes > state.count_free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let inodes = state.change_directory()?;
         let inode = inodes.remove(from).ok_or(io::ErrorKind::NotFound)?;
         inodes.insert(to.into(), inode);
@@ -258,6 +266,14 @@ impl DiskFile for MemoryHandle {
     fn write_blocks(&mut self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let mut bytes = parts.concat();
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        // As on a real file system, the blocks that fit are written before the write fails.
+        let free_bytes = self.lock_state()?.count_free_bytes();
+        let room_bytes = self
+            .get_length()?
+            .saturating_add(free_bytes)
+            .saturating_sub(offset);
+        let is_complete = bytes.len() <= to_usize(room_bytes);
+        bytes.truncate(to_usize(room_bytes) / BLOCK_BYTES * BLOCK_BYTES);
         let range = to_usize(offset)..to_usize(offset) + bytes.len();
         self.change_file(range.end, |file| {
             for start in range.clone().step_by(SECTOR_BYTES) {
@@ -268,7 +284,10 @@ impl DiskFile for MemoryHandle {
             }
             file.bytes[range].copy_from_slice(&bytes);
             file.change_count += 1;
-        })
+        })?;
+        is_complete
+            .then_some(())
+            .ok_or(io::ErrorKind::StorageFull.into())
     }
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {

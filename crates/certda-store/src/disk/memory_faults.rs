@@ -42,6 +42,14 @@ impl MemoryDisk {
         DiskSnapshot(self.state.lock().content.clone())
     }
 
+    /// An independent disk with the same content and file identities, and no faults.
+    pub fn duplicate(&self) -> Self {
+        let (disk, state) = (Self::new(), self.state.lock());
+        disk.roll_back(&DiskSnapshot(state.content.clone()));
+        disk.state.lock().last_inode = state.last_inode;
+        disk
+    }
+
     /// A restore by copying files: each gets a new identity, which the store detects.
     pub fn restore_copy(&self, snapshot: &DiskSnapshot) {
         self.roll_back(snapshot);
@@ -102,6 +110,11 @@ impl MemoryDisk {
     /// Writes that would take the used bytes past `capacity_bytes` fail as on a full disk.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Renames fail as on a full disk unless `rename_bytes` are free, as when a directory must grow.
+    pub fn set_rename_bytes(&self, rename_bytes: u64) {
+        self.state.lock().rename_bytes = rename_bytes;
     }
 
     /// After `write_count` more writes, syncs and directory changes, all of them fail. `None`

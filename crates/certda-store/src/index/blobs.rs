@@ -83,6 +83,7 @@ impl Index {
         timestamp: Timestamp,
         location: Location,
     ) -> io::Result<()> {
+        self.limit_provisional_horizon(timestamp);
         self.progress.clock.observe_fragment(timestamp);
         self.retain_segment(location.segment_id, timestamp);
         self.update_blob(blob_id, |entry| {

@@ -20,6 +20,7 @@ impl Index {
         location: Location,
     ) -> io::Result<()> {
         let key = CertificateKey::from_certificate(certificate);
+        self.limit_provisional_horizon(Timestamp(0));
         self.progress.clock.observe_certificate(key.timestamp);
         self.retain_segment(location.segment_id, key.timestamp);
         let signer_count = u16::try_from(certificate.signers.signer_count()).unwrap_or(u16::MAX);

@@ -31,7 +31,8 @@ pub(crate) struct Progress {
     pub missing_count: u64,
     last_uncertified_position: u64,
     pub clock: ExpiryClock,
-    /// Promises and certificates below this have expired. Never decreases.
+    /// Promises and certificates below this have expired. Never decreases after the first
+    /// certificate.
     pub horizon: Timestamp,
     /// Where the sweep for dead entries resumes; empty at the start of a pass.
     sweep_key: Vec<u8>,
@@ -143,6 +144,14 @@ impl Index {
             self.changed_apps.insert(app_id);
         }
         Ok(())
+    }
+
+    /// Takes back a horizon that only this validator's clock supports. No certificate has left the
+    /// inventory by then, and the sweep restores the uncertified list.
+    fn limit_provisional_horizon(&mut self, limit: Timestamp) {
+        if self.progress.clock.is_provisional() {
+            self.progress.horizon = self.progress.horizon.min(limit);
+        }
     }
 
     pub fn add_segment(&mut self, segment_id: SegmentId, segment: SegmentInfo) {

@@ -39,10 +39,15 @@ pub(crate) fn replace_with_tombstone(disk: &dyn Disk, segment_id: SegmentId) -> 
     let name = format_segment_name(segment_id);
     let tombstone_name = format_tombstone_name(segment_id);
     match allow_missing(disk.rename_file(&name, &tombstone_name)) {
-        // Nothing else can free space. A restart before the next checkpoint reports a lock loss.
-        Err(error) if is_disk_full(&error) => allow_missing(disk.remove_file(&name))?,
-        result => result?,
-    };
+        // Nothing else can free space for the rename. A power loss between these two steps is
+        // reported as a lock loss, which errs on the safe side.
+        Err(error) if is_disk_full(&error) => {
+            allow_missing(disk.open_file(&name).and_then(|file| file.set_length(0)))?;
+            allow_missing(disk.rename_file(&name, &tombstone_name))?;
+            disk.sync_directory()?;
+        }
+        result => drop(result?),
+    }
     if let Some(file) = allow_missing(disk.open_file(&tombstone_name))?
         && file.get_length()? > 0
     {

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_store::{Disk, Store, StoreError};
+use certda_store::{Disk, MemoryDisk, Store, StoreError};
 use std::time::Duration;
 
 /// Commits blocks until the disk is full, and returns how many fit.
@@ -148,7 +148,7 @@ fn the_backlog_is_bounded_until_a_commit_and_a_checkpoint() {
 
 #[test]
 fn a_nominal_block_takes_at_most_16_500_bytes() {
-    let (fixture, _) = Fixture::in_directory(create_network(100, None));
+    let (fixture, _) = Fixture::in_directory(create_network_with_retention(100, None));
     let store = fixture.open_intact();
     let mut block = Block::new(&fixture.network, 1, None, 512 << 10, START);
     assert_eq!(block.fragment.data.len(), 15_424);
@@ -201,4 +201,108 @@ fn expiry_frees_a_disk_that_had_no_room_for_a_checkpoint_at_the_start() {
     commit_blocks(&store, &chain[count..][..1]);
     drop(store);
     fixture.open_intact();
+}
+
+/// Makes the used bytes the capacity, plus `free_bytes`.
+fn limit_free_space(disk: &MemoryDisk, free_bytes: u64) {
+    disk.set_capacity(None);
+    let space = disk.get_space().unwrap();
+    disk.set_capacity(Some(space.total_bytes - space.free_bytes + free_bytes));
+}
+
+/// Runs maintenance, which may fail, up to the call that deletes the oldest segment.
+fn maintain_until_expiry(fixture: &Fixture, store: &Store) {
+    let oldest_name = fixture.list_segments().remove(0);
+    let has_expired = (0..200).map(Duration::from_secs).any(|elapsed| {
+        let _ = store.maintain(START + elapsed, elapsed);
+        !fixture.list_segments().contains(&oldest_name)
+    });
+    assert!(has_expired);
+}
+
+#[test]
+fn expiry_frees_a_full_disk_with_lost_locks_and_keeps_the_sign() {
+    for crash_seed in 0..8 {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(10)));
+        let chain = create_chain(&fixture.network, 1, 120, 20_000);
+        disk.set_capacity(Some(1 << 20));
+        fill_disk(&fixture.open_intact(), &chain);
+        fixture.edit_file(&fixture.list_segments()[0], |bytes| bytes.truncate(8192));
+        disk.set_capacity(Some(0));
+        let opened = fixture.open_store();
+        assert!(opened.lock_loss.is_some());
+        maintain_until_expiry(&fixture, &opened.store);
+        drop(opened);
+        disk.crash(crash_seed);
+
+        disk.set_capacity(None);
+        let opened = fixture.open_store();
+        assert!(opened.lock_loss.is_some());
+        opened.store.clear_lock_loss().unwrap();
+        drop(opened);
+        fixture.open_intact();
+    }
+}
+
+#[test]
+fn a_lock_loss_is_recorded_on_a_full_disk() {
+    for crash_seed in 0..8 {
+        let (fixture, disk) = Fixture::in_memory(None);
+        let store = fixture.open_intact();
+        disk.set_capacity(Some(0));
+        store.mark_lock_loss("operator request").unwrap();
+        drop(store);
+        disk.crash(crash_seed);
+        assert!(fixture.open_store().lock_loss.is_some());
+    }
+}
+
+#[test]
+fn a_tombstone_whose_rename_needs_space_is_no_lock_loss() {
+    for crash_seed in 0..8 {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(10)));
+        let chain = create_chain(&fixture.network, 1, 120, 20_000);
+        disk.set_capacity(Some(1 << 20));
+        let store = fixture.open_intact();
+        fill_disk(&store, &chain);
+        limit_free_space(&disk, 0);
+        disk.set_rename_bytes(4096);
+        maintain_until_expiry(&fixture, &store);
+        drop(store);
+        if crash_seed > 0 {
+            disk.crash(crash_seed);
+        }
+        fixture.open_intact();
+    }
+}
+
+#[test]
+fn a_partly_written_group_that_the_next_segment_repeats_is_no_lock_loss() {
+    for crash_seed in 0..32 {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(600)));
+        let chain = create_chain(&fixture.network, 1, 9, 8000);
+        let store = fixture.open_intact();
+        commit_blocks(&store, &chain[..1]);
+        let records = Vec::from_iter(chain[1..].iter().flat_map(Block::to_records));
+        store.append(&records).unwrap();
+        limit_free_space(&disk, 16 << 10);
+        assert_eq!(store.commit(), Err(StoreError::DiskFull));
+        // Room for a new segment's header, and none for the checkpoint.
+        limit_free_space(&disk, 4096);
+        let result = store.maintain(START, Duration::from_secs(100));
+        assert_eq!(result, Err(StoreError::DiskFull));
+        assert_eq!(fixture.list_segments().len(), 2);
+        disk.set_capacity(None);
+        store.commit().unwrap();
+        drop(store);
+        disk.crash(crash_seed);
+
+        let store = fixture.open_intact();
+        assert_eq!(store.get_statistics().damage_count, 0);
+        assert!(
+            chain
+                .iter()
+                .all(|block| read_fragment(&store, block).is_some())
+        );
+    }
 }

@@ -35,7 +35,8 @@ fn run_until_failure(
 
 #[test]
 fn power_loss_keeps_every_confirmed_record_and_is_no_lock_loss() {
-    let chains = [1, 2].map(|app| create_chain(&create_network(4, None), app, 12, 20_000));
+    let chains =
+        [1, 2].map(|app| create_chain(&create_network_with_retention(4, None), app, 12, 20_000));
     for seed in 0..150 {
         let (fixture, disk) = Fixture::in_memory(None);
         let (mut random, mut durable) = (Random(seed), Vec::new());
@@ -132,7 +133,7 @@ fn a_read_error_is_an_error_and_not_damage() {
 #[test]
 fn power_loss_during_expiry_keeps_every_unexpired_block() {
     let retention = Duration::from_secs(6);
-    let chain = create_chain(&create_network(4, None), 1, 120, 2000);
+    let chain = create_chain(&create_network_with_retention(4, None), 1, 120, 2000);
     for seed in 0..60 {
         let (fixture, disk) = Fixture::in_memory(Some(retention));
         let (mut random, mut confirmed_count) = (Random(seed), 0);

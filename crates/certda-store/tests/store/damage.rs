@@ -178,7 +178,7 @@ fn a_truncated_or_deleted_segment_loses_only_its_records() {
 
 #[test]
 fn any_flipped_bit_keeps_the_locks_or_reports_their_loss() {
-    let chain = create_chain(&create_network(4, None), 1, 6, 400);
+    let chain = create_chain(&create_network_with_retention(4, None), 1, 6, 400);
     let mut records: Vec<Record> = chain.iter().flat_map(Block::to_records).collect();
     records.pop();
     let (fixture, disk) = Fixture::in_memory(None);

@@ -193,3 +193,55 @@ fn fragments_expire_in_a_store_without_any_certificate() {
     (22..35).for_each(|second| maintain_at(&store, second));
     assert!(read_fragment(&store, &block).is_none());
 }
+
+/// A store that has expired its only fragment under a clock that is an hour ahead.
+fn expire_under_a_fast_clock(fixture: &Fixture) -> (Store, Block) {
+    let next_hour = START + Duration::from_secs(3600);
+    let store = fixture.open_intact();
+    let block = Block::new(&fixture.network, 2, None, 100, next_hour);
+    commit_records(&store, &[block.to_fragment_record()]);
+    for elapsed in (1..=100).map(Duration::from_secs) {
+        store.maintain(next_hour + elapsed, elapsed).unwrap();
+    }
+    assert!(read_fragment(&store, &block).is_none());
+    store.flush().unwrap();
+    (store, block)
+}
+
+#[test]
+fn a_clock_that_was_ahead_for_a_whole_retention_expires_nothing_early() {
+    for is_certified in [false, true] {
+        let (fixture, _) = Fixture::in_memory(Some(RETENTION));
+        drop(expire_under_a_fast_clock(&fixture));
+        let store = fixture.open_intact();
+        let block = Block::new(&fixture.network, 1, None, 100, START);
+        commit_records(
+            &store,
+            &block.to_records()[..1 + 2 * usize::from(is_certified)],
+        );
+        (0..=(RETENTION + ALLOWANCE).as_secs()).for_each(|second| maintain_at(&store, second));
+        assert_eq!(read_fragment(&store, &block), Some(block.fragment.clone()));
+        assert_eq!(list_keys(&store).len(), usize::from(is_certified));
+        let uncertified = store.list_uncertified(0, 9).unwrap();
+        assert_eq!(uncertified.len(), usize::from(!is_certified));
+        (22..60).for_each(|second| maintain_at(&store, second));
+        assert_eq!(read_fragment(&store, &block), None);
+    }
+}
+
+#[test]
+fn the_first_certificate_overrules_a_clock_that_is_still_ahead() {
+    let (fixture, _) = Fixture::in_memory(Some(RETENTION));
+    let (store, expired) = expire_under_a_fast_clock(&fixture);
+    let block = Block::new(&fixture.network, 1, None, 100, START);
+    commit_blocks(&store, std::slice::from_ref(&block));
+    for elapsed in (101..=116).map(Duration::from_secs) {
+        store
+            .maintain(expired.timestamp + elapsed, elapsed)
+            .unwrap();
+    }
+    assert_eq!(read_fragment(&store, &block), Some(block.fragment.clone()));
+    assert_eq!(list_keys(&store), [block.to_key()]);
+    // The horizon is below the deleted fragment again, and no vote may rely on that fragment.
+    assert_eq!(store.get_recent_fragment(expired.header.blob_id), None);
+}

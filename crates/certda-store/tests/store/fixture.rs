@@ -1,5 +1,6 @@
 //! Networks, records and disks for the tests.
 
+pub use certda_core::testing::create_network_with_retention;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, OpenedStore, Store, open_directory};
 use std::path::PathBuf;
@@ -16,19 +17,6 @@ impl Random {
         self.0 = xxh3_64(&self.0.to_be_bytes());
         self.0 % bound
     }
-}
-
-pub fn create_network(validator_count: u8, retention: Option<Duration>) -> Arc<Network> {
-    let validators = (0..validator_count).map(|index| {
-        ValidatorKeys::from_seed([index; 32])
-            .to_info(format!("127.0.0.1:{}", 1000 + u16::from(index)))
-    });
-    let parameters = Parameters {
-        retention,
-        ..Parameters::default()
-    };
-    let admin_key = Ed25519SecretKey::from_seed([255; 32]).public_key();
-    Arc::new(Network::new(admin_key, parameters, validators.collect()).unwrap())
 }
 
 /// One block of an app's chain. Its signatures are filler: the store does not check them.
@@ -186,7 +174,10 @@ impl Fixture {
     pub fn in_memory(retention: Option<Duration>) -> (Self, MemoryDisk) {
         let disk = MemoryDisk::new();
         (
-            Self::new(create_network(4, retention), Medium::Memory(disk.clone())),
+            Self::new(
+                create_network_with_retention(4, retention),
+                Medium::Memory(disk.clone()),
+            ),
             disk,
         )
     }
@@ -200,7 +191,7 @@ impl Fixture {
     pub fn on_each_medium(retention: Option<Duration>) -> [Self; 2] {
         [
             Self::in_memory(retention).0,
-            Self::in_directory(create_network(4, retention)).0,
+            Self::in_directory(create_network_with_retention(4, retention)).0,
         ]
     }
 

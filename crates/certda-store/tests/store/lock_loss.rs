@@ -20,7 +20,7 @@ fn run_shell(directory: &Path, script: &str) {
 #[test]
 fn an_unmarked_disk_reports_a_loss_until_it_is_cleared() {
     let fixture = Fixture {
-        network: create_network(4, None),
+        network: create_network_with_retention(4, None),
         medium: Medium::Memory(MemoryDisk::new()),
     };
     for _ in 0..2 {
@@ -48,7 +48,7 @@ fn foreign_and_used_disks_are_refused() {
         assert!(error.to_string().contains("not empty"));
         for (network, validator) in [
             (fixture.network.clone(), ValidatorIndex(2)),
-            (create_network(5, None), VALIDATOR),
+            (create_network_with_retention(5, None), VALIDATOR),
         ] {
             let error = Store::open(fixture.open_disk(), network, validator)
                 .err()
@@ -61,7 +61,7 @@ fn foreign_and_used_disks_are_refused() {
 
 #[test]
 fn a_directory_cannot_be_opened_twice() {
-    let (fixture, path) = Fixture::in_directory(create_network(4, None));
+    let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
     let _store = fixture.open_intact();
     assert!(
         open_directory(&path)
@@ -81,7 +81,7 @@ fn a_restored_copy_is_a_loss_and_a_moved_directory_is_not() {
         ("tar cf backup.tar data", "tar xf backup.tar"),
     ];
     for (backup, restore) in restores {
-        let (fixture, path) = Fixture::in_directory(create_network(4, None));
+        let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
         let chain = create_chain(&fixture.network, 1, 2, 100);
         let parent = path.parent().unwrap();
         commit_blocks(&fixture.open_intact(), &chain[..1]);
@@ -242,7 +242,7 @@ fn index_corruption_found_while_running_stops_writes_until_a_rebuild() {
 
 #[test]
 fn no_damage_to_the_real_index_gives_a_wrong_answer() {
-    let network = create_network(4, None);
+    let network = create_network_with_retention(4, None);
     let chain = create_chain(&network, 1, 4, 100);
     let records: Vec<Record> = chain.iter().flat_map(Block::to_records).collect();
     for seed in 0..60 {

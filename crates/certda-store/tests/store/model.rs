@@ -212,7 +212,7 @@ fn summaries_depend_only_on_the_set_of_keys() {
         }
         store.read_summaries(Bucket::ROOT).unwrap()
     };
-    let network = create_network(4, None);
+    let network = create_network_with_retention(4, None);
     let mut chain = create_chain(&network, 1, 70, 8);
     let expected = summarize(&chain);
     chain.reverse();

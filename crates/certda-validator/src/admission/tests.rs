@@ -1,27 +1,23 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
 use super::*;
-use certda_core::{Ed25519SecretKey, Parameters, ValidatorKeys};
+use certda_core::Parameters;
+use certda_core::testing::{create_admin_key, create_network};
 use futures::future::join_all;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 
-fn create_network() -> Network {
-    let validators = (0..28).map(|index| {
-        let address = format!("127.0.0.1:{}", 1000 + u16::from(index));
-        ValidatorKeys::from_seed([index; 32]).to_info(address)
-    });
-    let admin_key = Ed25519SecretKey::from_seed([255; 32]).public_key();
-    Network::new(admin_key, Parameters::default(), validators.collect()).unwrap()
-}
-
 fn create_admission(lane_key: [u8; 32]) -> Admission {
-    Admission::new(&create_network(), &Limits::default(), lane_key)
+    Admission::new(
+        &create_network(28, Parameters::default()),
+        &Limits::default(),
+        lane_key,
+    )
 }
 
 #[tokio::test(start_paused = true)]
 async fn peers_that_never_finish_large_frames_do_not_block_repair() {
-    let network = create_network();
+    let network = create_network(28, Parameters::default());
     let admission = Admission::new(&network, &Limits::default(), [0; 32]);
     let admit_frame = async |peer, frame_bytes| {
         let reservation = Reservation::new(frame_bytes);
@@ -82,8 +78,8 @@ async fn two_sources_share_a_lane_on_few_validators() {
 
 #[tokio::test(start_paused = true)]
 async fn apps_that_never_finish_large_frames_do_not_block_another_app() {
-    let admin_key = Ed25519SecretKey::from_seed([255; 32]);
-    let network = create_network();
+    let admin_key = create_admin_key();
+    let network = create_network(28, Parameters::default());
     let admission = Admission::new(&network, &Limits::default(), [0; 32]);
     let admit_frame = async |app| {
         let (app_id, quota) = (AppId([app; 32]), Quota::default());
@@ -112,7 +108,7 @@ async fn apps_that_never_finish_large_frames_do_not_block_another_app() {
 
 #[tokio::test(start_paused = true)]
 async fn a_peer_that_repeats_proofs_is_limited_and_others_are_not() {
-    let network = create_network();
+    let network = create_network(28, Parameters::default());
     let admission = Admission::new(&network, &Limits::default(), [0; 32]);
     let reserve_proof = |peer| admission.reserve_proof(ValidatorIndex(peer), 512 << 10);
     assert_eq!((0..100).filter(|_| reserve_proof(1).is_ok()).count(), 9);
