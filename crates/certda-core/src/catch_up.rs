@@ -72,7 +72,8 @@ impl CatchUp {
         self.current_round
     }
 
-    /// Counts `peer`'s answer to `round`. The caller has merged the whole answer and synced it.
+    /// Counts `peer`'s answer to `round`. The caller has merged the whole answer and synced it,
+    /// unless it can vote already and this is the peer's first answer of the full pass.
     pub fn handle_answer(
         &mut self,
         round: Round,
@@ -108,6 +109,12 @@ impl CatchUp {
 
     pub fn has_answered(&self, peer: ValidatorIndex) -> bool {
         self.answered_peers.contains(&peer)
+    }
+
+    /// Whether `peer` has answered a round of the full pass. Its first answer only dates its boot
+    /// id, and never completes the pass. A later one includes whatever the first would have held.
+    pub fn has_answered_full_pass(&self, peer: ValidatorIndex) -> bool {
+        self.uptimes.contains_key(&peer)
     }
 
     pub fn is_full_pass_complete(&self) -> bool {

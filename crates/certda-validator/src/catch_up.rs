@@ -22,12 +22,22 @@ const RESTART_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_QUERY_SPACING: Duration = Duration::from_millis(5);
 const BACKGROUND_QUERY_SPACING: Duration = Duration::from_millis(100);
 const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);
+/// With `f` peers down a pass cannot complete, and a validator that votes repeats it this rarely.
+const MAX_BACKGROUND_ROUND_PAUSE: Duration = Duration::from_secs(30);
+/// Under load a peer is always a few heads ahead, which their apps have sent to this validator too.
+/// A validator that votes gives those this long to be verified, instead of verifying them twice.
+const MERGE_DELAY_STEP: Duration = Duration::from_millis(500);
+const MAX_MERGE_DELAY_STEP_COUNT: usize = 6;
+/// The page after this id is empty, so a query for it returns only the peer's boot id.
+const LAST_APP_ID: AppId = AppId([u8::MAX; 32]);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CatchUpStatus {
     /// Counts the signs of lost locks since the start. Each begins a new catch-up.
     pub loss_count: u32,
     pub has_lost_locks: bool,
+    /// Whether a restart would know of the loss.
+    is_loss_marked: bool,
     pub can_vote: bool,
 }
 
@@ -35,6 +45,7 @@ impl CatchUpStatus {
     pub fn new(has_lost_locks: bool) -> Self {
         Self {
             loss_count: u32::from(has_lost_locks),
+            is_loss_marked: has_lost_locks,
             has_lost_locks,
             can_vote: false,
         }
@@ -51,12 +62,14 @@ impl Validator {
     }
 
     /// Stops voting and answering catch-up queries until a full pass completes, across restarts.
+    /// Every caller waits until the mark is durable.
     pub(crate) async fn report_lock_loss(&self, reason: &'static str) -> Result<(), Refusal> {
         let is_new = self.catch_up.send_if_modified(|status| {
             let is_new = !status.has_lost_locks;
             if is_new {
                 *status = CatchUpStatus {
                     loss_count: status.loss_count + 1,
+                    is_loss_marked: false,
                     ..CatchUpStatus::new(true)
                 };
             }
@@ -67,8 +80,14 @@ impl Validator {
                 reason,
                 "locks were lost; not voting until a full pass completes"
             );
+        }
+        let reported = *self.catch_up.borrow();
+        if reported.has_lost_locks && !reported.is_loss_marked {
             self.run_on_store(JobClass::Commit, |store| store.mark_lock_loss(reason))
                 .await?;
+            self.catch_up.send_modify(|status| {
+                status.is_loss_marked |= status.loss_count == reported.loss_count;
+            });
         }
         Ok(())
     }
@@ -126,16 +145,22 @@ impl Validator {
                     for peer in self.shuffle_peers() {
                         let is_needed = is_full_pass || !(can_vote || rules.has_answered(peer));
                         if is_needed && queried_peers.insert(peer) {
+                            let is_probe = can_vote && !rules.has_answered_full_pass(peer);
+                            let after = is_probe.then_some(LAST_APP_ID);
                             let merge_lock = &merge_lock;
                             queries.push(async move {
                                 sleep_until(send_at).await;
-                                (round, peer, self.merge_peer_state(peer, merge_lock).await)
+                                (round, peer, self.merge_peer_state(peer, after, merge_lock).await)
                             });
                             send_at += spacing;
                         }
                     }
                     next_round_at = if is_full_pass {
-                        round_pause = MAX_FULL_PASS_ROUND_PAUSE.min(2 * round_pause);
+                        round_pause = (2 * round_pause).min(if can_vote {
+                            MAX_BACKGROUND_ROUND_PAUSE
+                        } else {
+                            MAX_FULL_PASS_ROUND_PAUSE
+                        });
                         send_at + round_pause
                     } else if can_vote {
                         full_pass_at
@@ -173,20 +198,20 @@ impl Validator {
         });
     }
 
-    /// Merges the peer's whole answer durably, and returns the boot id that it came from.
+    /// Merges the peer's apps after `after` durably, and returns the boot id that they came from.
     pub(crate) async fn merge_peer_state(
         &self,
         peer: ValidatorIndex,
+        mut after: Option<AppId>,
         merge_lock: &Mutex<()>,
     ) -> Result<BootId, PeerError> {
-        let mut after = None;
         let mut first_boot_id = None;
         loop {
             let Response::Apps(page) = self.call_peer(peer, &Request::CatchUp { after }).await?
             else {
                 return Err(PeerError::UnexpectedResponse);
             };
-            let apps = page.apps.0;
+            let mut apps = page.apps.0;
             let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
             let is_ascending = [after]
                 .into_iter()
@@ -196,15 +221,39 @@ impl Validator {
                 return Err(PeerError::UnexpectedResponse);
             }
             after = app_ids().next_back().flatten();
-            {
+            let is_last_page = apps.len() < MAX_LIST_LENGTH;
+            self.remove_known_apps(&mut apps);
+            for _ in 0..MAX_MERGE_DELAY_STEP_COUNT {
+                if apps.is_empty() || !self.can_vote() {
+                    break;
+                }
+                sleep(MERGE_DELAY_STEP).await;
+                self.remove_known_apps(&mut apps);
+            }
+            if !apps.is_empty() {
                 let _guard = merge_lock.lock().await;
                 self.merge_apps(&apps).await?;
             }
-            if apps.len() < MAX_LIST_LENGTH {
+            if is_last_page {
                 self.log.write(&[]).await?;
                 return Ok(page.boot_id);
             }
         }
+    }
+
+    fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>) {
+        let own_apps = self.log.lock_apps();
+        apps.retain(|(app_id, state)| {
+            own_apps.get(app_id).is_none_or(|own| {
+                state
+                    .head
+                    .as_ref()
+                    .is_some_and(|head| own.is_new_head(head))
+                    || !list_new_records(own, state).is_empty()
+            })
+        });
+        drop(own_apps);
+        apps.shrink_to_fit();
     }
 
     /// Verifies and adopts whatever `apps` adds to this validator's state.
@@ -224,26 +273,17 @@ impl Validator {
         {
             let own_apps = self.log.lock_apps();
             for (app_id, state) in apps {
-                let own = own_apps.get_state(*app_id);
-                let grant = state.grant.as_ref().filter(|grant| own.is_new_grant(grant));
-                let locks = state
-                    .locks
-                    .iter()
-                    .filter(|lock| own.is_new_lock(&lock.header));
-                let equivocation = state.equivocation.filter(|_| own.equivocation.is_none());
-                let first_index = records.len();
-                records.extend(grant.cloned().map(Record::Grant));
-                records.extend(locks.copied().map(Record::Lock));
-                records.extend(equivocation.map(Record::Equivocation));
+                let added = list_new_records(own_apps.get_state(*app_id), state);
                 // Only admitted apps count, which bounds the length of an answer.
-                let is_admitted = own_apps.contains_key(app_id) || grant.is_some();
+                let is_admitted = own_apps.contains_key(app_id) || state.grant.is_some();
                 if !is_admitted
-                    || records[first_index..]
+                    || added
                         .iter()
                         .any(|record| record.state_app_id() != Some(*app_id))
                 {
                     return Err(PeerError::UnexpectedResponse);
                 }
+                records.extend(added);
             }
         }
         if records.is_empty() {
@@ -268,4 +308,21 @@ impl Validator {
         self.log.append(&mut self.log.lock_apps(), &records)?;
         Ok(())
     }
+}
+
+/// The unverified grant, locks and equivocation proof that `reported` adds to `own`.
+fn list_new_records(own: &AppState, reported: &AppState) -> Vec<Record> {
+    let grant = reported
+        .grant
+        .iter()
+        .filter(|grant| own.is_new_grant(grant));
+    let locks = reported
+        .locks
+        .iter()
+        .filter(|lock| own.is_new_lock(&lock.header));
+    let equivocation = reported.equivocation.filter(|_| own.equivocation.is_none());
+    (grant.cloned().map(Record::Grant))
+        .chain(locks.copied().map(Record::Lock))
+        .chain(equivocation.map(Record::Equivocation))
+        .collect()
 }

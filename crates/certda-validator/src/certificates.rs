@@ -8,8 +8,8 @@ use crate::admission::{AppAccount, wait_out};
 use crate::batch_pacing::BatchPacing;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, BatchItem, Certificate, CertificateError, Record, Refusal, StateHeader, Verified,
-    verify_all_certificates, verify_certificates,
+    AppId, BatchItem, Certificate, CertificateError, CertificateKey, Record, Refusal, StateHeader,
+    Verified, verify_all_certificates, verify_certificates,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -91,6 +91,28 @@ impl Validator {
             let _turn = account.order.lock().await;
             self.verify_urgently(account, certificate).await?;
         }
+        self.log.write(&[]).await
+    }
+
+    /// Like [`Self::accept_certificate`] for a peer, which has no quota on the disk. So a
+    /// certificate that adds nothing is neither verified nor stored.
+    pub(crate) async fn accept_peer_certificate(
+        &self,
+        certificate: Certificate,
+    ) -> Result<(), Refusal> {
+        let key = CertificateKey::from_certificate(&certificate);
+        let app_id = certificate.subject.app_id();
+        let is_new_head = (self.log.lock_apps().get_state(app_id)).is_new_head(&certificate);
+        let is_expired =
+            (self.network.parameters()).is_expired(key.timestamp, self.environment.now());
+        let is_stored = self.run_on_store(JobClass::Read, move |store| {
+            store.contains_certificate(&key)
+        });
+        if (is_stored.await? || is_expired) && !is_new_head {
+            return Ok(());
+        }
+        self.import_certificates(JobClass::Background, vec![certificate])
+            .await?;
         self.log.write(&[]).await
     }
 

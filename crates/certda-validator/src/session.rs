@@ -8,7 +8,7 @@ use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
     ValidatorIndex,
 };
-use certda_net::{JobClass, Permit, Service, Session};
+use certda_net::{Permit, Service, Session};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -174,10 +174,7 @@ impl ValidatorSession {
                     // Honest peers submit only invalid encodings, and a replay costs a pairing too.
                     validator.admission.charge_peer_penalty(peer);
                     let _turn = self.repair_order.lock().await;
-                    validator
-                        .import_certificates(JobClass::Background, vec![certificate])
-                        .await?;
-                    validator.log.write(&[]).await?;
+                    validator.accept_peer_certificate(certificate).await?;
                 } else {
                     let account = self.get_account(certificate.subject.app_id()).await?;
                     if is_one_way {

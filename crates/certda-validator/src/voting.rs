@@ -14,6 +14,14 @@ use tokio::time::Instant;
 /// Larger fragments are hashed off the async threads.
 const MAX_INLINE_FRAGMENT_BYTES: usize = 256 << 10;
 
+/// The record that keeps this validator's fragment.
+struct PreparedPromise {
+    record: Record,
+    /// Set if the proposal was outside the vote window, so that `record` has another timestamp and
+    /// cannot back the vote.
+    window_refusal: Option<Refusal>,
+}
+
 impl Validator {
     pub(crate) async fn handle_proposal(
         self: &Arc<Self>,
@@ -41,8 +49,8 @@ impl Validator {
                 Some(signed_header.verify(self.network.id())?)
             }
         };
-        let fragment_record = self
-            .prepare_fragment_record(account, &subject, timestamp, fragment)
+        let promise = self
+            .prepare_promise(account, &subject, timestamp, fragment)
             .await?;
         if let ProposalBody::State {
             signed_header,
@@ -52,7 +60,7 @@ impl Validator {
             self.learn_predecessor(account, &signed_header.header, predecessor)
                 .await?;
         }
-        let position = self.decide(account, signed_header.as_ref(), timestamp, fragment_record)?;
+        let position = self.decide(account, signed_header.as_ref(), timestamp, promise)?;
         drop(turn);
 
         let vote = self
@@ -99,8 +107,8 @@ impl Validator {
         fragment: Option<Fragment>,
     ) -> Result<(), Refusal> {
         if fragment.is_some() {
-            let record = self
-                .prepare_fragment_record(account, subject, timestamp, fragment)
+            let PreparedPromise { record, .. } = self
+                .prepare_promise(account, subject, timestamp, fragment)
                 .await?;
             let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
             drop(self.log.sync(position));
@@ -129,28 +137,27 @@ impl Validator {
     }
 
     /// Returns the record that keeps this validator's fragment for the retention from `timestamp`.
-    async fn prepare_fragment_record(
+    async fn prepare_promise(
         &self,
         account: &AppAccount,
         subject: &Subject,
         timestamp: Timestamp,
         fragment: Option<Fragment>,
-    ) -> Result<Record, Refusal> {
+    ) -> Result<PreparedPromise, Refusal> {
         let blob_id = subject.blob_id();
         let now = self.environment.now();
         // An upload that outlasted the window is kept, so that its retry needs no fragment (S4).
-        let timestamp = check_vote_window(self.network.parameters(), timestamp, now)
-            .map_or(now, |()| timestamp);
+        let window_refusal = check_vote_window(self.network.parameters(), timestamp, now).err();
+        let timestamp = window_refusal.as_ref().map_or(timestamp, |_| now);
         let is_extendable =
             |stored: &FragmentInfo| self.store.can_extend_promise(stored, timestamp);
-        let promise = Record::Promise { blob_id, timestamp };
         let (header, record) = match (
             self.store
                 .get_recent_fragment(blob_id)
                 .filter(is_extendable),
             fragment,
         ) {
-            (Some(stored), _) => (stored.header, promise),
+            (Some(stored), _) => (stored.header, Record::Promise { blob_id, timestamp }),
             (None, Some(fragment)) => {
                 let fragment = self
                     .verify_own_fragment(blob_id, fragment)
@@ -165,28 +172,24 @@ impl Validator {
                 )
             }
             (None, None) => {
-                let stored =
-                    self.run_on_store(JobClass::Read, move |store| store.read_fragment(blob_id));
-                let (fragment, stored) =
-                    stored.await?.ok_or(Refusal::MissingFragment { blob_id })?;
+                let renewal = self.run_on_store(JobClass::Read, move |store| {
+                    store.create_renewal(blob_id, timestamp)
+                });
+                let (record, header) =
+                    renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?;
                 // The fragment was read, and may be copied forward, so it costs what an upload does.
-                account.charge_bytes(stored.header.size);
-                let record = if is_extendable(&stored) {
-                    promise
-                } else {
-                    Record::Fragment {
-                        fragment,
-                        timestamp,
-                    }
-                };
-                (stored.header, record)
+                account.charge_bytes(header.size);
+                (header, record)
             }
         };
         if header.app_id != subject.app_id() {
             let cause = format!("blob {blob_id} belongs to app {}", header.app_id);
             return Err(Refusal::InvalidFragment { cause });
         }
-        Ok(record)
+        Ok(PreparedPromise {
+            record,
+            window_refusal,
+        })
     }
 
     /// Checks that `fragment` is the one that this validator stores for `blob_id`.
@@ -225,10 +228,10 @@ impl Validator {
         account: &AppAccount,
         signed_header: Option<&Verified<SignedHeader>>,
         timestamp: Timestamp,
-        fragment_record: Record,
+        promise: PreparedPromise,
     ) -> Result<LogPosition, Refusal> {
         let parameters = self.network.parameters();
-        let mut records = vec![fragment_record];
+        let mut records = vec![promise.record];
         let mut apps = self.log.lock_apps();
         if apps.get_state(account.app_id).grant.is_none() {
             // Peers adopt a lock only from an app that they can see was admitted.
@@ -236,8 +239,9 @@ impl Validator {
         }
         // Read under the guard, so that no catch-up answer falls between the check and the lock.
         let now = self.environment.now();
+        let first_check = promise.window_refusal.map_or(Ok(()), Err);
         let decision = self.check_can_vote().and_then(|()| match signed_header {
-            None => check_vote_window(parameters, timestamp, now),
+            None => first_check.and(check_vote_window(parameters, timestamp, now)),
             Some(signed_header) => {
                 let state = apps.get_state(signed_header.header.app_id);
                 if let Some(proof) = state.find_equivocation(signed_header) {
@@ -245,6 +249,7 @@ impl Validator {
                     self.metrics.equivocations.inc();
                     records.push(Record::Equivocation(proof));
                 }
+                first_check?;
                 records.extend(state.handle_proposal(signed_header, parameters, now)?.lock);
                 Ok(())
             }

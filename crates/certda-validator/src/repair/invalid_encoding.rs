@@ -13,6 +13,7 @@ use certda_core::{
     check_vote_window,
 };
 use certda_net::JobClass;
+use certda_store::Store;
 use futures::stream::StreamExt;
 use std::time::Duration;
 
@@ -95,26 +96,24 @@ impl Validator {
             (None, None) => {}
         }
         let (subject, fragment) = self.encode_proof(proof).await?;
+        // The proposer can withhold the certificate and ask again, which must not store a copy.
+        let renew = move |store: &Store| store.create_renewal(subject.stored_blob_id(), timestamp);
+        let renewal = self.run_on_store(JobClass::Read, renew).await?;
         check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
-        // Each validator received the whole proof, which is `k` times its usual share of a blob.
-        let traffic = fragment
-            .header
-            .size
-            .saturating_mul(self.network.thresholds().data_fragment_count() as u64);
-        if self
-            .store
-            .get_recent_fragment(subject.stored_blob_id())
-            .is_none()
-        {
+        if renewal.is_none() {
+            // Each validator received the whole proof, which is `k` times its usual share of a blob.
+            let fragment_count = self.network.thresholds().data_fragment_count() as u64;
+            let traffic = fragment.header.size.saturating_mul(fragment_count);
             self.admission.charge_repair(subject.app_id(), traffic);
         }
-        let position = self.log.append(
-            &mut self.log.lock_apps(),
-            &[Record::Fragment {
+        let record = renewal.map_or(
+            Record::Fragment {
                 fragment,
                 timestamp,
-            }],
-        )?;
+            },
+            |(record, _)| record,
+        );
+        let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
         self.sign_after_sync(position, &subject, timestamp, None)
             .await
             .map(Response::Vote)

@@ -114,25 +114,17 @@ impl Validator {
         &self,
         mut renewals: Vec<(BlobId, Timestamp)>,
     ) -> Result<(), Refusal> {
+        let codec = self.network.codec();
         while !renewals.is_empty() {
             let create_records = move |store: &Store| {
                 let (mut records, mut byte_count) = (Vec::new(), 0);
                 while let Some((blob_id, timestamp)) =
                     renewals.pop_if(|_| byte_count < MAX_RENEWAL_BYTES)
                 {
-                    let Some((fragment, stored)) = store.read_fragment(blob_id)? else {
-                        continue;
-                    };
-                    byte_count += fragment.data.len();
-                    let is_extendable = store.can_extend_promise(&stored, timestamp);
-                    records.push(if is_extendable {
-                        Record::Promise { blob_id, timestamp }
-                    } else {
-                        Record::Fragment {
-                            fragment,
-                            timestamp,
-                        }
-                    });
+                    if let Some((record, header)) = store.create_renewal(blob_id, timestamp)? {
+                        byte_count += codec.compute_fragment_length(header.size);
+                        records.push(record);
+                    }
                 }
                 Ok((records, renewals))
             };

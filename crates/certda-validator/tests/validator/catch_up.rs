@@ -1,0 +1,78 @@
+//! Signs of lost locks (S10), and the background full pass (S9).
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_net::{Environment, JobClass};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const FULL_PASS_DELAY: Duration = Duration::from_secs(40);
+
+#[tokio::test(start_paused = true)]
+async fn no_certificate_hides_a_lost_vote_before_the_mark_is_saved() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let header = fixture.connect_app(1).await.create_first_header();
+    let certificate = fixture.certify(Subject::State(header), [0, 1, 2]);
+    fixture.host.hold_jobs(JobClass::Commit);
+    for peer in [1, 2] {
+        let request = Request::SubmitCertificate(certificate.clone());
+        send_request(&fixture.connect_peer(peer).await, request).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    let read_head = async || {
+        let request = Request::ListApps { after: None };
+        match call(&fixture.open_anonymous_session(), request).await {
+            Response::Apps(page) => page.apps.0[0].1.head.clone(),
+            response => panic!("{response:?}"),
+        }
+    };
+    assert_eq!(read_head().await, None);
+
+    fixture.host.release_jobs();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(read_head().await, Some(certificate));
+    assert!(fixture.open_disk_copy().lock_loss.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_background_pass_asks_for_boot_ids_first_and_then_adopts_a_lock() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    let (header, now) = (app.create_first_header(), fixture.host.now());
+    let locks = vec![SignedHeader::sign(
+        &app.key,
+        fixture.network.id(),
+        header,
+        now,
+    )];
+    let state = AppState {
+        locks: locks.clone(),
+        ..AppState::default()
+    };
+    fixture.host.peer_apps.lock().insert(header.app_id, state);
+    fixture.host.answer_lengths.lock().clear();
+    sleep(2 * FULL_PASS_DELAY).await;
+    assert_eq!(fixture.host.answer_lengths.lock()[..6], [0, 0, 0, 1, 1, 1]);
+    assert_eq!(fixture.open_disk_copy().apps[&header.app_id].locks, locks);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_background_pass_verifies_no_head_that_its_app_is_about_to_submit() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    let header = app.create_first_header();
+    let certificate = fixture.certify(Subject::State(header), [1, 2, 3]);
+    let state = AppState {
+        head: Some(certificate.clone()),
+        ..AppState::default()
+    };
+    fixture.host.peer_apps.lock().insert(header.app_id, state);
+    fixture.host.take_job_starts(JobClass::Compute);
+    while !fixture.host.answer_lengths.lock().contains(&1) {
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert_eq!(fixture.host.take_job_starts(JobClass::Compute), []);
+    call(&app.session, Request::SubmitCertificate(certificate)).await;
+    sleep(FULL_PASS_DELAY).await;
+    assert_eq!(fixture.host.take_job_starts(JobClass::Compute).len(), 1);
+}

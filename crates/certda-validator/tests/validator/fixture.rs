@@ -1,0 +1,239 @@
+//! Validator 0 of 4, its host, and signed messages for it.
+
+use certda_core::testing::{create_admin_key, create_network, create_validator_keys};
+use certda_core::*;
+use certda_net::{CallError, Environment, JobClass, Service, Session, Transport};
+use certda_store::{MemoryDisk, OpenedStore, Store};
+use certda_validator::{Limits, Validator, ValidatorSetup};
+use futures::future::{BoxFuture, FutureExt, pending, ready};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+pub const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+const START: Timestamp = Timestamp(1_800_000_000_000);
+const BINDING: ChannelBinding = [0; 32];
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// The validator's environment and peers. The peers answer catch-up queries and nothing else.
+pub struct Host {
+    started_at: Instant,
+    held_jobs: Mutex<Option<(JobClass, Vec<Job>)>>,
+    pub job_starts: Mutex<Vec<(JobClass, Instant)>>,
+    pub peer_apps: Mutex<BTreeMap<AppId, AppState>>,
+    /// The number of apps in each answer so far.
+    pub answer_lengths: Mutex<Vec<usize>>,
+}
+
+impl Host {
+    /// Queues new jobs of `class` until [`Self::release_jobs`].
+    pub fn hold_jobs(&self, class: JobClass) {
+        *self.held_jobs.lock() = Some((class, Vec::new()));
+    }
+
+    pub fn release_jobs(&self) {
+        let (_, jobs) = self.held_jobs.lock().take().unwrap();
+        jobs.into_iter().for_each(|job| job());
+    }
+
+    /// The start times of the jobs of `class` since the last call.
+    pub fn take_job_starts(&self, class: JobClass) -> Vec<Instant> {
+        let starts = std::mem::take(&mut *self.job_starts.lock()).into_iter();
+        starts
+            .filter(|start| start.0 == class)
+            .map(|start| start.1)
+            .collect()
+    }
+}
+
+impl Environment for Host {
+    fn now(&self) -> Timestamp {
+        START + self.started_at.elapsed()
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        [1; 32]
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_job(&self, class: JobClass, job: Job) {
+        self.job_starts.lock().push((class, Instant::now()));
+        if let Some((_, jobs)) = (self.held_jobs.lock().as_mut()).filter(|held| held.0 == class) {
+            return jobs.push(job);
+        }
+        job();
+    }
+}
+
+impl Transport for Host {
+    fn add_credential(&self, _: Credential) {}
+
+    fn call(
+        &self,
+        _: ValidatorIndex,
+        request: &Request,
+    ) -> BoxFuture<'static, Result<Response, CallError>> {
+        let Request::CatchUp { after } = request else {
+            return pending().boxed();
+        };
+        let apps = self.peer_apps.lock().clone().into_iter();
+        let apps = Vec::from_iter(apps.filter(|(app_id, _)| Some(*app_id) > *after));
+        self.answer_lengths.lock().push(apps.len());
+        let (boot_id, apps) = (BootId::ZERO, List(apps));
+        ready(Ok(Response::Apps(AppsPage { boot_id, apps }))).boxed()
+    }
+
+    fn notify(&self, _: ValidatorIndex, _: &Request) {}
+
+    fn received_bytes(&self) -> u64 {
+        0
+    }
+}
+
+pub struct Fixture {
+    pub network: Arc<Network>,
+    pub host: Arc<Host>,
+    pub validator: Arc<Validator>,
+    disk: MemoryDisk,
+}
+
+impl Fixture {
+    /// Returns once the validator votes.
+    pub async fn start(parameters: Parameters) -> Self {
+        let (network, disk) = (create_network(4, parameters), MemoryDisk::new());
+        Store::initialize(&disk, &network, VALIDATOR).unwrap();
+        let host = Arc::new(Host {
+            started_at: Instant::now(),
+            held_jobs: Mutex::default(),
+            job_starts: Mutex::default(),
+            peer_apps: Mutex::default(),
+            answer_lengths: Mutex::default(),
+        });
+        let validator = Validator::start(ValidatorSetup {
+            network: network.clone(),
+            keys: create_validator_keys(0),
+            disk: Arc::new(disk.clone()),
+            transport: host.clone(),
+            environment: host.clone(),
+            limits: Limits::default(),
+            recover: false,
+        });
+        sleep(Duration::from_millis(100)).await;
+        Self {
+            network,
+            host,
+            validator: validator.unwrap(),
+            disk,
+        }
+    }
+
+    /// What a start would find if the process were killed now.
+    pub fn open_disk_copy(&self) -> OpenedStore {
+        let disk = self.disk.duplicate();
+        Store::open(Arc::new(disk), self.network.clone(), VALIDATOR).unwrap()
+    }
+
+    pub fn open_anonymous_session(&self) -> Arc<dyn Session> {
+        (self.validator.clone()).open_session(Ipv4Addr::LOCALHOST.into(), BINDING)
+    }
+
+    async fn open_session(&self, principal: Principal, key: Ed25519SecretKey) -> Arc<dyn Session> {
+        let authentication =
+            Credential { principal, key }.authenticate(self.network.id(), &BINDING);
+        let session = self.open_anonymous_session();
+        let response = call(&session, Request::Authenticate(authentication)).await;
+        assert_eq!(response, Response::Done);
+        session
+    }
+
+    pub async fn connect_peer(&self, peer: u8) -> Arc<dyn Session> {
+        let principal = Principal::Validator(ValidatorIndex(peer.into()));
+        self.open_session(principal, create_validator_keys(peer).identity_key)
+            .await
+    }
+
+    pub async fn connect_app(&self, seed: u8) -> App {
+        let (key, network_id) = (Ed25519SecretKey::from_seed([seed; 32]), self.network.id());
+        let (label, quota) = (String::new(), Quota::default());
+        let grant = AppGrant::sign(
+            &create_admin_key(),
+            network_id,
+            key.app_id(),
+            label,
+            0,
+            quota,
+        );
+        App {
+            session: self.open_session(Principal::App(grant), key.clone()).await,
+            network: self.network.clone(),
+            key,
+        }
+    }
+
+    pub fn certify(&self, subject: Subject, signers: [u8; 3]) -> Certificate {
+        let timestamp = self.host.now();
+        let message = VoteMessage::new(self.network.id(), &subject, timestamp);
+        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        for signer in signers {
+            let vote = message.sign(&create_validator_keys(signer).vote_key);
+            aggregator.add_vote(ValidatorIndex(signer.into()), &vote);
+        }
+        aggregator.build_certificate().unwrap().into_inner()
+    }
+}
+
+pub struct App {
+    pub key: Ed25519SecretKey,
+    pub session: Arc<dyn Session>,
+    network: Arc<Network>,
+}
+
+impl App {
+    pub fn encode_blob(&self, size: usize) -> EncodedBlob {
+        let codec = self.network.codec();
+        codec
+            .encode_blob(self.key.app_id(), vec![7; size].into())
+            .unwrap()
+    }
+
+    pub fn create_first_header(&self) -> StateHeader {
+        StateHeader::new_successor(self.key.app_id(), None, BlobId::ZERO, StateRoot::ZERO)
+    }
+
+    pub async fn propose_fragment(
+        &self,
+        fragment: Fragment,
+        timestamp: Timestamp,
+    ) -> JoinHandle<Response> {
+        let body = ProposalBody::Blob {
+            app_id: self.key.app_id(),
+            blob_id: self.network.codec().compute_blob_id(&fragment.header),
+            timestamp,
+        };
+        let fragment = Some(fragment);
+        send_request(&self.session, Request::Propose(Proposal { body, fragment })).await
+    }
+}
+
+/// Returns once the frame is admitted.
+pub async fn send_request(session: &Arc<dyn Session>, request: Request) -> JoinHandle<Response> {
+    let admission = session.clone().admit_frame(encode(&request).len());
+    let permit = admission.await.unwrap();
+    let response = session.clone().handle_request(request, false);
+    tokio::spawn(async move {
+        let _permit = permit;
+        response.await
+    })
+}
+
+pub async fn call(session: &Arc<dyn Session>, request: Request) -> Response {
+    send_request(session, request).await.await.unwrap()
+}

@@ -1,0 +1,9 @@
+//! One validator in virtual time, with scripted peers and jobs that a test can hold back.
+#![allow(clippy::unwrap_used, reason = "a test's helper fails by panicking")]
+
+mod catch_up;
+mod commit_pacing;
+mod fixture;
+mod repetition;
+mod slow_disk;
+mod voting;

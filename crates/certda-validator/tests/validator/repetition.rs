@@ -1,0 +1,112 @@
+//! A peer that repeats a request must not fill the disk.
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_net::{Environment, Session};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const REPETITION_COUNT: u64 = 100;
+
+async fn measure_log_bytes(fixture: &Fixture) -> u64 {
+    sleep(Duration::from_secs(2)).await;
+    fixture.validator.get_status().stored_bytes
+}
+
+/// Returns the bytes that each repetition after the first adds.
+async fn repeat_request(
+    fixture: &Fixture,
+    session: &Arc<dyn Session>,
+    create_request: impl Fn() -> Request,
+) -> u64 {
+    let mut initial_bytes = None;
+    for _ in 0..=REPETITION_COUNT {
+        let response = call(session, create_request()).await;
+        assert!(
+            matches!(response, Response::Done | Response::Vote(_)),
+            "{response:?}"
+        );
+        initial_bytes.get_or_insert(measure_log_bytes(fixture).await);
+    }
+    (measure_log_bytes(fixture).await - initial_bytes.unwrap()) / REPETITION_COUNT
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_known_certificate_is_not_stored_again() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let header = fixture.connect_app(1).await.create_first_header();
+    let request = Request::SubmitCertificate(fixture.certify(Subject::State(header), [1, 2, 3]));
+    let session = fixture.connect_peer(1).await;
+    let added_bytes = repeat_request(&fixture, &session, || request.clone()).await;
+    assert!(added_bytes < 20, "{added_bytes}");
+    let apps = fixture.open_disk_copy().apps;
+    assert_eq!(apps[&header.app_id].head_header(), Some(&header));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_certificate_is_stored_only_as_a_new_head() {
+    let retention = Duration::from_secs(60);
+    let parameters = Parameters {
+        retention: Some(retention),
+        ..Parameters::default()
+    };
+    let fixture = Fixture::start(parameters).await;
+    let header = fixture.connect_app(1).await.create_first_header();
+    let request = Request::SubmitCertificate(fixture.certify(Subject::State(header), [1, 2, 3]));
+    sleep(2 * retention).await;
+    let session = fixture.connect_peer(1).await;
+    let recent = Subject::Blob {
+        app_id: header.app_id,
+        blob_id: BlobId::ZERO,
+    };
+    call(
+        &session,
+        Request::SubmitCertificate(fixture.certify(recent, [1, 2, 3])),
+    )
+    .await;
+    assert_eq!(call(&session, request.clone()).await, Response::Done);
+    let apps = fixture.open_disk_copy().apps;
+    assert_eq!(apps[&header.app_id].head_header(), Some(&header));
+
+    sleep(Duration::from_secs(2)).await;
+    fixture.host.take_job_starts(certda_net::JobClass::Commit);
+    assert_eq!(call(&session, request).await, Response::Done);
+    assert_eq!(
+        fixture.host.take_job_starts(certda_net::JobClass::Commit),
+        []
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
+    let data = (0..4)
+        .map(|index| vec![index * index + 1; 4096].into())
+        .collect();
+    let fragments = codec
+        .commit_fragments(app.key.app_id(), 8192, data)
+        .unwrap();
+    let blob_id = codec.compute_blob_id(&fragments[0].header);
+    let own_index = codec.assign_fragment(blob_id, VALIDATOR);
+    let own_fragment = fragments[usize::from(own_index.0)].clone();
+    let vote = app.propose_fragment(own_fragment, fixture.host.now()).await;
+    assert!(matches!(vote.await.unwrap(), Response::Vote(_)));
+
+    let create_request = || Request::ProposeInvalidEncoding {
+        proof: InvalidEncodingProof {
+            fragments: fragments[..2].to_vec(),
+        },
+        timestamp: fixture.host.now(),
+    };
+    let added_bytes =
+        repeat_request(&fixture, &fixture.connect_peer(1).await, create_request).await;
+    assert!(added_bytes < 100, "{added_bytes}");
+    let uncertified = fixture
+        .open_disk_copy()
+        .store
+        .list_uncertified(0, 9)
+        .unwrap();
+    assert!(uncertified[1].timestamp > fixture.host.now() - Duration::from_secs(5));
+}
