@@ -9,7 +9,7 @@ const MAX_CHECKED_ITEM_COUNT: usize = 4;
 pub fn check_input(input: &[u8]) {
     match decode_canonical(input) {
         Some(Response::Refused(refusal)) => drop((refusal.to_string(), refusal.reason_code())),
-        Some(Response::Vote(vote)) => {
+        Some(Response::Vote { vote, .. }) => {
             let subject = FIXTURE.blob_certificate.subject;
             let mut aggregator = VoteAggregator::new(FIXTURE.network.clone(), subject, START);
             for validator in FIXTURE.network.thresholds().validator_indexes() {
@@ -101,7 +101,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Response::Refused(Refusal::SequenceCertified {
             head: Box::new(block.certificate.clone()),
         }),
-        Response::Vote(VoteMessage::new(FIXTURE.network.id(), &subject, START).sign(&vote_key)),
+        Response::from_vote(VoteMessage::new(FIXTURE.network.id(), &subject, START).sign(&vote_key)),
         Response::Fragments(List(vec![
             FragmentAnswer::Found(block.blob.get_fragment(VALIDATOR)),
             FragmentAnswer::InvalidEncoding(FIXTURE.invalid_encoding_certificate.clone()),

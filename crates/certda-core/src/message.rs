@@ -92,7 +92,12 @@ pub enum Request {
 pub enum Response {
     Done,
     Refused(Refusal),
-    Vote(Vote),
+    Vote {
+        vote: Vote,
+        /// Many apps' proposals are waiting for certificate checks, which are several times cheaper
+        /// if the writers wait for all votes and so submit equal signer bitmaps.
+        is_congested: bool,
+    },
     Fragments(List<FragmentAnswer>),
     States(Box<StatesAnswer>),
     Apps(AppsPage),
@@ -109,6 +114,14 @@ pub enum Response {
     Repaired {
         attempted_count: u16,
     },
+}
+
+impl Response {
+    /// A vote that reports no congestion.
+    pub fn from_vote(vote: Vote) -> Self {
+        let is_congested = false;
+        Self::Vote { vote, is_congested }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -17,13 +17,20 @@ const INTERVAL_PER_APP: Duration = Duration::from_micros(500);
 const DUTY_CYCLE_DIVISOR: u32 = 4;
 /// Short enough that an app with a block a second drains its backlog.
 const MAX_INTERVAL: Duration = Duration::from_millis(150);
+/// With fewer apps behind, a batch is too short to gain from equal signer bitmaps.
+const CONGESTED_APP_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct BatchPacing {
     last_needed_at: BTreeMap<AppId, Instant>,
+    congested_until: Option<Instant>,
 }
 
 impl BatchPacing {
+    pub fn is_congested(&self) -> bool {
+        (self.congested_until).is_some_and(|until| Instant::now() < until)
+    }
+
     /// Records a batch that has just ended, and returns the time from its start to the next one's.
     pub fn compute_interval(
         &mut self,
@@ -35,6 +42,9 @@ impl BatchPacing {
             .retain(|_, needed_at| now - *needed_at < BACKLOG_MEMORY);
         self.last_needed_at
             .extend(app_ids.into_iter().map(|app_id| (app_id, now)));
+        if self.last_needed_at.len() >= CONGESTED_APP_COUNT {
+            self.congested_until = Some(now + BACKLOG_MEMORY);
+        }
         match u32::try_from(self.last_needed_at.len()).unwrap_or(u32::MAX) {
             0 | 1 => Duration::ZERO,
             app_count => (INTERVAL_PER_APP * app_count)
@@ -60,6 +70,7 @@ mod tests {
             pacing.compute_interval(create_apps(2), duration),
             4 * duration
         );
+        assert!(!pacing.is_congested());
         assert_eq!(
             pacing.compute_interval(create_apps(200), duration),
             100 * duration
@@ -68,7 +79,9 @@ mod tests {
             pacing.compute_interval(create_apps(1), 100 * duration),
             MAX_INTERVAL
         );
+        assert!(pacing.is_congested());
         tokio::time::advance(BACKLOG_MEMORY).await;
+        assert!(!pacing.is_congested());
         assert_eq!(
             pacing.compute_interval(create_apps(1), duration),
             Duration::ZERO

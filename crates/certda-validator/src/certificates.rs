@@ -40,6 +40,13 @@ pub(crate) struct CertificateQueue {
     /// At most one for each app and peer, because each waits for its result under its order lock.
     urgent: Mutex<Vec<(BatchItem, oneshot::Sender<VerificationResult>)>>,
     has_urgent: Notify,
+    pacing: Mutex<BatchPacing>,
+}
+
+impl CertificateQueue {
+    pub fn is_congested(&self) -> bool {
+        self.pacing.lock().is_congested()
+    }
 }
 
 struct Submissions {
@@ -197,7 +204,6 @@ impl Validator {
     }
 
     pub(crate) async fn run_urgent_verification(self: Arc<Self>) {
-        let mut pacing = BatchPacing::default();
         loop {
             self.certificates.has_urgent.notified().await;
             let started_at = Instant::now();
@@ -212,12 +218,8 @@ impl Validator {
             }
             if !app_ids.is_empty() {
                 let duration = started_at.elapsed();
-                wait_out(
-                    pacing
-                        .compute_interval(app_ids, duration)
-                        .saturating_sub(duration),
-                )
-                .await;
+                let interval = (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
+                wait_out(interval.saturating_sub(duration)).await;
             }
         }
     }

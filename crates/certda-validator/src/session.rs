@@ -163,10 +163,9 @@ impl ValidatorSession {
             }
             Request::Propose(proposal) => {
                 let account = self.get_account(proposal.body.subject().app_id()).await?;
-                validator
-                    .handle_proposal(&account, proposal)
-                    .await
-                    .map(Response::Vote)
+                let vote = validator.handle_proposal(&account, proposal).await?;
+                let is_congested = validator.certificates.is_congested();
+                Ok(Response::Vote { vote, is_congested })
             }
             Request::SubmitCertificate(certificate) => {
                 let peer = self.state.lock().peer;

@@ -35,6 +35,8 @@ pub(super) struct Observations {
     pub silent_validators: BTreeSet<ValidatorIndex>,
     /// How long the last proposal took to reach its quorum.
     pub quorum_latency: Duration,
+    /// The validators were short of CPU for the last proposal.
+    pub is_congested: bool,
     pub clock_offset: ClockOffset,
 }
 

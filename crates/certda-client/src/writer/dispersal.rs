@@ -7,7 +7,7 @@
 use super::WriteError;
 use super::clock_offset::ClockOffset;
 use super::context::Context;
-use super::submission::{compute_grace_period, start_submission};
+use super::submission::{CONGESTED_QUORUM_LATENCY, compute_grace_period, start_submission};
 use super::vote_request::{Attachments, FIRST_BACKOFF, MAX_BACKOFF, VoteRequest};
 use certda_core::{
     Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response, SignedHeader,
@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -58,6 +58,7 @@ pub(super) struct Round {
     suspect_check_at: Option<Instant>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
     clock_reports: BTreeMap<ValidatorIndex, ClockOffset>,
+    congested_validators: BTreeSet<ValidatorIndex>,
 }
 
 impl Round {
@@ -88,6 +89,7 @@ impl Round {
             suspect_check_at: None,
             answers: FuturesUnordered::new(),
             clock_reports: BTreeMap::new(),
+            congested_validators: BTreeSet::new(),
         }
     }
 }
@@ -101,13 +103,13 @@ impl Dispersal {
         upload: Upload,
         predecessor: Option<Certificate>,
     ) -> Self {
-        let holders = (predecessor.as_ref())
+        let submitted = (predecessor.as_ref())
             .and_then(|predecessor| context.submissions.claim_predecessor(predecessor));
         let now = Instant::now();
         let create_request = |validator| {
             let attachments = Attachments {
                 fragment: upload == Upload::Eager,
-                predecessor: !holders.as_ref().is_some_and(|set| set.contains(validator)),
+                predecessor: !(submitted.as_ref()).is_some_and(|sent| sent.signers.contains(validator)),
             };
             VoteRequest::new(attachments, now)
         };
@@ -117,7 +119,7 @@ impl Dispersal {
             round: Round::new(context, subject),
             context: context.clone(),
             blob,
-            predecessor,
+            predecessor: submitted.or(predecessor),
             clock_report_timeout: FIRST_BACKOFF,
         }
     }
@@ -133,11 +135,17 @@ impl Dispersal {
                 .await;
             let quorum_latency = self.round.started_at.elapsed();
             if let Some(certificate) = self.check_quorum(deadline).await {
-                self.context.observations.lock().quorum_latency = quorum_latency;
+                let is_congested = self.is_congested(quorum_latency);
+                {
+                    let mut observations = self.context.observations.lock();
+                    observations.quorum_latency = quorum_latency;
+                    observations.is_congested = is_congested;
+                }
                 self.requests
                     .iter_mut()
                     .for_each(VoteRequest::handle_quorum);
-                start_submission(self, &certificate, compute_grace_period(quorum_latency));
+                let grace_period = compute_grace_period(quorum_latency, is_congested);
+                start_submission(self, &certificate, grace_period);
                 return Ok(certificate);
             }
             let (now, reason_code) = (Instant::now(), self.find_permanent_refusal());
@@ -148,6 +156,12 @@ impl Dispersal {
                 self.start_next_round(deadline);
             }
         }
+    }
+
+    /// More than `f` reports of congestion include an honest one.
+    fn is_congested(&self, quorum_latency: Duration) -> bool {
+        quorum_latency >= CONGESTED_QUORUM_LATENCY
+            || self.round.congested_validators.len() > self.context.thresholds().max_faulty()
     }
 
     /// Sends the requests that are due, then handles the next answers. Returns by `deadline`.
@@ -209,7 +223,10 @@ impl Dispersal {
     fn handle_answer(&mut self, (validator, attempt, result): Answer) {
         let (request, now) = (&mut self.requests[validator.to_usize()], Instant::now());
         let error = match result {
-            Ok(Response::Vote(vote)) => {
+            Ok(Response::Vote { vote, is_congested }) => {
+                if is_congested {
+                    self.round.congested_validators.insert(validator);
+                }
                 let mut aggregator = self.round.aggregator.lock();
                 aggregator.add_vote(validator, &vote);
                 if aggregator.invalid_voters().contains(&validator) {
@@ -245,8 +262,9 @@ impl Dispersal {
             return None;
         }
         if trusted_vote_count < quorum {
+            let latency = self.round.started_at.elapsed();
+            let grace_period = compute_grace_period(latency, self.is_congested(latency));
             let (now, round) = (Instant::now(), &mut self.round);
-            let grace_period = compute_grace_period(now - round.started_at);
             let check_at = *round.suspect_check_at.get_or_insert(now + grace_period);
             let is_waiting = !self.requests.iter().all(VoteRequest::has_answered);
             if is_waiting && now < check_at.min(round.ends_at).min(deadline) {

@@ -8,7 +8,7 @@ use super::context::Context;
 use super::dispersal::{Dispersal, verify_votes};
 use super::vote_request::VoteRequest;
 use certda_core::{
-    Certificate, Request, SignerBitmap, Subject, Timestamp, ValidatorIndex, Verified,
+    Certificate, Request, Subject, Timestamp, ValidatorIndex, Verified,
     VoteAggregator,
 };
 use certda_net::JobClass;
@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// No distance explains a slower quorum, so the validators are taken to be short of CPU.
-const CONGESTED_QUORUM_LATENCY: Duration = Duration::from_millis(300);
+pub(super) const CONGESTED_QUORUM_LATENCY: Duration = Duration::from_millis(300);
 /// How long after the quorum uploads are retried, and a blob certificate waits for a state
 /// certificate that makes it redundant.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,11 +32,11 @@ const BYTES_PER_PERMIT: u64 = 256 << 10;
 const PERMIT_COUNT: u32 = 512;
 
 /// How long to wait for the validators beyond a quorum that took `quorum_latency`.
-pub(super) fn compute_grace_period(quorum_latency: Duration) -> Duration {
-    if quorum_latency < CONGESTED_QUORUM_LATENCY {
-        (4 * quorum_latency).clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD)
+pub(super) fn compute_grace_period(quorum_latency: Duration, is_congested: bool) -> Duration {
+    if is_congested {
+        (MAX_GRACE_PERIOD + 2 * quorum_latency).min(BACKGROUND_TIMEOUT)
     } else {
-        (2 * quorum_latency).min(BACKGROUND_TIMEOUT)
+        (4 * quorum_latency).clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD)
     }
 }
 
@@ -67,15 +67,15 @@ impl Submissions {
         }
     }
 
-    /// Returns the validators that need no copy of `predecessor` in the next proposal. If it has
-    /// not been submitted yet, that proposal carries it in place of the submission.
-    pub fn claim_predecessor(&self, predecessor: &Certificate) -> Option<SignerBitmap> {
+    /// Returns the form of `predecessor` that was submitted. Its signers need no copy in the next
+    /// proposal. If none has been submitted yet, that proposal carries it in place of the submission.
+    pub fn claim_predecessor(&self, predecessor: &Certificate) -> Option<Certificate> {
         let mut state = self.state.lock();
         if state.scheduled.remove(&get_key(predecessor)) {
             state.unacknowledged_state = Some(predecessor.clone());
         }
         let submitted = state.last_submitted_state.as_ref()?;
-        (submitted.subject == predecessor.subject).then(|| submitted.signers.clone())
+        (submitted.subject == predecessor.subject).then(|| submitted.clone())
     }
 
     /// Ends the delay of blob certificates, and waits for the background tasks that have started.
@@ -115,7 +115,7 @@ pub(super) async fn wait_for_submission(
     predecessor: &Certificate,
     deadline: Instant,
 ) {
-    if context.observations.lock().quorum_latency < CONGESTED_QUORUM_LATENCY {
+    if !context.observations.lock().is_congested {
         return;
     }
     let (submissions, key) = (&context.submissions, get_key(predecessor));
@@ -245,7 +245,13 @@ async fn submit_fullest_certificate(
 ) {
     let key = get_key(certificate);
     if context.submissions.state.lock().scheduled.contains(&key) {
-        let fullest = verify_votes(context, aggregator, JobClass::Background).await;
+        // During congestion the next proposal waits for this check.
+        let class = if context.observations.lock().is_congested {
+            JobClass::Compute
+        } else {
+            JobClass::Background
+        };
+        let fullest = verify_votes(context, aggregator, class).await;
         submit_if_scheduled(context, fullest.as_deref().unwrap_or(certificate));
     }
 }

@@ -61,6 +61,34 @@ async fn after_a_slow_quorum_the_next_proposal_waits_for_the_fullest_certificate
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_report_congestion() {
+    for (congested_validators, expected_counts) in [(2..4, [5, 5, 7]), (2..5, [7, 7, 7])] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);
+        cluster.map_validators(congested_validators, |validator| validator.is_congested = true);
+        for block_number in 0..3 {
+            post_block(&writer, block_number).await.unwrap();
+        }
+        sleep(BLOCK_INTERVAL).await;
+        assert_eq!(list_signer_counts(&cluster, 3), expected_counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_did_not_sign_is_sent_the_submitted_certificate_again() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(0..1, Fault::LosesVotes);
+    cluster.get_validator(1).round_trip = 5 * ROUND_TRIP;
+    for block_number in 0..2 {
+        post_block(&writer, block_number).await.unwrap();
+        sleep(BLOCK_INTERVAL).await;
+    }
+    assert_eq!(list_signer_counts(&cluster, 0), [6, 6, 6]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_validator_delays_one_submission_and_is_awaited_after_its_return() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;

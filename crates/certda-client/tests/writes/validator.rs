@@ -25,6 +25,7 @@ pub struct Validator {
     pub fault: Option<Fault>,
     pub round_trip: Duration,
     pub clock_skew_ms: i64,
+    pub is_congested: bool,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,
     pub states: BTreeMap<u64, Certificate>,
@@ -49,7 +50,7 @@ impl Validator {
             }),
             (Some(Fault::WrongResponseType), _) => Ok(Response::Done),
             (Some(Fault::Refuses(refusal)), Request::Propose(_)) => Err(refusal.into()),
-            (Some(Fault::MalformedVote), Request::Propose(_)) => Ok(Response::Vote(Vote([7; 96]))),
+            (Some(Fault::MalformedVote), Request::Propose(_)) => Ok(Response::from_vote(Vote([7; 96]))),
             (fault, Request::Propose(proposal)) => {
                 let decision = self.decide_proposal(network, proposal, now);
                 let timestamp = match fault {
@@ -58,8 +59,11 @@ impl Validator {
                     _ => proposal.body.timestamp(),
                 };
                 let message = VoteMessage::new(network.id(), &proposal.body.subject(), timestamp);
-                let vote = decision.map(|()| Response::Vote(message.sign(&self.keys.vote_key)));
-                vote.map_err(CallError::from)
+                let response = Response::Vote {
+                    vote: message.sign(&self.keys.vote_key),
+                    is_congested: self.is_congested,
+                };
+                decision.map(|()| response).map_err(CallError::from)
             }
             (_, Request::SubmitCertificate(certificate)) => {
                 self.store_certificate(network, certificate);

@@ -173,7 +173,7 @@ impl DishonestApp {
         let mut aggregator = VoteAggregator::new(network.clone(), subject, body.timestamp());
         let mut voters = BTreeSet::new();
         for (validator, response) in self.call_validators(validators, create_request).await {
-            if let Response::Vote(vote) = response {
+            if let Response::Vote { vote, .. } = response {
                 aggregator.add_vote(validator, &vote);
                 voters.insert(validator);
             }

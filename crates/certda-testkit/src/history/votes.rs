@@ -54,7 +54,7 @@ impl Transport for VoteRecorder {
         record_tally(&self.history, &signed_header, None);
         let history = self.history.clone();
         let record_vote = move |result: &Result<Response, CallError>| {
-            if let Ok(Response::Vote(_)) = result {
+            if let Ok(Response::Vote { .. }) = result {
                 record_tally(&history, &signed_header, Some(validator));
             }
         };

@@ -281,7 +281,7 @@ impl World {
                 tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
             }
             match (response, vote) {
-                (Response::Vote(_), Some(vote)) if is_honest => {
+                (Response::Vote { .. }, Some(vote)) if is_honest => {
                     world.observe_vote(vote, arrival_time)
                 }
                 (Response::Refused(Refusal::CatchingUp), _)

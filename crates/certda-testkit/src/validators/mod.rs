@@ -85,7 +85,7 @@ impl ByzantineValidator {
 
     fn sign_vote(&self, subject: &Subject, timestamp: Timestamp) -> Response {
         let message = VoteMessage::new(self.client.network.id(), subject, timestamp);
-        Response::Vote(message.sign(&self.keys.vote_key))
+        Response::from_vote(message.sign(&self.keys.vote_key))
     }
 
     fn generate_seed(&self) -> [u8; 32] {

@@ -116,7 +116,7 @@ impl Validator {
         let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
         self.sign_after_sync(position, &subject, timestamp, None)
             .await
-            .map(Response::Vote)
+            .map(Response::from_vote)
     }
 
     /// Hands an existing certificate to `requester`, or renews it if the app has posted the blob again.
@@ -228,7 +228,7 @@ impl Validator {
                 .await
                 .ok_or(PeerError::Timeout(VOTE_TIMEOUT))?
             {
-                (voter, Ok(Response::Vote(vote))) => {
+                (voter, Ok(Response::Vote { vote, .. })) => {
                     aggregator.add_vote(voter, &vote);
                     if let Some(certificate) = aggregator.build_certificate() {
                         return Ok(certificate);

@@ -72,7 +72,7 @@ async fn post_invalid_block(workspace: &Workspace) {
     };
     let mut aggregator = VoteAggregator::new(network.clone(), Subject::State(header), timestamp);
     for validator in network.thresholds().validator_indexes() {
-        let Response::Vote(vote) = propose(validator, header).await.unwrap() else {
+        let Response::Vote { vote, .. } = propose(validator, header).await.unwrap() else {
             panic!("validator {validator} did not vote");
         };
         aggregator.add_vote(validator, &vote);

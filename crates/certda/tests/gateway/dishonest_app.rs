@@ -33,7 +33,7 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
             fragment: Some(fragments[codec.assign_fragment(blob_id, validator).to_usize()].clone()),
         });
         match client.transport.call(validator, &request).await {
-            Ok(Response::Vote(vote)) => votes.add_vote(validator, &vote),
+            Ok(Response::Vote { vote, .. }) => votes.add_vote(validator, &vote),
             response => panic!("expected a vote, found {response:?}"),
         }
     }
