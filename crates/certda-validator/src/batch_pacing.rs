@@ -1,9 +1,11 @@
-//! Spaces the certificate batches that proposals are waiting for.
+//! Decides when certificate batches start. A certificate costs less in a longer batch.
 //!
-//! A batch has a fixed cost of about ten certificates. If each started at once, a delay that puts
-//! many apps behind would triple the cost of a block, and the backlog would never drain. So the
-//! more apps are behind, and the slower the CPU answers, the longer a batch collects. One app that
-//! posts back to back never waits.
+//! A background batch collects until shortly before the first of its apps is expected to propose.
+//!
+//! If each batch that proposals are waiting for started at once, a delay that puts many apps behind
+//! would triple the cost of a block, and the backlog would never drain. So the more apps are
+//! behind, and the slower the CPU answers, the longer such a batch collects. One app that posts
+//! back to back never waits.
 
 use certda_core::AppId;
 use std::collections::BTreeMap;
@@ -19,6 +21,32 @@ const DUTY_CYCLE_DIVISOR: u32 = 4;
 const MAX_INTERVAL: Duration = Duration::from_millis(150);
 /// With fewer apps behind, a batch is too short to gain from equal signer bitmaps.
 const CONGESTED_APP_COUNT: usize = 8;
+/// One app with frequent blocks does not make the others' background batches shorter than this.
+const MIN_BACKGROUND_DELAY: Duration = Duration::from_millis(210);
+const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(750);
+
+/// When one app proposes its states.
+#[derive(Default)]
+pub(crate) struct ProposalTiming {
+    last_proposed_at: Option<Instant>,
+    last_interval: Duration,
+}
+
+impl ProposalTiming {
+    pub fn record_proposal(&mut self) {
+        let now = Instant::now();
+        let previous = self.last_proposed_at.replace(now);
+        self.last_interval = previous.map_or(Duration::ZERO, |previous| now - previous);
+    }
+
+    /// The latest start of the batch with the certificate that the app has just submitted. It
+    /// leaves a quarter of the app's interval for the check.
+    pub fn compute_batch_deadline(&self) -> Instant {
+        let earliest = Instant::now() + MIN_BACKGROUND_DELAY;
+        let delay = MAX_BACKGROUND_DELAY.min(self.last_interval / 4 * 3);
+        (self.last_proposed_at).map_or(earliest, |proposed_at| earliest.max(proposed_at + delay))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct BatchPacing {
@@ -57,6 +85,18 @@ impl BatchPacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_background_batch_starts_before_the_expected_proposal() {
+        let mut timing = ProposalTiming::default();
+        timing.record_proposal();
+        for (interval_ms, expected_ms) in [(100, 210), (400, 300), (1000, 750), (60_000, 750)] {
+            tokio::time::advance(Duration::from_millis(interval_ms)).await;
+            timing.record_proposal();
+            let delay = timing.compute_batch_deadline() - Instant::now();
+            assert_eq!(delay, Duration::from_millis(expected_ms));
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_interval_follows_the_apps_that_are_behind() {

@@ -17,10 +17,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-/// Long enough to spread the fixed cost of a batch, and short against a block a second.
-const BATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a reader waits for one background batch.
+const READER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Bounds how often readers can make a batch start early.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_BATCH_LENGTH: usize = 512;
@@ -33,9 +33,9 @@ type VerificationResult = Result<Verified<Certificate>, CertificateError>;
 #[derive(Default)]
 pub(crate) struct CertificateQueue {
     submitted: Mutex<BTreeMap<AppId, Submissions>>,
-    /// Wakes the background task when the first certificate of a batch is submitted.
-    has_submitted: Notify,
-    is_reader_waiting: Notify,
+    /// When the next background batch starts. `None` if nothing has been submitted for it.
+    batch_deadline: Mutex<Option<Instant>>,
+    has_earlier_deadline: Notify,
     has_finished_batch: Notify,
     /// At most one for each app and peer, because each waits for its result under its order lock.
     urgent: Mutex<Vec<(BatchItem, oneshot::Sender<VerificationResult>)>>,
@@ -46,6 +46,29 @@ pub(crate) struct CertificateQueue {
 impl CertificateQueue {
     pub fn is_congested(&self) -> bool {
         self.pacing.lock().is_congested()
+    }
+
+    fn limit_batch_deadline(&self, deadline: Instant) {
+        let mut current = self.batch_deadline.lock();
+        if current.is_none_or(|current| deadline < current) {
+            *current = Some(deadline);
+            self.has_earlier_deadline.notify_one();
+        }
+    }
+
+    async fn wait_for_batch_deadline(&self) {
+        loop {
+            let deadline = *self.batch_deadline.lock();
+            let has_earlier_deadline = self.has_earlier_deadline.notified();
+            let Some(deadline) = deadline else {
+                has_earlier_deadline.await;
+                continue;
+            };
+            if timeout_at(deadline, has_earlier_deadline).await.is_err() {
+                *self.batch_deadline.lock() = None;
+                return;
+            }
+        }
     }
 }
 
@@ -71,9 +94,6 @@ impl Validator {
         account.remember_submitted_state(&certificate);
         let mut submitted = self.certificates.submitted.lock();
         let share = MAX_SUBMITTED_COUNT / (submitted.len() + 1);
-        if submitted.is_empty() {
-            self.certificates.has_submitted.notify_one();
-        }
         let submissions = submitted
             .entry(account.app_id)
             .or_insert_with(|| Submissions {
@@ -84,6 +104,7 @@ impl Validator {
             return Err(Refusal::Overloaded);
         }
         submissions.certificates.push(certificate);
+        (self.certificates).limit_batch_deadline(account.compute_batch_deadline());
         Ok(())
     }
 
@@ -130,6 +151,7 @@ impl Validator {
         header: &StateHeader,
         attached: Option<Certificate>,
     ) -> Result<(), Refusal> {
+        account.record_state_proposal();
         if header.sequence
             <= self
                 .log
@@ -171,8 +193,8 @@ impl Validator {
             if !is_new(&certificate) {
                 return;
             }
-            self.certificates.is_reader_waiting.notify_one();
-            let _ = tokio::time::timeout(BATCH_INTERVAL, finished).await;
+            self.certificates.limit_batch_deadline(Instant::now());
+            let _ = tokio::time::timeout(READER_TIMEOUT, finished).await;
         }
     }
 
@@ -227,12 +249,7 @@ impl Validator {
     pub(crate) async fn run_background_verification(self: Arc<Self>) {
         let queue = &self.certificates;
         loop {
-            queue.has_submitted.notified().await;
-            let _ = tokio::time::timeout(
-                BATCH_INTERVAL - MIN_BATCH_INTERVAL,
-                queue.is_reader_waiting.notified(),
-            )
-            .await;
+            queue.wait_for_batch_deadline().await;
             let next_batch_at = Instant::now() + MIN_BATCH_INTERVAL;
             self.verify_submitted_certificates().await;
             queue.has_finished_batch.notify_waiters();

@@ -1,6 +1,7 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
 use super::{ByteBudget, PROTECTED_CONNECTION_COUNT, RateLimiter};
+use crate::batch_pacing::ProposalTiming;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, Subject, Timestamp, VoteMessage,
     to_milliseconds,
@@ -49,6 +50,7 @@ struct AccountState {
     messages: VecDeque<(Subject, Timestamp, VoteMessage)>,
     /// The last state certificate submitted. Unverified.
     submitted_state: Option<Certificate>,
+    proposal_timing: ProposalTiming,
 }
 
 impl AppAccount {
@@ -61,6 +63,7 @@ impl AppAccount {
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
             submitted_state: None,
+            proposal_timing: ProposalTiming::default(),
         };
         Self {
             app_id: grant.app_id,
@@ -156,6 +159,14 @@ impl AppAccount {
             messages.pop_front();
         }
         messages.push_back((subject, timestamp, message));
+    }
+
+    pub fn record_state_proposal(&self) {
+        self.state.lock().proposal_timing.record_proposal();
+    }
+
+    pub fn compute_batch_deadline(&self) -> Instant {
+        self.state.lock().proposal_timing.compute_batch_deadline()
     }
 
     pub fn create_batch_item(&self, certificate: Certificate) -> BatchItem {
