@@ -240,7 +240,8 @@ impl Validator {
             }
             if !app_ids.is_empty() {
                 let duration = started_at.elapsed();
-                let interval = (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
+                let interval =
+                    (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
                 wait_out(interval.saturating_sub(duration)).await;
             }
         }

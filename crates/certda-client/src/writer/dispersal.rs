@@ -109,7 +109,8 @@ impl Dispersal {
         let create_request = |validator| {
             let attachments = Attachments {
                 fragment: upload == Upload::Eager,
-                predecessor: !(submitted.as_ref()).is_some_and(|sent| sent.signers.contains(validator)),
+                predecessor: !(submitted.as_ref())
+                    .is_some_and(|sent| sent.signers.contains(validator)),
             };
             VoteRequest::new(attachments, now)
         };

@@ -8,8 +8,7 @@ use super::context::Context;
 use super::dispersal::{Dispersal, verify_votes};
 use super::vote_request::VoteRequest;
 use certda_core::{
-    Certificate, Request, Subject, Timestamp, ValidatorIndex, Verified,
-    VoteAggregator,
+    Certificate, Request, Subject, Timestamp, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;

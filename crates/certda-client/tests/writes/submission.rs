@@ -66,7 +66,9 @@ async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_repo
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
         cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);
-        cluster.map_validators(congested_validators, |validator| validator.is_congested = true);
+        cluster.map_validators(congested_validators, |validator| {
+            validator.is_congested = true
+        });
         for block_number in 0..3 {
             post_block(&writer, block_number).await.unwrap();
         }

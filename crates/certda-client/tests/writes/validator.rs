@@ -50,7 +50,9 @@ impl Validator {
             }),
             (Some(Fault::WrongResponseType), _) => Ok(Response::Done),
             (Some(Fault::Refuses(refusal)), Request::Propose(_)) => Err(refusal.into()),
-            (Some(Fault::MalformedVote), Request::Propose(_)) => Ok(Response::from_vote(Vote([7; 96]))),
+            (Some(Fault::MalformedVote), Request::Propose(_)) => {
+                Ok(Response::from_vote(Vote([7; 96])))
+            }
             (fault, Request::Propose(proposal)) => {
                 let decision = self.decide_proposal(network, proposal, now);
                 let timestamp = match fault {
