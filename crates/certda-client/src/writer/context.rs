@@ -3,6 +3,7 @@
 use super::WriteError;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
+use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
@@ -37,6 +38,7 @@ pub(super) struct Observations {
     pub quorum_latency: Duration,
     /// The validators were short of CPU for the last proposal.
     pub is_congested: bool,
+    pub response_times: ResponseTimes,
     pub clock_offset: ClockOffset,
 }
 

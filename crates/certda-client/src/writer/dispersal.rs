@@ -188,16 +188,16 @@ impl Dispersal {
         };
         let validators = self.context.thresholds().validator_indexes();
         let mut validators: Vec<_> = validators.filter(is_due).collect();
-        {
-            // Each send takes time, so those that may count toward the quorum go first.
+        if validators.len() > 1 {
             let observations = self.context.observations.lock();
-            validators.sort_by_key(|validator| {
-                observations.silent_validators.contains(validator)
-                    || observations.suspects.contains(validator)
+            let quorum = self.context.thresholds().quorum();
+            (observations.response_times).sort_validators(&mut validators, quorum, |validator| {
+                !observations.silent_validators.contains(&validator)
+                    && !observations.suspects.contains(&validator)
             });
         }
         for validator in validators {
-            if self.send_request(validator, now) > MAX_UNINTERRUPTED_FRAGMENT_BYTES {
+            if self.send_request(validator, Instant::now()) > MAX_UNINTERRUPTED_FRAGMENT_BYTES {
                 tokio::task::yield_now().await;
             }
         }
@@ -233,6 +233,9 @@ impl Dispersal {
                 if aggregator.invalid_voters().contains(&validator) {
                     return request.handle_invalid_vote();
                 }
+                drop(aggregator);
+                let response_times = &mut self.context.observations.lock().response_times;
+                response_times.record_vote(validator, now - request.sent_at());
                 return request.handle_vote();
             }
             Ok(_) => CallError::InvalidResponse {
@@ -248,6 +251,7 @@ impl Dispersal {
                 self.round.ends_at = self.round.ends_at.min(now + self.clock_report_timeout);
             }
         }
+        (self.context.observations.lock().response_times).record_failure(validator);
         request.handle_error(attempt, error, now);
     }
 

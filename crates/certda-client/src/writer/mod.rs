@@ -12,6 +12,7 @@ mod error;
 mod flush;
 mod log;
 mod recovery;
+mod send_order;
 mod state_post;
 mod submission;
 mod vote_request;

@@ -36,6 +36,7 @@ pub(super) struct VoteRequest {
     phase: Phase,
     /// When to send next.
     due_at: Option<Instant>,
+    sent_at: Instant,
     /// Counts the sends, so that an error for an earlier one is recognized.
     attempt: u32,
     backoff: Duration,
@@ -53,6 +54,7 @@ impl VoteRequest {
         Self {
             phase: Phase::Unsent,
             due_at: Some(now),
+            sent_at: now,
             attempt: 0,
             backoff: FIRST_BACKOFF,
             response_timeout: FIRST_RESPONSE_TIMEOUT,
@@ -65,6 +67,10 @@ impl VoteRequest {
 
     pub fn due_at(&self) -> Option<Instant> {
         self.due_at
+    }
+
+    pub fn sent_at(&self) -> Instant {
+        self.sent_at
     }
 
     /// Whether the validator has voted, or failed for another reason than an omitted attachment.
@@ -106,7 +112,7 @@ impl VoteRequest {
         if self.phase == Phase::InFlight {
             self.response_timeout = MAX_RESPONSE_TIMEOUT.min(2 * self.response_timeout);
         }
-        self.phase = Phase::InFlight;
+        (self.phase, self.sent_at) = (Phase::InFlight, now);
         self.attempt = self.attempt.wrapping_add(1);
         self.sent_attachments = std::mem::take(&mut self.next_attachments);
         self.due_at = Some(now + self.response_timeout);
