@@ -38,7 +38,9 @@ impl ByteBudget {
     /// Reserves `size` bytes now, or refuses.
     pub fn try_reserve(&self, size: u64) -> Result<Reservation, ApiError> {
         let permit = self.units.clone().try_acquire_many_owned(count_units(size));
-        permit.map(Reservation).map_err(|_| self.refuse(size))
+        permit
+            .map(Reservation)
+            .map_err(|_| self.create_refusal(size))
     }
 
     /// Waits up to `timeout` for `size` bytes, in arrival order.
@@ -46,13 +48,13 @@ impl ByteBudget {
         let acquisition = self.units.clone().acquire_many_owned(count_units(size));
         match tokio::time::timeout(timeout, acquisition).await {
             Ok(Ok(permit)) => Ok(Reservation(permit)),
-            _ => Err(self.refuse(size)),
+            _ => Err(self.create_refusal(size)),
         }
     }
 
-    fn refuse(&self, size: u64) -> ApiError {
+    fn create_refusal(&self, size: u64) -> ApiError {
         Reason::Overloaded.with_message(format!(
-            "the {} budget of {} bytes has no room for {size} more bytes; retry later",
+            "the {} budget of {} bytes cannot hold {size} more bytes; retry later",
             self.name,
             u64::from(self.capacity_units) * UNIT_BYTES
         ))

@@ -4,27 +4,55 @@ use crate::access::authorize_write;
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::metrics::Metrics;
+use crate::pacing::WritePacer;
 use crate::request_body::receive_body;
 use crate::status::StatusCache;
 use crate::{BearerToken, GatewayConfig, GatewayLimits, StartError};
 use axum::extract::Request;
 use bytes::Bytes;
-use certda_client::{Client, ReadError, Reader, Writer};
+use certda_client::{
+    APP_GRANT_FILE, Client, ReadError, Reader, WriteError, Writer, read_grant_file,
+};
 use certda_core::{AppId, Certificate, CertificateError, Verified};
-use certda_net::JobClass;
+use certda_net::{JobClass, sleep_unless_zero};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio_util::task::TaskTracker;
 
-/// How long a read waits for room in its budget before it is refused.
+/// How long a read waits for its budget before it is refused.
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a certificate lookup is charged: the answers of all validators.
 const LOOKUP_BYTES: u64 = 256 << 10;
 
 pub struct HeldApp {
     pub writer: Writer,
-    /// The app's share of the write budget, so that a stalled app leaves room for the others.
+    /// The app's share of the write budget, so that a stalled app cannot exhaust it.
     budget: ByteBudget,
+    /// `None` for the only app, which can delay no other.
+    pacer: Option<WritePacer>,
+}
+
+impl HeldApp {
+    async fn open(
+        client: &Client,
+        directory: &Path,
+        config: &GatewayConfig,
+    ) -> Result<Self, WriteError> {
+        let writer = Writer::open(client.clone(), directory).await?;
+        let mut share_bytes = config.limits.max_buffered_bytes;
+        let mut pacer = None;
+        if config.app_directories.len() > 1 {
+            share_bytes = (share_bytes / 4).max(client.network.parameters().max_blob_bytes);
+            let grant = read_grant_file(&directory.join(APP_GRANT_FILE))?;
+            pacer = Some(WritePacer::new(grant.quota));
+        }
+        Ok(Self {
+            writer,
+            budget: ByteBudget::new("app's write", share_bytes),
+            pacer,
+        })
+    }
 }
 
 pub struct GatewayContext {
@@ -60,20 +88,16 @@ impl GatewayContext {
             });
         }
 
-        let app_share_bytes = match config.app_directories.len() {
-            1 => max_buffered_bytes,
-            _ => max_blob_bytes.max(max_buffered_bytes / 4),
-        };
         let mut apps = BTreeMap::new();
-        for directory in config.app_directories {
-            let writer = Writer::open(client.clone(), &directory).await;
-            let writer = writer.map_err(|cause| StartError::OpenApp {
+        for directory in &config.app_directories {
+            let app = HeldApp::open(&client, directory, &config).await;
+            let app = app.map_err(|cause| StartError::OpenApp {
                 directory: directory.clone(),
                 cause: Box::new(cause),
             })?;
-            let app_id = writer.app_id();
-            let budget = ByteBudget::new("app's write", app_share_bytes);
-            if apps.insert(app_id, HeldApp { writer, budget }).is_some() {
+            let app_id = app.writer.app_id();
+            if apps.insert(app_id, app).is_some() {
+                let directory = directory.clone();
                 return Err(StartError::DuplicateApp { directory, app_id });
             }
         }
@@ -130,9 +154,12 @@ impl GatewayContext {
 
         let start = Instant::now();
         let size = body.bytes.len() as u64;
+        let delay =
+            (app.pacer.as_ref()).map_or(Ok(Duration::ZERO), |pacer| pacer.reserve_write(size))?;
         let write = post(app.writer.clone(), body.bytes);
         let task = self.write_tasks.spawn(async move {
             let _reservations = body.reservations;
+            sleep_unless_zero(delay).await;
             write.await
         });
         let certificate = task.await??;
@@ -170,7 +197,7 @@ impl GatewayContext {
         (self.lookup_budget.reserve(LOOKUP_BYTES, READ_QUEUE_TIMEOUT)).await
     }
 
-    /// Reserves room for the largest blob, since a size is known only from the fragments.
+    /// Reserves the size of the largest blob, since a size is known only from the fragments.
     pub async fn reserve_blob_read(&self) -> Result<Reservation, ApiError> {
         let size = self.get_max_blob_bytes();
         self.read_budget.reserve(size, READ_QUEUE_TIMEOUT).await

@@ -2,7 +2,8 @@
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
-//! `access` (who may write), `request_body` and `budget` (memory), and a handler in `routes`.
+//! a handler in `routes`, and for a write `access` (who may write), `request_body` and `budget`
+//! (memory), and `pacing` (the app's quota).
 
 mod access;
 mod blob_response;
@@ -11,6 +12,7 @@ mod config;
 mod context;
 mod error;
 mod metrics;
+mod pacing;
 mod request_body;
 mod routes;
 mod server;

@@ -106,7 +106,9 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
         .collect();
     loop {
         context.status.demand.notified().await;
-        let queries = monitors.iter_mut().map(|monitor| monitor.query(&client));
+        let queries = monitors
+            .iter_mut()
+            .map(|monitor| monitor.query_status(&client));
         // In sequence, so that round trips do not include the time to verify the apps' heads.
         let validators = futures::future::join_all(queries).await;
         let apps = reader.list_apps().await;
@@ -162,7 +164,7 @@ struct CounterSample {
 }
 
 impl ValidatorMonitor {
-    async fn query(&mut self, client: &Client) -> ValidatorEntry {
+    async fn query_status(&mut self, client: &Client) -> ValidatorEntry {
         let start = Instant::now();
         let call = client.transport.call(self.index, &Request::GetStatus);
         let mut entry = ValidatorEntry {

@@ -91,7 +91,7 @@ pub async fn get_block(
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    // Two steps, so that a client that polls for a future block reserves no room for a blob.
+    // Two steps, so that a client that polls for a future block reserves no blob memory.
     let lookup = context.reader.get_state(app_id, sequence);
     let certificate = context.run_lookup(lookup).await?;
     let read = context.reader.get_certified_blob(&certificate);

@@ -48,7 +48,7 @@ async fn a_disconnect_does_not_free_the_budget_of_a_queued_verification() {
     };
     let mut config = GatewayConfig::default();
     config.listen.set_port(0);
-    // A quarter of this has room for one lookup.
+    // A quarter of this holds one lookup.
     config.limits.max_buffered_bytes = MAX_BLOB_BYTES as u64;
     let gateway = Gateway::bind(client, config).await.unwrap();
     let address = gateway.local_address();

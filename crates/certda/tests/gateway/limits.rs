@@ -61,6 +61,18 @@ async fn a_full_budget_is_429_for_that_app_only() {
 }
 
 #[tokio::test]
+async fn a_write_over_quota_never_reaches_the_shared_connections() {
+    let network = TestNetwork::start_with("--quota 1KiB/s");
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    expect_json(gateway.put(BLOB_PATH, generate_bytes(100 << 10))).await;
+    expect_json(gateway.put("/v1/apps/{other_app}/blobs", "x")).await;
+    // Only the gateway itself can now know the cause.
+    network.run_localnet("kill");
+    let error = expect_error(gateway.put(BLOB_PATH, "x"), 429, "overloaded").await;
+    assert!(get_text(&error, "message").contains("quota of 1024 bytes"));
+}
+
+#[tokio::test]
 async fn a_client_that_stalls_while_sending_times_out() {
     let network = TestNetwork::start();
     let gateway = (network.start_gateway("--app-dir apps/app-0 --client-timeout 2s")).await;

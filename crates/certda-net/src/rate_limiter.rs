@@ -1,0 +1,88 @@
+//! A token bucket that can go into debt.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Debt beyond this is discarded, so that a burst of invalid requests does not block a client for long.
+const MAX_DEBT: Duration = Duration::from_secs(60);
+
+/// A request of any cost is admitted once the bucket is out of debt, so none is too large for it.
+#[derive(Debug)]
+pub struct RateLimiter {
+    units_per_second: u64,
+    /// How long an idle bucket accumulates tokens.
+    burst: Duration,
+    /// When the bucket will be full again.
+    full_at: Instant,
+}
+
+impl RateLimiter {
+    pub fn new(units_per_second: u64, burst: Duration) -> Self {
+        Self {
+            units_per_second,
+            burst,
+            full_at: Instant::now(),
+        }
+    }
+
+    pub fn set_rate(&mut self, units_per_second: u64) {
+        self.units_per_second = units_per_second;
+    }
+
+    /// The time until the bucket is out of debt.
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        if self.units_per_second == 0 {
+            return MAX_DEBT;
+        }
+        self.full_at.saturating_duration_since(now + self.burst)
+    }
+
+    /// Takes `units`, and returns the delay that was due before it took them.
+    pub fn charge(&mut self, units: u64, now: Instant) -> Duration {
+        let delay = self.get_delay(now);
+        let max_cost = self.burst + MAX_DEBT;
+        let cost = Duration::try_from_secs_f64(units as f64 / self.units_per_second as f64)
+            .map_or(max_cost, |cost| cost.min(max_cost));
+        self.full_at = (self.full_at.max(now) + cost).min(now + max_cost);
+        delay
+    }
+}
+
+/// Sleeps for `delay`, without touching the timer in the common case that it is zero.
+pub async fn sleep_unless_zero(delay: Duration) {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn admits_a_burst_then_the_sustained_rate() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new(10, Duration::from_secs(2));
+        let delays: Vec<_> = (0..23)
+            .map(|_| limiter.charge(1, now).as_millis())
+            .collect();
+        assert_eq!(delays[..21], [0; 21]);
+        assert_eq!(delays[21..], [100, 200]);
+        assert_eq!(
+            limiter.get_delay(now + Duration::from_millis(300)),
+            Duration::ZERO
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bounds_debt_and_admits_nothing_at_rate_zero() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new(1, Duration::from_secs(1));
+        assert_eq!(limiter.charge(u64::MAX, now), Duration::ZERO);
+        assert_eq!(limiter.get_delay(now), MAX_DEBT);
+        assert_eq!(
+            RateLimiter::new(0, Duration::from_secs(1)).charge(0, now),
+            MAX_DEBT
+        );
+    }
+}
