@@ -12,6 +12,7 @@ mod index;
 mod log;
 mod maintenance;
 mod mark;
+mod phase;
 mod reads;
 mod recovery;
 mod retention;
@@ -24,5 +25,6 @@ pub use disk::{
     MemoryDisk, open_directory,
 };
 pub use error::StoreError;
+pub use phase::Phase;
 pub use store::Store;
 pub use types::*;

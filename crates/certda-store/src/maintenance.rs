@@ -38,7 +38,8 @@ const MIN_APPEND_SPACE_BYTES: u64 = 16 << 10;
 struct OpenSegment {
     segment_id: SegmentId,
     file: Box<dyn DiskFile>,
-    created_at: Duration,
+    /// The last call that found it empty.
+    empty_at: Duration,
 }
 
 pub(crate) struct Maintenance {
@@ -46,6 +47,7 @@ pub(crate) struct Maintenance {
     /// Appends wait for this: a replay must not find new groups after a torn one.
     has_checkpoint: bool,
     elapsed: Duration,
+    /// The last call that left no change for a checkpoint.
     checkpointed_at: Duration,
     /// Segments below this are wholly covered by a checkpoint.
     checkpointed_segment_id: SegmentId,
@@ -100,6 +102,7 @@ impl Store {
             if self.is_checkpoint_due(state)? {
                 self.write_checkpoint(state)?;
             }
+            self.skip_idle_time(state);
             Ok(())
         })
     }
@@ -207,14 +210,32 @@ impl Store {
         Ok(())
     }
 
+    /// Periods count from the first change, or the start of load would align all validators.
+    fn skip_idle_time(&self, state: &mut Maintenance) {
+        self.peek_index(|index| {
+            if !index.has_changes() {
+                state.checkpointed_at = state.elapsed;
+            }
+            if let Some(open) = &mut state.segment
+                && index
+                    .segments
+                    .get(&open.segment_id)
+                    .is_some_and(SegmentInfo::is_empty)
+            {
+                open.empty_at = state.elapsed;
+            }
+        });
+    }
+
     fn is_rollover_due(&self, state: &Maintenance, index: &Index) -> bool {
         let Some(open) = &state.segment else {
             return true;
         };
-        let age = state.elapsed.saturating_sub(open.created_at);
-        let is_old = self
-            .retention
-            .is_some_and(|retention| age >= retention.max_segment_age);
+        let is_old = self.retention.is_some_and(|retention| {
+            let period = retention.max_segment_age;
+            self.phase
+                .has_period_ended(period, open.empty_at, state.elapsed)
+        });
         index.segments.get(&open.segment_id).is_none_or(|segment| {
             segment.length >= self.disk.get_segment_bytes()
                 || !segment.damaged_ranges.is_empty()
@@ -227,7 +248,9 @@ impl Store {
         let interval = self.retention.map_or(CHECKPOINT_INTERVAL, |retention| {
             retention.max_segment_age.min(CHECKPOINT_INTERVAL)
         });
-        let is_interval_over = state.elapsed.saturating_sub(state.checkpointed_at) >= interval;
+        let is_interval_over =
+            self.phase
+                .has_period_ended(interval, state.checkpointed_at, state.elapsed);
         self.read_index(|index| {
             let has_expired = || {
                 !index
@@ -324,7 +347,7 @@ impl Store {
         let open = OpenSegment {
             segment_id,
             file,
-            created_at: state.elapsed,
+            empty_at: state.elapsed,
         };
         state
             .closed_segments

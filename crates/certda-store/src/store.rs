@@ -4,6 +4,7 @@ use crate::error::is_corrupt_index;
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
 use crate::mark::{Mark, Owner};
+use crate::phase::Phase;
 use crate::recovery::recover_index;
 use crate::retention::Retention;
 use crate::{
@@ -19,6 +20,8 @@ use std::{io, sync::Arc};
 pub struct Store {
     pub(crate) codec: Codec,
     pub(crate) owner: Owner,
+    /// Offsets the periodic disk work from that of the other validators.
+    pub(crate) phase: Phase,
     pub(crate) retention: Option<Retention>,
     pub(crate) log: Log,
     index: RwLock<Index>,
@@ -86,6 +89,7 @@ impl Store {
         let store = Self {
             codec: network.codec(),
             owner,
+            phase: Phase::new(network.thresholds(), owner.validator),
             retention: Retention::from_parameters(network.parameters()),
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
@@ -162,6 +166,7 @@ impl Store {
         }
         StoreStatistics {
             write_error,
+            committed_bytes: self.log.get_committed().bytes,
             ..statistics
         }
     }

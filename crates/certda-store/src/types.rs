@@ -56,6 +56,8 @@ pub struct StoreStatistics {
     pub missing_count: u64,
     /// Damaged records and segments found since `open`. A rise means the inventory has gaps.
     pub damage_count: u64,
+    /// Since `open`.
+    pub committed_bytes: u64,
     pub scrubbed_bytes: u64,
     /// Why appends are refused, if they are.
     pub write_error: Option<StoreError>,

@@ -3,6 +3,7 @@
 use crate::validator::Validator;
 use certda_core::{Refusal, Request, Response, ValidatorIndex};
 use certda_net::JobClass;
+use certda_store::Phase;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +12,9 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// Beside writes, a pass may take this many intervals: a day.
+const TARGET_SCRUB_STEP_COUNT: u64 = 86_400;
+const MAX_SCRUB_SLOWDOWN: u64 = 16;
 /// The pause between passes over the log. It is short for a small log, whose pass is cheap.
 const MIN_SCRUB_PASS_PAUSE: Duration = Duration::from_secs(5);
 const SCRUB_PASS_PAUSE_FACTOR: u32 = 4;
@@ -24,12 +28,27 @@ pub(crate) struct ClockMonitor {
     disagreeing_peers: Mutex<BTreeSet<ValidatorIndex>>,
 }
 
+/// The bytes to scrub in one interval. The scrubber yields the disk to writes, as far as a pass over
+/// `stored_bytes` allows.
+fn compute_scrub_step(max_bytes: u64, written_bytes: u64, stored_bytes: u64) -> u64 {
+    let min_bytes = (stored_bytes / TARGET_SCRUB_STEP_COUNT).max(max_bytes / MAX_SCRUB_SLOWDOWN);
+    max_bytes
+        .saturating_sub(written_bytes)
+        .max(min_bytes)
+        .min(max_bytes)
+}
+
 impl Validator {
+    fn compute_phase_offset(&self, period: Duration) -> Duration {
+        Phase::new(self.network.thresholds(), self.index).compute_offset(period)
+    }
+
     pub(crate) async fn run_maintenance(self: Arc<Self>) {
         let started_at = Instant::now();
         let mut last_error: Option<Refusal> = None;
+        let mut pause = self.compute_phase_offset(CHECKPOINT_INTERVAL);
         loop {
-            sleep(CHECKPOINT_INTERVAL).await;
+            sleep(std::mem::replace(&mut pause, CHECKPOINT_INTERVAL)).await;
             self.metrics.update_repair_rate();
             let (now, elapsed) = (self.environment.now(), started_at.elapsed());
             let error = self
@@ -48,10 +67,16 @@ impl Validator {
     }
 
     pub(crate) async fn run_scrubber(self: Arc<Self>) {
-        let step_bytes = self.limits.scrub_bytes_per_second.as_u64();
+        let max_step_bytes = self.limits.scrub_bytes_per_second.as_u64();
+        sleep(self.compute_phase_offset(SCRUB_INTERVAL)).await;
         let mut pass_started_at = Instant::now();
         loop {
+            let earlier_bytes = self.store.get_statistics().committed_bytes;
             sleep(SCRUB_INTERVAL).await;
+            let statistics = self.store.get_statistics();
+            let written_bytes = statistics.committed_bytes - earlier_bytes;
+            let step_bytes =
+                compute_scrub_step(max_step_bytes, written_bytes, statistics.stored_bytes);
             match self
                 .run_on_store(JobClass::Background, move |store| store.scrub(step_bytes))
                 .await
@@ -99,5 +124,23 @@ impl Validator {
         (peer_count > self.network.thresholds().max_faulty()).then(|| {
             format!("the clock differs from {peer_count} peers' by more than {allowance:?}")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_scrubber_yields_to_writes_unless_the_log_is_long() {
+        let max_bytes = 4 << 20;
+        assert_eq!(compute_scrub_step(max_bytes, 0, 1 << 30), max_bytes);
+        assert_eq!(compute_scrub_step(max_bytes, 1 << 20, 1 << 30), 3 << 20);
+        assert_eq!(compute_scrub_step(max_bytes, 5 << 20, 1 << 30), 256 << 10);
+        assert_eq!(
+            compute_scrub_step(max_bytes, 5 << 20, 86_400 << 20),
+            1 << 20
+        );
+        assert_eq!(compute_scrub_step(max_bytes, 5 << 20, 6 << 40), max_bytes);
     }
 }

@@ -52,10 +52,9 @@ impl Index {
         let key = keys::encode_state_key(header.app_id, header.sequence);
         let timestamp = certificate.timestamp;
         // Nothing is indexed beyond the head, so the usual case needs no lookup.
-        let is_latest = self
-            .apps
-            .get(&header.app_id)
-            .is_none_or(|app| app.is_new_head(certificate))
+        let is_new_head =
+            (self.apps.get(&header.app_id)).is_none_or(|app| app.is_new_head(certificate));
+        let is_latest = is_new_head
             || self
                 .tables
                 .get_value(&key)?
@@ -73,7 +72,11 @@ impl Index {
         }
         if self.has_retention {
             let key = keys::encode_segment_head_key(location.segment_id, &header.app_id.0);
-            self.keep_highest_state(key, certificate)?;
+            if is_new_head {
+                self.tables.put_value(key, certificate);
+            } else {
+                self.keep_highest_state(key, certificate)?;
+            }
         }
         Ok(())
     }

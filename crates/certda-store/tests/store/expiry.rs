@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_store::{Disk, Store};
-use std::time::Duration;
+use certda_store::{Disk, MemoryDisk, Store};
+use std::{sync::Arc, time::Duration};
 
 const RETENTION: Duration = Duration::from_secs(16);
 const ALLOWANCE: Duration = Duration::from_secs(5);
@@ -244,4 +244,26 @@ fn the_first_certificate_overrules_a_clock_that_is_still_ahead() {
     assert_eq!(list_keys(&store), [block.to_key()]);
     // The horizon is below the deleted fragment again, and no vote may rely on that fragment.
     assert_eq!(store.get_recent_fragment(expired.header.blob_id), None);
+}
+
+#[test]
+fn validators_that_start_together_close_their_segments_at_different_times() {
+    let network = create_network_with_retention(4, Some(Duration::from_secs(48)));
+    let chain = create_chain(&network, 1, 20, 100);
+    let list_rollover_seconds = |index| {
+        let (disk, validator) = (MemoryDisk::new(), ValidatorIndex(index));
+        Store::initialize(&disk, &network, validator).unwrap();
+        let store = Store::open(Arc::new(disk), network.clone(), validator)
+            .unwrap()
+            .store;
+        (0..=48).for_each(|second| maintain_at(&store, second));
+        Vec::from_iter((1..20).filter(|second| {
+            let segment_count = store.get_statistics().segment_count;
+            commit_blocks(&store, &chain[*second..=*second]);
+            maintain_at(&store, 48 + *second as u64);
+            store.get_statistics().segment_count > segment_count
+        }))
+    };
+    let expected = [&[8, 16][..], &[6, 14], &[4, 12], &[2, 10, 18]];
+    assert_eq!([0, 1, 2, 3].map(list_rollover_seconds), expected);
 }
