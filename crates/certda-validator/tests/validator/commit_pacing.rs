@@ -16,7 +16,7 @@ async fn propose_blob(fixture: &Fixture, app: &App, size: usize) -> JoinHandle<R
 
 async fn assert_vote(response: JoinHandle<Response>) {
     let response = response.await.unwrap();
-    assert!(matches!(response, Response::Vote(_)), "{response:?}");
+    assert!(matches!(response, Response::Vote { .. }), "{response:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ async fn repeat_request(
     for _ in 0..=REPETITION_COUNT {
         let response = call(session, create_request()).await;
         assert!(
-            matches!(response, Response::Done | Response::Vote(_)),
+            matches!(response, Response::Done | Response::Vote { .. }),
             "{response:?}"
         );
         initial_bytes.get_or_insert(measure_log_bytes(fixture).await);
@@ -92,7 +92,7 @@ async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
     let own_index = codec.assign_fragment(blob_id, VALIDATOR);
     let own_fragment = fragments[usize::from(own_index.0)].clone();
     let vote = app.propose_fragment(own_fragment, fixture.host.now()).await;
-    assert!(matches!(vote.await.unwrap(), Response::Vote(_)));
+    assert!(matches!(vote.await.unwrap(), Response::Vote { .. }));
 
     let create_request = || Request::ProposeInvalidEncoding {
         proof: InvalidEncodingProof {

@@ -27,7 +27,10 @@ async fn no_vote_is_later_than_the_promise_on_its_fragment() {
         "{response:?}"
     );
 
-    assert!(matches!(propose().await.await.unwrap(), Response::Vote(_)));
+    assert!(matches!(
+        propose().await.await.unwrap(),
+        Response::Vote { .. }
+    ));
     let status = fixture
         .open_disk_copy()
         .store
