@@ -14,11 +14,11 @@ use tokio::time::Instant;
 
 /// An app counts as behind for this long after it needed a batch.
 const BACKLOG_MEMORY: Duration = Duration::from_millis(500);
-const INTERVAL_PER_APP: Duration = Duration::from_micros(500);
+const INTERVAL_PER_APP: Duration = Duration::from_millis(1);
 /// With several apps behind, batches take at most the reciprocal of this of the time.
 const DUTY_CYCLE_DIVISOR: u32 = 4;
 /// Short enough that an app with a block a second drains its backlog.
-const MAX_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_INTERVAL: Duration = Duration::from_millis(250);
 /// With fewer apps behind, a batch is too short to gain from equal signer bitmaps.
 const CONGESTED_APP_COUNT: usize = 8;
 /// One app with frequent blocks does not make the others' background batches shorter than this.
@@ -113,7 +113,7 @@ mod tests {
         assert!(!pacing.is_congested());
         assert_eq!(
             pacing.compute_interval(create_apps(200), duration),
-            100 * duration
+            200 * duration
         );
         assert_eq!(
             pacing.compute_interval(create_apps(1), 100 * duration),

@@ -6,6 +6,7 @@
 
 use crate::admission::{AppAccount, wait_out};
 use crate::batch_pacing::BatchPacing;
+use crate::submission_queue::{Submission, SubmissionQueue};
 use crate::validator::Validator;
 use certda_core::{
     AppId, BatchItem, Certificate, CertificateError, CertificateKey, Record, Refusal, StateHeader,
@@ -13,30 +14,25 @@ use certda_core::{
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
-/// How long a reader waits for one background batch.
-const READER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a reader waits for a submitted certificate.
+const READER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a proposal waits for a running batch, before its certificate is checked a second time.
+const RUNNING_BATCH_TIMEOUT: Duration = Duration::from_millis(150);
 /// Bounds how often readers can make a batch start early.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_BATCH_LENGTH: usize = 512;
 const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
-/// Further submissions are dropped; anti-entropy fetches them later.
-const MAX_SUBMITTED_COUNT: usize = 16_384;
 
 type VerificationResult = Result<Verified<Certificate>, CertificateError>;
 
 #[derive(Default)]
 pub(crate) struct CertificateQueue {
-    submitted: Mutex<BTreeMap<AppId, Submissions>>,
-    /// When the next background batch starts. `None` if nothing has been submitted for it.
-    batch_deadline: Mutex<Option<Instant>>,
-    has_earlier_deadline: Notify,
-    has_finished_batch: Notify,
+    submitted: SubmissionQueue,
     /// At most one for each app and peer, because each waits for its result under its order lock.
     urgent: Mutex<Vec<(BatchItem, oneshot::Sender<VerificationResult>)>>,
     has_urgent: Notify,
@@ -47,34 +43,12 @@ impl CertificateQueue {
     pub fn is_congested(&self) -> bool {
         self.pacing.lock().is_congested()
     }
-
-    fn limit_batch_deadline(&self, deadline: Instant) {
-        let mut current = self.batch_deadline.lock();
-        if current.is_none_or(|current| deadline < current) {
-            *current = Some(deadline);
-            self.has_earlier_deadline.notify_one();
-        }
-    }
-
-    async fn wait_for_batch_deadline(&self) {
-        loop {
-            let deadline = *self.batch_deadline.lock();
-            let has_earlier_deadline = self.has_earlier_deadline.notified();
-            let Some(deadline) = deadline else {
-                has_earlier_deadline.await;
-                continue;
-            };
-            if timeout_at(deadline, has_earlier_deadline).await.is_err() {
-                *self.batch_deadline.lock() = None;
-                return;
-            }
-        }
-    }
 }
 
-struct Submissions {
-    account: Arc<AppAccount>,
-    certificates: Vec<Certificate>,
+fn create_batch_items(batch: &[Submission]) -> Vec<BatchItem> {
+    (batch.iter())
+        .map(|(account, certificate)| account.create_batch_item(certificate.clone()))
+        .collect()
 }
 
 fn to_refusal(error: CertificateError) -> Refusal {
@@ -92,20 +66,7 @@ impl Validator {
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
         account.remember_submitted_state(&certificate);
-        let mut submitted = self.certificates.submitted.lock();
-        let share = MAX_SUBMITTED_COUNT / (submitted.len() + 1);
-        let submissions = submitted
-            .entry(account.app_id)
-            .or_insert_with(|| Submissions {
-                account: account.clone(),
-                certificates: Vec::new(),
-            });
-        if submissions.certificates.len() > share {
-            return Err(Refusal::Overloaded);
-        }
-        submissions.certificates.push(certificate);
-        (self.certificates).limit_batch_deadline(account.compute_batch_deadline());
-        Ok(())
+        (self.certificates.submitted).push_certificate(account, certificate)
     }
 
     /// Verifies, stores and syncs a certificate whose sender waits for the result.
@@ -175,26 +136,15 @@ impl Validator {
     /// Waits until a state that the app has already submitted is verified, so that a reader who
     /// learned of it from the app finds it.
     pub(crate) async fn wait_for_submitted_state(&self, app_id: AppId) {
-        let Some(account) = self.admission.find_account(app_id) else {
-            return;
-        };
-        let is_new = |certificate: &Certificate| {
-            self.log
-                .lock_apps()
-                .get_state(app_id)
-                .is_new_head(certificate)
-        };
-        let Some(certificate) = account.find_submitted_state(|_| true) else {
-            return;
-        };
-        // It is in the running batch or in the next one.
-        for _ in 0..2 {
-            let finished = self.certificates.has_finished_batch.notified();
-            if !is_new(&certificate) {
-                return;
-            }
-            self.certificates.limit_batch_deadline(Instant::now());
-            let _ = tokio::time::timeout(READER_TIMEOUT, finished).await;
+        let account = self.admission.find_account(app_id);
+        if let Some(certificate) =
+            account.and_then(|account| account.find_submitted_state(|_| true))
+        {
+            let verified = self
+                .certificates
+                .submitted
+                .wait_for_certificate(&certificate);
+            let _ = timeout(READER_TIMEOUT, verified).await;
         }
     }
 
@@ -204,11 +154,13 @@ impl Validator {
         account: &AppAccount,
         certificate: Certificate,
     ) -> Result<(), Refusal> {
-        if let Some(submissions) = self.certificates.submitted.lock().get_mut(&account.app_id) {
-            submissions
-                .certificates
-                .retain(|queued| *queued != certificate);
-        }
+        let submitted = &self.certificates.submitted;
+        submitted.withdraw_certificate(&certificate);
+        let _ = timeout(
+            RUNNING_BATCH_TIMEOUT,
+            submitted.wait_for_certificate(&certificate),
+        )
+        .await;
         if self.log.lock_apps().get_state(account.app_id).head.as_ref() == Some(&certificate) {
             return Ok(());
         }
@@ -230,69 +182,56 @@ impl Validator {
             self.certificates.has_urgent.notified().await;
             let started_at = Instant::now();
             let urgent = std::mem::take(&mut *self.certificates.urgent.lock());
-            let (items, senders): (Vec<_>, Vec<_>) = urgent.into_iter().unzip();
+            if urgent.is_empty() {
+                continue;
+            }
+            let (mut items, senders): (Vec<_>, Vec<_>) = urgent.into_iter().unzip();
             let app_ids: Vec<_> = (items.iter())
                 .map(|item| item.certificate.subject.app_id())
                 .collect();
-            let results = self.verify_batch(JobClass::Compute, items).await;
+            // During congestion the submitted certificates share this batch's fixed cost.
+            let max_count = usize::from(self.certificates.is_congested()) * MAX_BATCH_LENGTH;
+            let submissions = self.certificates.submitted.take_shared_batch(max_count);
+            items.extend(create_batch_items(&submissions));
+            let mut results = self.verify_batch(JobClass::Compute, items).await;
+            let submission_results = results.split_off(senders.len());
             for (result, sender) in results.into_iter().zip(senders) {
                 let _ = sender.send(result);
             }
-            if !app_ids.is_empty() {
-                let duration = started_at.elapsed();
-                let interval =
-                    (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
-                wait_out(interval.saturating_sub(duration)).await;
-            }
+            self.append_submissions(&submissions, submission_results)
+                .await;
+            let duration = started_at.elapsed();
+            let interval = (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
+            wait_out(interval.saturating_sub(duration)).await;
         }
     }
 
     pub(crate) async fn run_background_verification(self: Arc<Self>) {
-        let queue = &self.certificates;
         loop {
-            queue.wait_for_batch_deadline().await;
+            let [jitter, ..] = self.environment.generate_seed();
+            self.certificates.submitted.wait_for_deadline(jitter).await;
             let next_batch_at = Instant::now() + MIN_BATCH_INTERVAL;
             self.verify_submitted_certificates().await;
-            queue.has_finished_batch.notify_waiters();
             tokio::time::sleep_until(next_batch_at).await;
         }
     }
 
     pub(crate) async fn verify_submitted_certificates(&self) {
-        let submitted = std::mem::take(&mut *self.certificates.submitted.lock());
-        let mut shared = Vec::new();
-        let mut isolated = Vec::new();
-        for Submissions {
-            account,
-            certificates,
-        } in submitted.into_values()
-        {
-            let entries = certificates
-                .into_iter()
-                .map(|certificate| (account.clone(), certificate));
-            // An app that has sent an invalid certificate no longer makes shared batches bisect.
-            if account.has_sent_invalid_certificate() {
-                isolated.push(entries.collect::<Vec<_>>());
-            } else {
-                shared.extend(entries);
-            }
-        }
-        let batches = shared
-            .chunks(MAX_BATCH_LENGTH)
-            .chain(isolated.iter().map(Vec::as_slice));
-        futures::future::join_all(batches.map(|batch| self.verify_submitted_batch(batch))).await;
+        let batches = self
+            .certificates
+            .submitted
+            .take_all_batches(MAX_BATCH_LENGTH);
+        let verify = async |batch: &Vec<Submission>| {
+            let results = self.verify_batch(JobClass::Background, create_batch_items(batch));
+            self.append_submissions(batch, results.await).await;
+        };
+        futures::future::join_all(batches.iter().map(verify)).await;
         if let Err(refusal) = self.log.write(&[]).await {
             tracing::debug!(%refusal, "submitted certificates are not synced");
         }
     }
 
-    async fn verify_submitted_batch(&self, batch: &[(Arc<AppAccount>, Certificate)]) {
-        let items = batch
-            .iter()
-            .map(|(account, certificate)| account.create_batch_item(certificate.clone()));
-        let results = self
-            .verify_batch(JobClass::Background, items.collect())
-            .await;
+    async fn append_submissions(&self, batch: &[Submission], results: Vec<VerificationResult>) {
         let verified = results
             .into_iter()
             .zip(batch)
@@ -304,6 +243,7 @@ impl Validator {
         if let Err(refusal) = self.append_certificates(verified.collect()).await {
             tracing::debug!(%refusal, "submitted certificates are left to anti-entropy");
         }
+        self.certificates.submitted.finish_batch(batch);
     }
 
     /// Verifies and appends certificates from a peer. Of a long list one is tried first, so that a list of

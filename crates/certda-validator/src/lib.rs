@@ -20,6 +20,7 @@ mod process;
 mod reads;
 mod repair;
 mod session;
+mod submission_queue;
 mod validator;
 mod voting;
 
