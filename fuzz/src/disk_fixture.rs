@@ -95,13 +95,13 @@ pub fn reseal_envelope(bytes: &mut [u8]) -> Option<()> {
 /// the requested value if `has_honest_checksums`.
 pub fn exercise_store(disk: &MemoryDisk, store: Store, has_honest_checksums: bool) {
     read_everything(&store, has_honest_checksums);
-    let _ = store.scrub(u64::MAX);
+    let _ = store.scrub_segments(u64::MAX);
     let _ = store.append(&list_records());
     let _ = store.commit();
-    let _ = store.maintain(START, Duration::from_secs(10));
+    let _ = store.maintain_storage(START, Duration::from_secs(10));
     read_everything(&store, has_honest_checksums);
     for elapsed in [2 * RETENTION, 4 * RETENTION] {
-        let _ = store.maintain(START + elapsed, elapsed);
+        let _ = store.maintain_storage(START + elapsed, elapsed);
     }
     drop(store);
     if let Ok(opened) = open_store(disk) {

@@ -1,4 +1,4 @@
-/** The HTTP client. It believes no certificate, and no field of one, that it has not verified. */
+/** The HTTP client. It trusts no certificate, and no field of one, that it has not verified. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {

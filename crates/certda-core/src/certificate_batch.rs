@@ -60,7 +60,7 @@ pub fn verify_certificates(
         .collect()
 }
 
-/// Like [`verify_certificates`] where one invalid certificate discredits all, so that a failure
+/// Like [`verify_certificates`] where one invalid certificate rejects the batch, so that a failure
 /// costs no search.
 pub fn verify_all_certificates(
     network: &Network,

@@ -1,10 +1,10 @@
-//! The store's error type. Internally errors are `io::Error`s, told apart by their kind.
+//! The store's error type. Internally errors are `io::Error`s, distinguished by their kind.
 
 use std::io;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// Ends by itself when there is room again.
+    /// Ends by itself when disk space is free again.
     #[error("the disk is full")]
     DiskFull,
     /// Too many appended bytes are waiting for a commit or a checkpoint.

@@ -31,7 +31,7 @@ const PREALLOCATED_CALL_COUNT: u64 = 4;
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
 /// Appends stop while this much, or a sixteenth of a small disk, is left for the index.
 const MAX_HEADROOM_BYTES: u64 = 1 << 30;
-/// Less room than this counts as a full disk, so that the state does not flap.
+/// Less free space than this counts as a full disk, so that the state does not flap.
 const MIN_APPEND_SPACE_BYTES: u64 = 16 << 10;
 
 /// A second handle on the active segment, so that no commit waits for maintenance.
@@ -84,7 +84,7 @@ impl Maintenance {
 impl Store {
     /// Checkpoints committed records to the index, prepares the next segment, and drops expired
     /// ones. Called about once a second; `elapsed` is monotonic time since `open`.
-    pub fn maintain(&self, now: Timestamp, elapsed: Duration) -> Result<(), StoreError> {
+    pub fn maintain_storage(&self, now: Timestamp, elapsed: Duration) -> Result<(), StoreError> {
         self.run_maintenance(|state| {
             let interval = elapsed.saturating_sub(state.elapsed);
             state.elapsed = state.elapsed.max(elapsed);
@@ -273,7 +273,7 @@ impl Store {
         state.dropped_segments.extend(dropped);
         let result = self.write_index_batch(state);
         let is_covered = |segment_id: &SegmentId| *segment_id < state.checkpointed_segment_id;
-        // With no room for a checkpoint, expiry is the only way to make some.
+        // With no space for a checkpoint, only expiry can free some.
         if result.as_ref().is_err_and(is_disk_full) {
             // A tombstone could hide the only sign of a loss.
             self.mark.lock().save_lock_loss(&*self.disk)?;
@@ -316,7 +316,7 @@ impl Store {
             ))
         })?;
         let result = base.write_batch(&changes);
-        self.lock_index(|index| index.tables.thaw_changes(result.is_ok()));
+        self.lock_index(|index| index.tables.unfreeze_changes(result.is_ok()));
         result?;
         self.log.set_checkpointed(committed);
         state.has_checkpoint = true;

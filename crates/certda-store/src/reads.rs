@@ -169,7 +169,7 @@ impl Store {
     }
 }
 
-/// These see every record that was committed before the last `maintain` or `flush` began.
+/// These see every record that was committed before the last `maintain_storage` or `flush` began.
 impl Store {
     /// The non-empty children of `parent`, in time order.
     pub fn read_summaries(&self, parent: Bucket) -> Result<Vec<BucketSummary>, StoreError> {

@@ -25,7 +25,7 @@ struct Damage {
 
 impl Store {
     /// Checks about `max_bytes` more of the log, resuming where the last call ended. Returns whether a pass over the whole log ended.
-    pub fn scrub(&self, max_bytes: u64) -> Result<bool, StoreError> {
+    pub fn scrub_segments(&self, max_bytes: u64) -> Result<bool, StoreError> {
         let mut remaining_bytes = max_bytes;
         while let Some(run) = self.read_index(|index| Ok(find_next_run(index)))? {
             if remaining_bytes == 0 {

@@ -111,7 +111,7 @@ impl Store {
     }
 
     /// Makes every later `open` report `reason`. On a full disk the loss is durable at once,
-    /// and the reason when `maintain` finds room.
+    /// and the reason when `maintain_storage` finds free space.
     pub fn mark_lock_loss(&self, reason: &str) -> Result<(), StoreError> {
         let mut mark = self.mark.lock();
         mark.add_lock_loss(reason);

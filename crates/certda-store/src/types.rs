@@ -48,9 +48,9 @@ pub struct MissingBlob {
 
 #[derive(Clone, Debug, Default)]
 pub struct StoreStatistics {
-    /// Log and index, as of the last `maintain`.
+    /// Log and index, as of the last `maintain_storage`.
     pub stored_bytes: u64,
-    /// What may be appended before the disk counts as full, as of the last `maintain`.
+    /// What may be appended before the disk counts as full, as of the last `maintain_storage`.
     pub writable_bytes: u64,
     pub segment_count: u64,
     pub missing_count: u64,

@@ -80,7 +80,7 @@ pub fn generate_trace(
 
 impl TraceBuilder {
     fn add_byzantine_scenario(&mut self) {
-        self.turn_byzantine(self.thresholds.max_faulty(), ValidatorBehavior::Mixed);
+        self.make_byzantine(self.thresholds.max_faulty(), ValidatorBehavior::Mixed);
         self.at_ms += 2000;
         let attacks = AppBehavior::value_variants().iter();
         let apps: Vec<_> = attacks
@@ -120,7 +120,7 @@ impl TraceBuilder {
 
     fn add_adversaries_scenario(&mut self) {
         let byzantine =
-            self.turn_byzantine(self.thresholds.max_faulty(), ValidatorBehavior::Honest);
+            self.make_byzantine(self.thresholds.max_faulty(), ValidatorBehavior::Honest);
         self.at_ms += 2000;
         for (behavior, restarted) in ValidatorBehavior::list_adversaries()
             .iter()
@@ -141,7 +141,7 @@ impl TraceBuilder {
 
     fn add_lost_lock_scenario(&mut self, parameters: &Parameters) {
         use FaultAction::*;
-        self.turn_byzantine(
+        self.make_byzantine(
             self.thresholds.max_faulty(),
             ValidatorBehavior::SignEverything,
         );
@@ -155,7 +155,7 @@ impl TraceBuilder {
             to_milliseconds(parameters.vote_window + 2 * parameters.clock_allowance) + full_pass_ms;
         let apps = [(); 2].map(|()| self.attack_with_new_app(AppBehavior::HiddenState));
         self.wait_until(Condition::Idle, None);
-        self.attack(apps[0], AppBehavior::RivalHeader);
+        self.add_attack(apps[0], AppBehavior::RivalHeader);
         self.at_ms += 500;
         for (action, validator) in [(Restore, restored), (Wipe, wiped)] {
             self.apply_faults(&[Kill, action, Restart], &validator);
@@ -167,7 +167,7 @@ impl TraceBuilder {
             self.wait_until(Condition::Voting, Some(&[validator]));
         }
         // Every disk that this app's first header was locked on is gone.
-        self.attack(apps[1], AppBehavior::RivalHeader);
+        self.add_attack(apps[1], AppBehavior::RivalHeader);
         self.at_ms += 1000;
         self.wait_until(Condition::Ready, None);
     }
@@ -175,7 +175,7 @@ impl TraceBuilder {
     fn add_wipe_scenario(&mut self, byzantine_count: usize) {
         use AppBehavior::*;
         use FaultAction::*;
-        self.turn_byzantine(byzantine_count, ValidatorBehavior::Mixed);
+        self.make_byzantine(byzantine_count, ValidatorBehavior::Mixed);
         self.at_ms += 3000;
         if byzantine_count > 0 {
             for behavior in [
@@ -283,7 +283,7 @@ impl TraceBuilder {
         self.next_app - 1
     }
 
-    fn attack(&mut self, app: usize, behavior: AppBehavior) {
+    fn add_attack(&mut self, app: usize, behavior: AppBehavior) {
         self.push(Step::Attack {
             app,
             behavior,
@@ -293,12 +293,12 @@ impl TraceBuilder {
 
     fn attack_with_new_app(&mut self, behavior: AppBehavior) -> usize {
         let app = self.add_app();
-        self.attack(app, behavior);
+        self.add_attack(app, behavior);
         app
     }
 
     /// Takes the `count` validators with the highest indexes.
-    fn turn_byzantine(&mut self, count: usize, behavior: ValidatorBehavior) -> ValidatorList {
+    fn make_byzantine(&mut self, count: usize, behavior: ValidatorBehavior) -> ValidatorList {
         let validator = ValidatorList(self.honest.split_off(self.honest.len() - count));
         self.push(Step::Byzantine {
             behavior,

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// The time between rounds until the validator has its first `2f` answers.
 const RESTART_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A full pass spaces its queries, so that it does not delay writes. A validator that already
-/// votes has no reason to hurry.
+/// votes has no need for a short interval.
 const RECOVERY_QUERY_SPACING: Duration = Duration::from_millis(5);
 const BACKGROUND_QUERY_SPACING: Duration = Duration::from_millis(100);
 const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);

@@ -1,4 +1,4 @@
-//! Periodic duties: checkpoints and expiry, the scrubber, and the comparison of clocks.
+//! Periodic tasks: checkpoints and expiry, the scrubber, and the comparison of clocks.
 
 use crate::validator::Validator;
 use certda_core::{Refusal, Request, Response, ValidatorIndex};
@@ -53,7 +53,7 @@ impl Validator {
             let (now, elapsed) = (self.environment.now(), started_at.elapsed());
             let error = self
                 .run_on_store(JobClass::Background, move |store| {
-                    store.maintain(now, elapsed)
+                    store.maintain_storage(now, elapsed)
                 })
                 .await
                 .err();
@@ -78,7 +78,9 @@ impl Validator {
             let step_bytes =
                 compute_scrub_step(max_step_bytes, written_bytes, statistics.stored_bytes);
             match self
-                .run_on_store(JobClass::Background, move |store| store.scrub(step_bytes))
+                .run_on_store(JobClass::Background, move |store| {
+                    store.scrub_segments(step_bytes)
+                })
                 .await
             {
                 Ok(false) => {}

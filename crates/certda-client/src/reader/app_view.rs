@@ -33,17 +33,17 @@ impl AppView {
 pub(super) type Claim<T> = (ValidatorIndex, T);
 
 /// Verifies claims, the best first. A validator's first forgery discards its other claims, so all
-/// liars together cost at most `f` failed checks.
+/// faulty validators together cost at most `f` failed checks.
 pub(super) struct ClaimVerifier<'a> {
     network: &'a Network,
-    liars: BTreeSet<ValidatorIndex>,
+    faulty_validators: BTreeSet<ValidatorIndex>,
 }
 
 impl<'a> ClaimVerifier<'a> {
     pub fn new(network: &'a Network) -> Self {
         Self {
             network,
-            liars: BTreeSet::new(),
+            faulty_validators: BTreeSet::new(),
         }
     }
 
@@ -120,14 +120,15 @@ impl<'a> ClaimVerifier<'a> {
         verify: impl Fn(&T) -> Option<V>,
     ) -> Option<V> {
         for (validator, claim) in claims {
-            if self.liars.contains(validator) {
+            if self.faulty_validators.contains(validator) {
                 continue;
             }
             if let Some(verified) = verify(claim) {
                 return Some(verified);
             }
             let equal_claims = claims.iter().filter(|(_, other)| other == claim);
-            self.liars.extend(equal_claims.map(|(liar, _)| liar));
+            self.faulty_validators
+                .extend(equal_claims.map(|(validator, _)| validator));
         }
         None
     }

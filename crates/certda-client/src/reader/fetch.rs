@@ -54,7 +54,7 @@ struct Call {
     blob_indexes: Vec<usize>,
     sent_at: Instant,
     is_late: bool,
-    /// Gives no latency sample, or a liar could raise the hedge delay with many short prefixes.
+    /// Gives no latency sample, or a faulty validator could raise the hedge delay with many short prefixes.
     is_follow_up: bool,
 }
 
@@ -136,7 +136,7 @@ impl<'a> Fetch<'a> {
             self.handle_timeouts(now);
             self.add_blobs();
         }
-        self.finish()
+        self.into_outcomes()
     }
 
     fn find_largest_size(&self) -> Option<usize> {
@@ -363,7 +363,7 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    fn finish(self) -> Vec<FetchOutcome> {
+    fn into_outcomes(self) -> Vec<FetchOutcome> {
         if let Some(size) = self.find_largest_size() {
             *self.reader.blob_size_estimate.lock() = Some(size);
         }
@@ -378,7 +378,7 @@ impl<'a> Fetch<'a> {
     }
 }
 
-/// Stops at the first invalid answer of each response, so a liar costs one failed check.
+/// Stops at the first invalid answer of each response, so a faulty validator costs one failed check.
 fn verify_arrivals(
     network: &Network,
     now: Timestamp,

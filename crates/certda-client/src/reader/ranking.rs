@@ -40,7 +40,7 @@ impl ValidatorRecord {
         self.suspended_until = Some(now + BASE_SUSPENSION * (1 << self.penalty_level));
     }
 
-    /// Requests that were in flight together share their fate, and count as one.
+    /// Requests that were in flight together fail together, and count as one.
     fn is_after_last_failure(&self, sent_at: Instant) -> bool {
         self.last_failure_at
             .is_none_or(|failure_at| failure_at < sent_at)

@@ -53,7 +53,7 @@ where
             Err(ReadError::Pending) => *pending_deadline.get_or_insert(now + PENDING_TIMEOUT),
             _ => return result,
         };
-        // An attempt that the deadline cuts short would replace this result with a vaguer one.
+        // An attempt that the deadline cuts short would replace this result with a less specific one.
         let expected_duration = (now - started_at).min(MAX_BACKOFF) + FIRST_BACKOFF;
         if now + backoff + expected_duration >= retry_deadline.min(attempt.deadline) {
             return result;

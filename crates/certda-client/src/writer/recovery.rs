@@ -83,7 +83,7 @@ impl StateChain {
     }
 
     /// A quorum's view is enough if it agrees with the log. Otherwise another copy of the app may
-    /// have left a lock on a few validators only, so all responsive ones are heard.
+    /// have left a lock on a few validators only, so it waits for all responsive ones.
     async fn refresh_view(&mut self, deadline: Instant) -> Result<(), WriteError> {
         let app_id = self.context.app_id;
         let mut is_log_current = self.head.is_some() || self.pending.is_some();

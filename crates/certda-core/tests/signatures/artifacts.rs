@@ -3,7 +3,7 @@ use certda_core::*;
 
 fn create_file() -> (Artifact, NetworkId, Vec<u8>) {
     let committee = Committee::new(4);
-    let artifact = Artifact::Certificate(committee.certify(create_subject(0), 0..3));
+    let artifact = Artifact::Certificate(committee.certify_subject(create_subject(0), 0..3));
     let bytes = artifact.to_bytes(committee.network.id());
     (artifact, committee.network.id(), bytes)
 }

@@ -30,7 +30,7 @@ fn check_batch(committee: &Committee, certificates: &[Certificate], invalid_inde
 fn finds_every_combination_of_invalid_items() {
     let committee = Committee::new(4);
     let valid: Vec<_> = (0..5)
-        .map(|index| committee.certify(create_subject(index), 0..3 + index % 2))
+        .map(|index| committee.certify_subject(create_subject(index), 0..3 + index % 2))
         .collect();
     for length in 0..=valid.len() {
         for mask in 0..1 << length {
@@ -48,7 +48,7 @@ fn finds_every_combination_of_invalid_items() {
 #[test]
 fn reports_each_tampered_certificate_among_valid_ones() {
     let committee = Committee::new(10);
-    let valid = committee.certify(create_subject(0), 0..7);
+    let valid = committee.certify_subject(create_subject(0), 0..7);
     let batch: Vec<_> = tamper_certificate(&committee, &valid)
         .into_iter()
         .flat_map(|(_, tampered, _)| [tampered, valid.clone()])
@@ -67,7 +67,7 @@ fn refuses_errors_that_cancel_in_an_unweighted_sum() {
     for offset in [subgroup_point, create_cofactor_point()] {
         for [first, second] in [[0, 1], [1, 2], [0, 3]] {
             let mut batch: Vec<_> = (0..4)
-                .map(|index| committee.certify(create_subject(index), 0..4))
+                .map(|index| committee.certify_subject(create_subject(index), 0..4))
                 .collect();
             batch[first].signature = shift_signature(batch[first].signature, offset);
             batch[second].signature =
@@ -85,7 +85,7 @@ fn verifies_a_batch_in_which_all_bitmaps_differ() {
         .map(|index| {
             let signers =
                 (0..25).filter(|validator| *validator >= 8 || index >> (validator % 6) & 1 == 1);
-            committee.certify(create_subject(index), signers)
+            committee.certify_subject(create_subject(index), signers)
         })
         .collect();
     check_batch(&committee, &batch, &[]);
@@ -99,7 +99,7 @@ fn verifies_a_batch_in_which_all_bitmaps_differ() {
 fn verifies_a_large_batch_with_equal_bitmaps() {
     let committee = Committee::new(4);
     let mut batch: Vec<_> = (0..100)
-        .map(|index| committee.certify(create_subject(index % 90), 0..4))
+        .map(|index| committee.certify_subject(create_subject(index % 90), 0..4))
         .collect();
     check_batch(&committee, &batch, &[]);
     batch[77].signature = batch[78].signature;
@@ -109,13 +109,13 @@ fn verifies_a_large_batch_with_equal_bitmaps() {
 #[test]
 fn ignores_a_cached_message_of_another_subject() {
     let committee = Committee::new(4);
-    let genuine = committee.certify(create_subject(0), 0..4);
+    let genuine = committee.certify_subject(create_subject(0), 0..4);
     let message = Some(committee.hash_message(&genuine.subject));
     let forged = Certificate {
         subject: create_subject(1),
         ..genuine
     };
-    let other = committee.certify(create_subject(2), 0..4);
+    let other = committee.certify_subject(create_subject(2), 0..4);
     let items = [forged, other].map(|certificate| BatchItem {
         certificate,
         message,
@@ -133,7 +133,7 @@ fn create_diverse_batch(committee: &Committee, length: u16) -> Vec<Certificate> 
             let mut signers: Vec<u16> = (0..13).collect();
             signers.sort_by_key(|signer| hash_with_domain("order", &(index, *signer)));
             signers.truncate(9 + usize::from(index % 5));
-            committee.certify(create_subject(index), signers)
+            committee.certify_subject(create_subject(index), signers)
         })
         .collect()
 }

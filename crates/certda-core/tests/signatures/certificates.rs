@@ -6,7 +6,7 @@ use blst::min_sig::PublicKey;
 fn accepts_every_quorum_size() {
     let committee = &*LARGE_COMMITTEE;
     for signers in [0..67, 33..100, 1..100, 0..100] {
-        let certificate = committee.certify(create_subject(0), signers);
+        let certificate = committee.certify_subject(create_subject(0), signers);
         assert!(certificate.verify(&committee.network).is_ok());
     }
 }
@@ -14,7 +14,7 @@ fn accepts_every_quorum_size() {
 #[test]
 fn refuses_each_tampered_certificate_with_its_error() {
     let committee = &*LARGE_COMMITTEE;
-    let valid = committee.certify(create_subject(0), 0..67);
+    let valid = committee.certify_subject(create_subject(0), 0..67);
     for (name, certificate, expected) in tamper_certificate(committee, &valid) {
         assert_eq!(
             certificate.verify(&committee.network),
@@ -32,7 +32,7 @@ fn signatures_follow_the_standard_ciphersuite() {
         .iter()
         .map(|info| PublicKey::key_validate(&info.vote_key.0).unwrap())
         .collect();
-    let certificate = committee.certify(create_subject(0), 0..4);
+    let certificate = committee.certify_subject(create_subject(0), 0..4);
     let status = parse_point(&certificate.signature.0).fast_aggregate_verify(
         true,
         &certificate

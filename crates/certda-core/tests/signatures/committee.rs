@@ -60,7 +60,11 @@ impl Committee {
     }
 
     /// Aggregates the votes of `signers`, whether or not they are a quorum.
-    pub fn certify(&self, subject: Subject, signers: impl IntoIterator<Item = u16>) -> Certificate {
+    pub fn certify_subject(
+        &self,
+        subject: Subject,
+        signers: impl IntoIterator<Item = u16>,
+    ) -> Certificate {
         let signers: Vec<_> = signers.into_iter().collect();
         let message = self.hash_message(&subject);
         let votes = signers
@@ -125,7 +129,7 @@ pub fn encode_infinity<const LENGTH: usize>() -> [u8; LENGTH] {
     std::array::from_fn(|index| if index == 0 { 0xc0 } else { 0 })
 }
 
-/// Every way to spoil `valid`, with a name and the expected error. The committee size must not be
+/// Every way to corrupt `valid`, with a name and the expected error. The committee size must not be
 /// a multiple of 8, and `valid` must be signed by exactly the first `q` validators.
 pub fn tamper_certificate(
     committee: &Committee,
@@ -157,12 +161,12 @@ pub fn tamper_certificate(
             blob_id: subject.blob_id(),
         },
     };
-    let below_quorum = committee.certify(valid.subject, 0..last_signer);
+    let below_quorum = committee.certify_subject(valid.subject, 0..last_signer);
     let mut padded_quorum = below_quorum.clone();
     padded_quorum.signers.0[bitmap_length - 1] |= 0x80;
     let other_network = committee
         .create_other_network()
-        .certify(valid.subject, 0..=last_signer);
+        .certify_subject(valid.subject, 0..=last_signer);
     let length_error = |actual| BitmapLength {
         expected: bitmap_length,
         actual,

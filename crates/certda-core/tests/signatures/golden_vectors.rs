@@ -77,8 +77,8 @@ fn generate_certificates(committee: &Committee, header: StateHeader) -> Vec<Valu
         ),
     ] {
         let (valid, full) = (
-            committee.certify(subject, 0..7),
-            committee.certify(subject, 0..10),
+            committee.certify_subject(subject, 0..7),
+            committee.certify_subject(subject, 0..10),
         );
         vectors.push(describe_certificate(
             &format!("{kind}/quorum"),
@@ -164,7 +164,7 @@ fn generate_vectors() -> Value {
             state_root,
         ));
     }
-    let certify = |header: &StateHeader| committee.certify(Subject::State(*header), 2..10);
+    let certify = |header: &StateHeader| committee.certify_subject(Subject::State(*header), 2..10);
     let state_chain: Vec<_> = headers
         .iter()
         .map(|header| {

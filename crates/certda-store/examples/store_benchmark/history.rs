@@ -77,7 +77,7 @@ pub fn fill_store(arguments: &Arguments) -> Result<()> {
         for (block_index, encoder) in (0..blob_count).zip(encoders.iter().cycle()) {
             if block_index % BLOCKS_PER_GROUP == 0 {
                 store.commit()?;
-                store.maintain(
+                store.maintain_storage(
                     compute_timestamp(block_index),
                     Duration::from_secs(block_index / APP_COUNT),
                 )?;

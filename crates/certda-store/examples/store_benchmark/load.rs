@@ -70,7 +70,7 @@ fn write_blocks(
 fn maintain_store(store: &Store, start: Instant, seconds: u64) -> Result<Duration> {
     for elapsed in (1..=seconds).map(Duration::from_secs) {
         thread::sleep((start + elapsed).saturating_duration_since(Instant::now()));
-        store.maintain(START + elapsed, elapsed)?;
+        store.maintain_storage(START + elapsed, elapsed)?;
     }
     Ok(measure_cpu_time(ClockId::ThreadCPUTime))
 }

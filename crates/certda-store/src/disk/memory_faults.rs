@@ -38,7 +38,7 @@ impl MemoryDisk {
         }
     }
 
-    pub fn snapshot(&self) -> DiskSnapshot {
+    pub fn take_snapshot(&self) -> DiskSnapshot {
         DiskSnapshot(self.state.lock().content.clone())
     }
 

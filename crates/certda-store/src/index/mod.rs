@@ -213,7 +213,7 @@ impl Index {
         self.tables.count_changes() > 0 || !self.changed_segments.is_empty()
     }
 
-    /// Returns the batch to write. The caller reports the outcome to [`Overlay::thaw_changes`].
+    /// Returns the batch to write. The caller reports the outcome to [`Overlay::unfreeze_changes`].
     pub fn begin_checkpoint(&mut self) -> io::Result<Arc<Changes>> {
         self.update_summaries()?;
         for app_id in mem::take(&mut self.changed_apps) {
@@ -239,7 +239,7 @@ impl Index {
     pub fn write_checkpoint(&mut self) -> io::Result<()> {
         let changes = self.begin_checkpoint()?;
         self.tables.base.write_batch(&changes)?;
-        self.tables.thaw_changes(true);
+        self.tables.unfreeze_changes(true);
         Ok(())
     }
 }

@@ -138,7 +138,7 @@ impl Overlay {
         }
     }
 
-    /// Starts a checkpoint. The returned batch stays readable until [`Self::thaw_changes`].
+    /// Starts a checkpoint. The returned batch stays readable until [`Self::unfreeze_changes`].
     pub fn freeze_changes(&mut self) -> Arc<Changes> {
         self.new_keys.clear();
         self.frozen = Arc::new(mem::take(&mut self.changes));
@@ -146,7 +146,7 @@ impl Overlay {
     }
 
     /// Ends a checkpoint. A batch that was not written becomes part of the next one.
-    pub fn thaw_changes(&mut self, is_written: bool) {
+    pub fn unfreeze_changes(&mut self, is_written: bool) {
         let frozen = mem::take(&mut self.frozen);
         if !is_written {
             let newer = mem::replace(&mut self.changes, Arc::unwrap_or_clone(frozen));

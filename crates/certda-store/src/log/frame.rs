@@ -35,7 +35,7 @@ fn compute_header_checksum(fields: &[u8], salt: u64, offset: u32) -> [u8; 8] {
 }
 
 impl FrameHeader {
-    /// Appends room for the header, and the body. The commit completes and writes the header.
+    /// Appends space for the header, and the body. The commit completes and writes the header.
     pub fn append_frame(record: &Record, output: &mut Vec<u8>) -> Self {
         output.extend_from_slice(&[0; HEADER_LENGTH]);
         let start = output.len();

@@ -101,7 +101,7 @@ impl Log {
                     header: fragment.header,
                     stored_timestamp: *timestamp,
                 };
-                buffer.remember_fragment(*blob_id, info);
+                buffer.cache_fragment_info(*blob_id, info);
             }
             let header = FrameHeader::append_frame(record, &mut buffer.group.bytes);
             buffer.group.frames.push((header, summary));
@@ -209,7 +209,7 @@ impl Buffer {
         Ok(())
     }
 
-    fn remember_fragment(&mut self, blob_id: BlobId, info: FragmentInfo) {
+    fn cache_fragment_info(&mut self, blob_id: BlobId, info: FragmentInfo) {
         let [newer, older] = &mut self.recent_fragments;
         if newer.len() >= RECENT_FRAGMENT_COUNT {
             *older = mem::take(newer);

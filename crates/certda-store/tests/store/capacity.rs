@@ -8,7 +8,7 @@ use std::time::Duration;
 /// Commits blocks until the disk is full, and returns how many fit.
 fn fill_disk(store: &Store, chain: &[Block]) -> usize {
     let is_refused = |block: &Block| {
-        store.maintain(START, Duration::ZERO).unwrap();
+        store.maintain_storage(START, Duration::ZERO).unwrap();
         let result = store.append(&block.to_records());
         store.commit().unwrap();
         result.is_err_and(|error| error == StoreError::DiskFull)
@@ -39,7 +39,7 @@ fn a_full_disk_refuses_appends_serves_reads_opens_and_resumes() {
             .all(|block| read_fragment(&store, block).is_some())
     );
     assert_eq!(
-        store.maintain(START, Duration::ZERO),
+        store.maintain_storage(START, Duration::ZERO),
         Err(StoreError::DiskFull)
     );
     assert_eq!(
@@ -47,7 +47,7 @@ fn a_full_disk_refuses_appends_serves_reads_opens_and_resumes() {
         Err(StoreError::DiskFull)
     );
     disk.set_capacity(None);
-    store.maintain(START, Duration::ZERO).unwrap();
+    store.maintain_storage(START, Duration::ZERO).unwrap();
     assert_eq!(store.get_statistics().write_error, None);
     commit_blocks(&store, &chain[count..]);
     drop(store);
@@ -79,7 +79,7 @@ fn expiry_frees_a_disk_with_no_room_for_a_checkpoint() {
     disk.set_capacity(Some(900 << 10));
     for second in 0..200 {
         let elapsed = Duration::from_secs(second);
-        let _ = store.maintain(START + elapsed, elapsed);
+        let _ = store.maintain_storage(START + elapsed, elapsed);
     }
     commit_blocks(&store, &chain[count..][..1]);
     drop(store);
@@ -98,7 +98,7 @@ fn a_power_loss_after_expiry_without_a_checkpoint_is_no_lock_loss() {
         let maintain_past_retention = |store: &Store| {
             for second in 0..200 {
                 let elapsed = Duration::from_secs(second);
-                let _ = store.maintain(START + elapsed, elapsed);
+                let _ = store.maintain_storage(START + elapsed, elapsed);
             }
         };
         disk.set_capacity(Some(0));
@@ -142,7 +142,7 @@ fn the_backlog_is_bounded_until_a_commit_and_a_checkpoint() {
     assert_eq!(count_appends(block.to_lock_record()), 60_000 - 16);
     store.commit().unwrap();
     assert_eq!(count_appends(block.to_lock_record()), 0);
-    store.maintain(START, Duration::ZERO).unwrap();
+    store.maintain_storage(START, Duration::ZERO).unwrap();
     store.append(&block.to_records()).unwrap();
 }
 
@@ -180,7 +180,7 @@ fn no_bytes_are_writable_after_other_files_fill_the_disk() {
 
     disk.set_capacity(Some(0));
     assert_eq!(
-        store.maintain(START, Duration::from_secs(3600)),
+        store.maintain_storage(START, Duration::from_secs(3600)),
         Err(StoreError::DiskFull)
     );
     assert_eq!(store.get_statistics().writable_bytes, 0);
@@ -196,7 +196,7 @@ fn expiry_frees_a_disk_that_had_no_room_for_a_checkpoint_at_the_start() {
     let store = fixture.open_intact();
     for second in 0..200 {
         let elapsed = Duration::from_secs(second);
-        let _ = store.maintain(START + elapsed, elapsed);
+        let _ = store.maintain_storage(START + elapsed, elapsed);
     }
     commit_blocks(&store, &chain[count..][..1]);
     drop(store);
@@ -214,7 +214,7 @@ fn limit_free_space(disk: &MemoryDisk, free_bytes: u64) {
 fn maintain_until_expiry(fixture: &Fixture, store: &Store) {
     let oldest_name = fixture.list_segments().remove(0);
     let has_expired = (0..200).map(Duration::from_secs).any(|elapsed| {
-        let _ = store.maintain(START + elapsed, elapsed);
+        let _ = store.maintain_storage(START + elapsed, elapsed);
         !fixture.list_segments().contains(&oldest_name)
     });
     assert!(has_expired);
@@ -289,7 +289,7 @@ fn a_partly_written_group_that_the_next_segment_repeats_is_no_lock_loss() {
         assert_eq!(store.commit(), Err(StoreError::DiskFull));
         // Room for a new segment's header, and none for the checkpoint.
         limit_free_space(&disk, 4096);
-        let result = store.maintain(START, Duration::from_secs(100));
+        let result = store.maintain_storage(START, Duration::from_secs(100));
         assert_eq!(result, Err(StoreError::DiskFull));
         assert_eq!(fixture.list_segments().len(), 2);
         disk.set_capacity(None);

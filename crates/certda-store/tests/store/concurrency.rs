@@ -14,9 +14,9 @@ fn concurrent_rollovers_and_checkpoints_lose_nothing() {
             scope.spawn(|| {
                 for minute in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
                     store
-                        .maintain(START, Duration::from_secs(minute * 60))
+                        .maintain_storage(START, Duration::from_secs(minute * 60))
                         .unwrap();
-                    store.scrub(50_000).unwrap();
+                    store.scrub_segments(50_000).unwrap();
                 }
             });
             let writers = chains.each_ref().map(|chain| {

@@ -24,7 +24,7 @@ fn run_until_failure(
         durable.extend(group);
         if random.draw_below(3) == 0
             && store
-                .maintain(START, Duration::from_secs(second * 2))
+                .maintain_storage(START, Duration::from_secs(second * 2))
                 .is_err()
         {
             break;
@@ -84,9 +84,9 @@ fn power_loss_keeps_every_confirmed_record_and_is_no_lock_loss() {
             repeated.extend(unconfirmed);
             commit_records(&store, &repeated);
             durable.extend(repeated);
-            store.maintain(START, Duration::ZERO).unwrap();
+            store.maintain_storage(START, Duration::ZERO).unwrap();
             check_store(&store, &chains, &durable);
-            assert!(store.scrub(u64::MAX).unwrap());
+            assert!(store.scrub_segments(u64::MAX).unwrap());
             assert_eq!(store.get_statistics().damage_count, 0, "seed {seed}");
             if is_state {
                 break;
@@ -105,7 +105,11 @@ fn a_failed_sync_stops_all_later_commits_but_not_reads() {
     disk.fail_writes_after(Some(1));
     assert!(matches!(store.commit(), Err(StoreError::Failed(_))));
     disk.fail_writes_after(None);
-    assert!(store.maintain(START, Duration::from_secs(1)).is_err());
+    assert!(
+        store
+            .maintain_storage(START, Duration::from_secs(1))
+            .is_err()
+    );
     assert!(matches!(store.commit(), Err(StoreError::Failed(_))));
     assert!(matches!(
         store.append(&chain[1].to_records()),
@@ -124,7 +128,7 @@ fn a_read_error_is_an_error_and_not_damage() {
     commit_blocks(&store, &chain);
     disk.fail_reads(true);
     assert!(store.read_fragment(chain[0].header.blob_id).is_err());
-    assert!(store.scrub(u64::MAX).is_err());
+    assert!(store.scrub_segments(u64::MAX).is_err());
     disk.fail_reads(false);
     assert!(read_fragment(&store, &chain[0]).is_some());
     assert_eq!(store.get_statistics().damage_count, 0);
@@ -158,7 +162,7 @@ fn power_loss_during_expiry_keeps_every_unexpired_block() {
                 }
                 confirmed_count += 1;
                 if store
-                    .maintain(block.timestamp, Duration::from_secs(second))
+                    .maintain_storage(block.timestamp, Duration::from_secs(second))
                     .is_err()
                 {
                     break;

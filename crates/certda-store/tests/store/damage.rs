@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, time::Duration};
 const FRAGMENT_PARTS: [isize; 3] = [-20, 5, 700];
 
 fn scrub_in_steps(store: &Store) {
-    while !store.scrub(2000).unwrap() {}
-    store.maintain(START, Duration::ZERO).unwrap();
+    while !store.scrub_segments(2000).unwrap() {}
+    store.maintain_storage(START, Duration::ZERO).unwrap();
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_damaged_certificate_leaves_the_inventory_until_it_is_stored_again() {
                 scrub_in_steps(&store);
             } else {
                 assert_eq!(store.read_states(app_id, 0, 3).unwrap().len(), 2);
-                store.maintain(START, Duration::ZERO).unwrap();
+                store.maintain_storage(START, Duration::ZERO).unwrap();
             }
             assert!(!store.contains_certificate(&chain[1].to_key()).unwrap());
             assert_eq!(list_keys(&store), [chain[0].to_key(), chain[2].to_key()]);
@@ -150,7 +150,7 @@ fn a_truncated_or_deleted_segment_loses_only_its_records() {
                 opened.store.clear_lock_loss().unwrap();
                 opened.store
             });
-            store.maintain(START, Duration::ZERO).unwrap();
+            store.maintain_storage(START, Duration::ZERO).unwrap();
             let lost = &chain[if is_deleted { first } else { first + 2 }..first + 4];
             let expected: BTreeSet<_> = lost.iter().map(|block| block.header.blob_id).collect();
             assert_eq!(BTreeSet::from_iter(list_missing_ids(&store)), expected);
@@ -190,7 +190,7 @@ fn any_flipped_bit_keeps_the_locks_or_reports_their_loss() {
         .chunks(3)
         .for_each(|group| commit_records(&store, group));
     drop(store);
-    let snapshot = disk.snapshot();
+    let snapshot = disk.take_snapshot();
     for seed in 0..3000 {
         disk.roll_back(&snapshot);
         let flipped = disk.flip_random_bit(seed);
@@ -228,7 +228,7 @@ fn arbitrary_index_values_never_cause_a_panic() {
     store.flush().unwrap();
     commit_blocks(&store, &chain[6..]);
     drop(store);
-    let (snapshot, entries) = (disk.snapshot(), disk.list_index_entries());
+    let (snapshot, entries) = (disk.take_snapshot(), disk.list_index_entries());
     let mut random = Random(0);
     for _ in 0..3000 {
         disk.roll_back(&snapshot);
@@ -251,9 +251,9 @@ fn arbitrary_index_values_never_cause_a_panic() {
             }
         }
         let _ = opened.store.read_states(chain[0].header.app_id, 0, 8);
-        let _ = opened.store.scrub(u64::MAX);
+        let _ = opened.store.scrub_segments(u64::MAX);
         let _ = opened
             .store
-            .maintain(START + Duration::from_secs(99), Duration::from_secs(99));
+            .maintain_storage(START + Duration::from_secs(99), Duration::from_secs(99));
     }
 }

@@ -10,7 +10,7 @@ const ALLOWANCE: Duration = Duration::from_secs(5);
 
 fn maintain_at(store: &Store, second: u64) {
     let elapsed = Duration::from_secs(second);
-    store.maintain(START + elapsed, elapsed).unwrap();
+    store.maintain_storage(START + elapsed, elapsed).unwrap();
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn a_wall_clock_that_jumps_forward_deletes_nothing() {
         let store = fixture.open_intact();
         for second in 0..10 {
             store
-                .maintain(next_year, Duration::from_secs(second))
+                .maintain_storage(next_year, Duration::from_secs(second))
                 .unwrap();
         }
         assert!(read_fragment(&store, &chain[0]).is_some());
@@ -118,7 +118,9 @@ fn a_wall_clock_that_jumps_forward_deletes_nothing() {
         &store,
         &[Block::new(&fixture.network, 2, None, 100, next_year)],
     );
-    store.maintain(next_year, Duration::from_secs(9)).unwrap();
+    store
+        .maintain_storage(next_year, Duration::from_secs(9))
+        .unwrap();
     assert!(read_fragment(&store, &chain[0]).is_none());
 }
 
@@ -169,12 +171,14 @@ fn a_first_fragment_from_a_clock_that_was_ahead_expires_nothing_early() {
     commit_records(&store, &[block.to_fragment_record()]);
     // Long enough to close that fragment's segment, which would keep the later ones.
     for elapsed in (1..=4).map(Duration::from_secs) {
-        store.maintain(next_hour, elapsed).unwrap();
+        store.maintain_storage(next_hour, elapsed).unwrap();
     }
 
     let chain = create_chain(&fixture.network, 1, 3, 100);
     commit_blocks(&store, &chain);
-    store.maintain(next_hour, Duration::from_secs(5)).unwrap();
+    store
+        .maintain_storage(next_hour, Duration::from_secs(5))
+        .unwrap();
     (6..=RETENTION.as_secs()).for_each(|second| maintain_at(&store, second));
     for block in &chain {
         assert_eq!(read_fragment(&store, block), Some(block.fragment.clone()));
@@ -201,7 +205,9 @@ fn expire_under_a_fast_clock(fixture: &Fixture) -> (Store, Block) {
     let block = Block::new(&fixture.network, 2, None, 100, next_hour);
     commit_records(&store, &[block.to_fragment_record()]);
     for elapsed in (1..=100).map(Duration::from_secs) {
-        store.maintain(next_hour + elapsed, elapsed).unwrap();
+        store
+            .maintain_storage(next_hour + elapsed, elapsed)
+            .unwrap();
     }
     assert!(read_fragment(&store, &block).is_none());
     store.flush().unwrap();
@@ -237,7 +243,7 @@ fn the_first_certificate_overrules_a_clock_that_is_still_ahead() {
     commit_blocks(&store, std::slice::from_ref(&block));
     for elapsed in (101..=116).map(Duration::from_secs) {
         store
-            .maintain(expired.timestamp + elapsed, elapsed)
+            .maintain_storage(expired.timestamp + elapsed, elapsed)
             .unwrap();
     }
     assert_eq!(read_fragment(&store, &block), Some(block.fragment.clone()));

@@ -101,7 +101,7 @@ fn a_restored_copy_is_a_loss_and_a_moved_directory_is_not() {
 #[test]
 fn the_memory_disk_tells_a_copy_from_a_rollback() {
     let (fixture, disk) = Fixture::in_memory(None);
-    let snapshot = disk.snapshot();
+    let snapshot = disk.take_snapshot();
     disk.restore_copy(&snapshot);
     assert!(fixture.open_store().lock_loss.is_some());
     disk.roll_back(&snapshot);
@@ -230,7 +230,7 @@ fn index_corruption_found_while_running_stops_writes_until_a_rebuild() {
     assert!(store.read_fragment(chain[0].header.blob_id).is_err());
     assert!(
         store
-            .maintain(START, Duration::ZERO)
+            .maintain_storage(START, Duration::ZERO)
             .unwrap_err()
             .to_string()
             .contains("restart")

@@ -193,11 +193,11 @@ fn answers_match_the_model_for_any_record_order() {
                 store = opened.store;
             }
             store
-                .maintain(START, Duration::from_secs(round * 4))
+                .maintain_storage(START, Duration::from_secs(round * 4))
                 .unwrap();
             check_store(&store, &chains, &records);
         }
-        assert!(store.scrub(u64::MAX).unwrap());
+        assert!(store.scrub_segments(u64::MAX).unwrap());
         assert_eq!(store.get_statistics().damage_count, 0);
     }
 }
@@ -208,7 +208,9 @@ fn summaries_depend_only_on_the_set_of_keys() {
         let store = Fixture::in_memory(None).0.open_intact();
         for (block, second) in blocks.iter().zip(0..) {
             commit_records(&store, &[Record::Certificate(block.to_certificate())]);
-            store.maintain(START, Duration::from_secs(second)).unwrap();
+            store
+                .maintain_storage(START, Duration::from_secs(second))
+                .unwrap();
         }
         store.read_summaries(Bucket::ROOT).unwrap()
     };

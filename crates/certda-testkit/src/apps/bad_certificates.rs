@@ -1,4 +1,4 @@
-//! Poisons the validators' batch verification (S6) with forged certificates.
+//! Makes the validators' batch verification (S6) fail with forged certificates.
 
 use super::{Certificates, DishonestApp};
 use crate::forgery::{forge_certificate, forge_header};

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
 const SMALL_DISK_BYTES: u64 = 64 << 20;
-const BALLAST_FILE: &str = "ballast";
+const FILLER_FILE: &str = "filler";
 const FLIPPED_BIT_COUNT: usize = 8;
 /// Bits flip within this prefix of the first segment.
 const CORRUPTED_PREFIX_BYTES: u64 = 4 << 20;
@@ -25,7 +25,7 @@ pub(super) async fn change_disk(action: FaultAction, layout: &ValidatorLayout) -
         FaultAction::Restore => replace_directory(&snapshot, &data).await,
         FaultAction::Corrupt => spawn_blocking(move || flip_bits(&data)).await?,
         FaultAction::FillDisk => spawn_blocking(move || fill_disk(&data)).await?,
-        FaultAction::FreeDisk => Ok(std::fs::remove_file(data.join(BALLAST_FILE))?),
+        FaultAction::FreeDisk => Ok(std::fs::remove_file(data.join(FILLER_FILE))?),
         _ => Ok(()),
     }
     .context(context)
@@ -72,11 +72,11 @@ async fn run_program(command: &mut Command) -> Result<()> {
 }
 
 fn fill_disk(directory: &Path) -> Result<()> {
-    let mut ballast = File::options()
+    let mut filler = File::options()
         .create(true)
         .append(true)
-        .open(directory.join(BALLAST_FILE))?;
-    match io::copy(&mut io::repeat(1).take(SMALL_DISK_BYTES), &mut ballast) {
+        .open(directory.join(FILLER_FILE))?;
+    match io::copy(&mut io::repeat(1).take(SMALL_DISK_BYTES), &mut filler) {
         Err(error) if error.kind() != ErrorKind::StorageFull => Err(error.into()),
         _ => Ok(()),
     }

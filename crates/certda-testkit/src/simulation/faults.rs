@@ -86,7 +86,7 @@ pub(super) fn take_backup(world: &World, target: ValidatorIndex) {
     let mut cluster = world.cluster.lock();
     let node = cluster.get_node(target);
     if !node.is_faulty() {
-        node.backup = Some(node.disk.snapshot());
+        node.backup = Some(node.disk.take_snapshot());
     }
 }
 

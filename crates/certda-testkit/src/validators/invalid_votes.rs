@@ -1,4 +1,4 @@
-//! Answers proposals at once, with votes that spoil the client's first aggregate.
+//! Answers proposals at once, with votes that invalidate the client's first aggregate.
 
 use super::{ByzantineValidator, Exchange};
 use certda_core::{Request, Response, Timestamp, Vote};

@@ -1,4 +1,4 @@
-//! An equivocating app's accomplice: votes for every proposal, and hides every lock.
+//! Colludes with an equivocating app: votes for every proposal, and hides every lock.
 
 use super::{ByzantineValidator, Exchange};
 use certda_core::{Request, Response};
