@@ -266,7 +266,8 @@ fn compute_network_id(
     NetworkId(hash_with_domain("certda/v1/network", &preimage))
 }
 
-fn is_valid_address(address: &str) -> bool {
+/// Whether a network file accepts `address` as `host:port`.
+pub fn is_valid_address(address: &str) -> bool {
     address.rsplit_once(':').is_some_and(|(host, port)| {
         (1..=MAX_HOST_BYTES).contains(&host.len())
             && host

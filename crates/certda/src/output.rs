@@ -70,7 +70,7 @@ pub fn check_output(path: &Path) -> Result<()> {
 /// The absolute path to replace: the target of a symbolic link, not the link.
 fn resolve_target(path: &Path) -> Result<PathBuf> {
     ensure!(
-        !path.is_dir(),
+        !path.is_dir() && !path.as_os_str().as_encoded_bytes().ends_with(b"/"),
         "cannot write {}: it is a directory",
         path.display()
     );

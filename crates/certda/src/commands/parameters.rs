@@ -3,7 +3,7 @@
 use crate::exit::ExitReason;
 use crate::units::{parse_byte_rate, parse_positive_duration, parse_size};
 use anyhow::Result;
-use certda_core::{Parameters, Quota, to_milliseconds};
+use certda_core::{Parameters, Quota, is_valid_address, to_milliseconds};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -94,11 +94,8 @@ pub fn parse_address(text: &str) -> Result<String, String> {
              which belongs in `listen` in the validator's configuration"
         ));
     }
-    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
-        let is_valid_port = port.parse::<std::num::NonZeroU16>().is_ok();
-        is_valid_port && !host.is_empty() && !host.contains([' ', '\t', '/'])
-    });
-    is_valid
+    let has_port_zero = text.trim_end_matches('0').ends_with(':');
+    (is_valid_address(text) && !has_port_zero)
         .then(|| text.to_owned())
         .ok_or_else(|| format!("expected HOST:PORT, found {text:?}"))
 }

@@ -39,6 +39,7 @@ fn refused_posts_consume_no_sequence() {
         1,
         "cannot write",
     );
+    workspace.assert_failure(&format!("{post} blob --certificate new/"), 1, "directory");
     workspace.assert_failure(&format!("{post} blob --sequence 5"), 1, "sequence 5");
     workspace.assert_failure("post blob --state-root 0x12", 2, "expected 32 bytes");
     workspace.assert_failure("post blob --sequence 0", 2, "--state-root");
@@ -181,6 +182,14 @@ fn usage_errors_exit_with_2() {
         (
             "keygen validator --output key --address [::]:7400".to_owned(),
             "wildcard",
+        ),
+        (
+            "keygen validator --output key --address user@host:7400".to_owned(),
+            "HOST:PORT",
+        ),
+        (
+            "keygen validator --output key --address host:0".to_owned(),
+            "HOST:PORT",
         ),
         ("status --timeout 5".to_owned(), "--timeout"),
         (

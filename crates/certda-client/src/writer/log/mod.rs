@@ -75,7 +75,8 @@ impl WriteAheadLog {
         self.run_log_job(deadline, move |slots| {
             let first = slots.read_record(LogSlot::First, max_bytes)?;
             let second = slots.read_record(LogSlot::Second, max_bytes)?;
-            let Some(record) = (first.into_iter().chain(second)).max_by_key(|r| r.generation)
+            let Some(record) =
+                (first.into_iter().chain(second)).max_by_key(|record| record.generation)
             else {
                 return Ok(None);
             };
