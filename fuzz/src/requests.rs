@@ -18,7 +18,7 @@ pub fn check_input(input: &[u8]) {
             }
         }
         Some(Request::Propose(proposal)) => check_proposal(proposal),
-        Some(Request::SubmitCertificate(certificate)) => FIXTURE.check_certificate(&certificate),
+        Some(Request::SubmitCertificate { certificate, .. }) => FIXTURE.check_certificate(&certificate),
         Some(Request::GetSummaries { parent }) => {
             STORE.read_summaries(parent).unwrap();
         }
@@ -102,7 +102,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             signed_header: block.signed_header,
             predecessor: Some(FIXTURE.blocks[0].certificate.clone()),
         }),
-        Request::SubmitCertificate(block.certificate.clone()),
+        Request::from_certificate(block.certificate.clone()),
         Request::GetFragments {
             blob_ids: blob_ids(),
         },

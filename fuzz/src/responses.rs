@@ -53,6 +53,7 @@ fn check_app_state(state: &AppState) {
 fn check_batch(mut certificates: Vec<Certificate>) {
     certificates.truncate(MAX_CHECKED_ITEM_COUNT);
     let items = certificates.iter().map(|certificate| BatchItem {
+        signature_hint: None,
         certificate: certificate.clone(),
         message: None,
     });

@@ -2,8 +2,8 @@
 
 use crate::bls::G1Point;
 use crate::{
-    BlsSignature, MAX_VALIDATOR_COUNT, Network, PointError, Subject, Thresholds, Timestamp,
-    ValidatorIndex, Verified, VoteMessage,
+    BlsSignature, MAX_VALIDATOR_COUNT, Network, PointError, SignatureHint, Subject, Thresholds,
+    Timestamp, ValidatorIndex, Verified, VoteMessage,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -65,7 +65,7 @@ pub enum CertificateError {
 
 impl Certificate {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
-        let signature = self.decode_signature(network.thresholds())?;
+        let signature = self.decode_signature(network.thresholds(), None)?;
         if !signature.is_in_subgroup() {
             return Err(PointError::NotInSubgroup.into());
         }
@@ -85,6 +85,7 @@ impl Certificate {
     pub(crate) fn decode_signature(
         &self,
         thresholds: Thresholds,
+        hint: Option<&SignatureHint>,
     ) -> Result<G1Point, CertificateError> {
         let validator_count = thresholds.validator_count();
         let (expected, actual) = (validator_count.div_ceil(8), self.signers.0.len());
@@ -107,6 +108,6 @@ impl Certificate {
                 quorum,
             });
         }
-        Ok(G1Point::decompress_on_curve(&self.signature.0)?)
+        Ok(self.signature.decode_point(hint)?)
     }
 }

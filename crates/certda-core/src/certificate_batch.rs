@@ -10,8 +10,8 @@ use crate::bls::{
     G1Point, Pair, Residual, find_invalid_items, find_points_outside_subgroup, generate_weights,
 };
 use crate::{
-    Certificate, CertificateError, Network, PointError, SignerBitmap, ValidatorIndex, Verified,
-    VoteMessage,
+    Certificate, CertificateError, Network, PointError, SignatureHint, SignerBitmap,
+    ValidatorIndex, Verified, VoteMessage,
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -26,6 +26,17 @@ pub struct BatchItem {
     pub certificate: Certificate,
     /// Ignored if it is for another subject or timestamp.
     pub message: Option<VoteMessage>,
+    pub signature_hint: Option<SignatureHint>,
+}
+
+impl From<Certificate> for BatchItem {
+    fn from(certificate: Certificate) -> Self {
+        Self {
+            certificate,
+            message: None,
+            signature_hint: None,
+        }
+    }
 }
 
 /// A certificate that lacks only the pairing check.
@@ -67,12 +78,7 @@ pub fn verify_all_certificates(
     certificates: Vec<Certificate>,
     random_seed: [u8; 32],
 ) -> Result<Vec<Verified<Certificate>>, CertificateError> {
-    let items: Vec<_> = (certificates.into_iter())
-        .map(|certificate| BatchItem {
-            certificate,
-            message: None,
-        })
-        .collect();
+    let items: Vec<_> = certificates.into_iter().map(BatchItem::from).collect();
     let (claims, results) = decode_claims(network, &items, random_seed);
     results.into_iter().collect::<Result<(), _>>()?;
     if !claims.is_empty() && !compute_residual(network, &claims).is_valid() {
@@ -96,10 +102,11 @@ fn decode_claims<'a>(
         BatchItem {
             certificate,
             message,
+            signature_hint,
         },
     ) in items.iter().enumerate()
     {
-        match certificate.decode_signature(network.thresholds()) {
+        match certificate.decode_signature(network.thresholds(), signature_hint.as_ref()) {
             Ok(signature) => claims.push(Claim {
                 item_index,
                 weight: 0,

@@ -3,8 +3,8 @@
 use crate::encoding::deserialize_list;
 use crate::{
     AppId, AppState, Authentication, BlobId, BootId, Bucket, BucketSummary, Certificate,
-    CertificateKey, Codec, Fragment, InvalidEncodingProof, Proposal, Refusal, Timestamp,
-    UncertifiedBlob, Vote,
+    CertificateKey, Codec, Fragment, InvalidEncodingProof, Proposal, Refusal, SignatureHint,
+    Timestamp, UncertifiedBlob, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -45,7 +45,10 @@ pub enum Request {
     Propose(Proposal),
     /// `Done` once it is verified and synced. Needs the authentication of its app or of a validator.
     /// Sent one-way, it waits for the next background batch.
-    SubmitCertificate(Certificate),
+    SubmitCertificate {
+        certificate: Certificate,
+        signature_hint: Option<SignatureHint>,
+    },
     /// `Fragments`, for a non-empty prefix of `blob_ids`.
     GetFragments { blob_ids: List<BlobId> },
     /// `States`, with the stored certificates of sequences `from..from + count`.
@@ -86,6 +89,16 @@ pub enum Request {
         proof: InvalidEncodingProof,
         timestamp: Timestamp,
     },
+}
+
+impl Request {
+    /// A submission without a hint.
+    pub fn from_certificate(certificate: Certificate) -> Self {
+        Self::SubmitCertificate {
+            certificate,
+            signature_hint: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

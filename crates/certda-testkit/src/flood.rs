@@ -169,7 +169,7 @@ impl Flooder {
             },
             FloodKind::Certificates => {
                 let subject = Subject::State(forge_header(app_id, None, seed));
-                Request::SubmitCertificate(forge_certificate(network, subject, timestamp))
+                Request::from_certificate(forge_certificate(network, subject, timestamp))
             }
             kind => {
                 let size = if kind == FloodKind::Bytes {

@@ -167,7 +167,10 @@ impl ValidatorSession {
                 let is_congested = validator.certificates.is_congested();
                 Ok(Response::Vote { vote, is_congested })
             }
-            Request::SubmitCertificate(certificate) => {
+            Request::SubmitCertificate {
+                certificate,
+                signature_hint,
+            } => {
                 let peer = self.state.lock().peer;
                 if let Some(peer) = peer {
                     // Honest peers submit only invalid encodings, and a replay costs a pairing too.
@@ -176,6 +179,7 @@ impl ValidatorSession {
                     validator.accept_peer_certificate(certificate).await?;
                 } else {
                     let account = self.get_account(certificate.subject.app_id()).await?;
+                    account.remember_hint(&certificate, signature_hint);
                     if is_one_way {
                         validator.enqueue_certificate(&account, certificate)?;
                     } else {

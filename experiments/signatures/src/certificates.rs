@@ -169,6 +169,7 @@ impl Committee {
             batch.len(),
             || {
                 let items = batch.iter().map(|(certificate, message)| BatchItem {
+                    signature_hint: None,
                     certificate: certificate.clone(),
                     message: is_cached.then_some(*message),
                 });

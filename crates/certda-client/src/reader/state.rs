@@ -151,6 +151,7 @@ impl Reader {
     ) -> Option<Vec<Verified<Certificate>>> {
         let seed = self.client.environment.generate_seed();
         let create_item = |certificate| BatchItem {
+            signature_hint: None,
             certificate,
             message: None,
         };

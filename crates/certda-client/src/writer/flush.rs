@@ -20,7 +20,7 @@ const TIMEOUT_AFTER_QUORUM: Duration = Duration::from_secs(3);
 pub(super) async fn flush_submissions(context: &Context, mut deadline: Instant) {
     let _ = timeout_at(deadline, context.submissions.finish_background_tasks()).await;
     let certificates = context.submissions.take_unacknowledged_certificates();
-    let requests: Vec<_> = (certificates.into_iter().map(Request::SubmitCertificate)).collect();
+    let requests: Vec<_> = (certificates.into_iter().map(Request::from_certificate)).collect();
     let thresholds = context.thresholds();
     let mut answers: FuturesUnordered<_> = (thresholds.validator_indexes())
         .map(|validator| {

@@ -144,7 +144,10 @@ fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
     if !state.scheduled.remove(&get_key(certificate)) {
         return;
     }
-    let request = Request::SubmitCertificate(certificate.clone());
+    let request = Request::SubmitCertificate {
+        certificate: certificate.clone(),
+        signature_hint: certificate.signature.compute_hint(),
+    };
     for validator in context.thresholds().validator_indexes() {
         context.client.transport.notify(validator, &request);
     }

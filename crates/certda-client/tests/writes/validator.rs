@@ -67,7 +67,7 @@ impl Validator {
                 };
                 decision.map(|()| response).map_err(CallError::from)
             }
-            (_, Request::SubmitCertificate(certificate)) => {
+            (_, Request::SubmitCertificate { certificate, .. }) => {
                 self.store_certificate(network, certificate);
                 Ok(Response::Done)
             }
@@ -109,7 +109,7 @@ impl Validator {
     /// Submitted, or attached to a proposal.
     pub fn list_received_certificates(&self) -> Vec<Certificate> {
         let get_certificate = |request: &Request| match request.clone() {
-            Request::SubmitCertificate(certificate) => Some(certificate),
+            Request::SubmitCertificate { certificate, .. } => Some(certificate),
             Request::Propose(Proposal {
                 body: ProposalBody::State { predecessor, .. },
                 ..

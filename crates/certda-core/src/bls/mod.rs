@@ -23,6 +23,32 @@ define_byte_array!(
     BlsSignature, 48
 );
 
+define_byte_array!(
+    /// The `y` coordinate of a signature. It saves the receiver a square root, which is a fifth of a
+    /// batched certificate check. A wrong one is ignored.
+    SignatureHint, 48
+);
+
+impl BlsSignature {
+    /// `None` unless this is a finite point on the curve.
+    pub fn compute_hint(&self) -> Option<SignatureHint> {
+        let bytes = G1Point::decompress_on_curve(&self.0).ok()?.serialize();
+        bytes.last_chunk().copied().map(SignatureHint)
+    }
+
+    /// Accepts any finite point on the curve: the caller checks the subgroup.
+    pub(crate) fn decode_point(&self, hint: Option<&SignatureHint>) -> Result<G1Point, PointError> {
+        let hinted_point = hint.and_then(|hint| {
+            let mut bytes = [self.0, hint.0];
+            // An uncompressed point has none of the three flags.
+            bytes[0][0] &= 0x1f;
+            G1Point::deserialize(bytes.as_flattened().first_chunk()?)
+        });
+        (hinted_point.filter(|point| point.compress() == self.0))
+            .map_or_else(|| G1Point::decompress_on_curve(&self.0), Ok)
+    }
+}
+
 /// Zeroed when dropped.
 #[derive(Clone)]
 pub struct BlsSecretKey(blst::min_sig::SecretKey);

@@ -7,6 +7,7 @@ fn check_batch(committee: &Committee, certificates: &[Certificate], invalid_inde
         .iter()
         .enumerate()
         .map(|(index, certificate)| BatchItem {
+            signature_hint: (certificates[index - index % 3 / 2].signature).compute_hint(),
             certificate: certificate.clone(),
             message: (index % 2 == 0).then(|| committee.hash_message(&certificate.subject)),
         });
@@ -107,6 +108,28 @@ fn verifies_a_large_batch_with_equal_bitmaps() {
 }
 
 #[test]
+fn a_hint_does_not_change_which_signature_is_checked() {
+    let committee = Committee::new(4);
+    let genuine = committee.certify(create_subject(0), 0..4);
+    let mut negated = genuine.clone();
+    negated.signature.0[0] ^= 0x20;
+    let mut unflagged = genuine.clone();
+    unflagged.signature.0[0] &= 0x1f;
+    let items = [
+        (&negated, &genuine),
+        (&unflagged, &genuine),
+        (&genuine, &negated),
+    ]
+    .map(|(certificate, hinted)| BatchItem {
+        signature_hint: hinted.signature.compute_hint(),
+        ..certificate.clone().into()
+    });
+    let results = verify_certificates(&committee.network, items.into(), [7; 32]);
+    let validity: Vec<_> = results.iter().map(Result::is_ok).collect();
+    assert_eq!(validity, [false, false, true]);
+}
+
+#[test]
 fn ignores_a_cached_message_of_another_subject() {
     let committee = Committee::new(4);
     let genuine = committee.certify_subject(create_subject(0), 0..4);
@@ -117,6 +140,7 @@ fn ignores_a_cached_message_of_another_subject() {
     };
     let other = committee.certify_subject(create_subject(2), 0..4);
     let items = [forged, other].map(|certificate| BatchItem {
+        signature_hint: None,
         certificate,
         message,
     });

@@ -16,7 +16,7 @@ impl DishonestApp {
             forge_certificate(network, Subject::State(header), environment.now())
         };
         for _ in 0..ONE_WAY_CERTIFICATE_COUNT {
-            let request = Request::SubmitCertificate(forge_next_state());
+            let request = Request::from_certificate(forge_next_state());
             for validator in self.list_validators() {
                 self.client.transport.notify(validator, &request);
             }

@@ -296,7 +296,7 @@ impl DishonestApp {
         &self,
         certificate: &Certificate,
     ) -> BTreeSet<ValidatorIndex> {
-        let create_request = |_| Request::SubmitCertificate(certificate.clone());
+        let create_request = |_| Request::from_certificate(certificate.clone());
         let responses = self
             .call_validators(&self.list_validators(), create_request)
             .await;

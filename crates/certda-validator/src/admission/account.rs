@@ -3,8 +3,8 @@
 use super::{ByteBudget, PROTECTED_CONNECTION_COUNT, RateLimiter};
 use crate::batch_pacing::ProposalTiming;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, Subject, Timestamp, VoteMessage,
-    to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, SignatureHint, Subject, Timestamp,
+    VoteMessage, to_milliseconds,
 };
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -47,10 +47,27 @@ struct AccountState {
     wasted_requests: RateLimiter,
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
-    messages: VecDeque<(Subject, Timestamp, VoteMessage)>,
+    messages: VecDeque<RecentVote>,
     /// The last state certificate submitted. Unverified.
     submitted_state: Option<Certificate>,
     proposal_timing: ProposalTiming,
+}
+
+/// What makes the check of a vote's certificate cheaper.
+#[derive(Clone, Copy)]
+struct RecentVote {
+    subject: Subject,
+    timestamp: Timestamp,
+    message: VoteMessage,
+    signature_hint: Option<SignatureHint>,
+}
+
+impl AccountState {
+    fn find_vote(&mut self, certificate: &Certificate) -> Option<&mut RecentVote> {
+        self.messages.iter_mut().rfind(|vote| {
+            (vote.timestamp, &vote.subject) == (certificate.timestamp, &certificate.subject)
+        })
+    }
 }
 
 impl AppAccount {
@@ -158,7 +175,18 @@ impl AppAccount {
         if messages.len() == REMEMBERED_MESSAGE_COUNT {
             messages.pop_front();
         }
-        messages.push_back((subject, timestamp, message));
+        messages.push_back(RecentVote {
+            subject,
+            timestamp,
+            message,
+            signature_hint: None,
+        });
+    }
+
+    pub fn remember_hint(&self, certificate: &Certificate, signature_hint: Option<SignatureHint>) {
+        if let Some(vote) = self.state.lock().find_vote(certificate) {
+            vote.signature_hint = signature_hint;
+        }
     }
 
     pub fn record_state_proposal(&self) {
@@ -170,12 +198,10 @@ impl AppAccount {
     }
 
     pub fn create_batch_item(&self, certificate: Certificate) -> BatchItem {
-        let state = self.state.lock();
-        let remembered = state.messages.iter().rfind(|(subject, timestamp, _)| {
-            (*timestamp, subject) == (certificate.timestamp, &certificate.subject)
-        });
+        let vote = self.state.lock().find_vote(&certificate).copied();
         BatchItem {
-            message: remembered.map(|(_, _, message)| *message),
+            message: vote.map(|vote| vote.message),
+            signature_hint: vote.and_then(|vote| vote.signature_hint),
             certificate,
         }
     }

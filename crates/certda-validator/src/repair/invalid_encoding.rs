@@ -151,7 +151,7 @@ impl Validator {
             Ok(certificate) => {
                 tracing::warn!(app_id = %certificate.subject.app_id(), blob_id = %certificate.subject.blob_id(), "certified an invalid encoding");
                 self.metrics.invalid_encodings.inc();
-                let request = Request::SubmitCertificate(Certificate::clone(&certificate));
+                let request = Request::from_certificate(Certificate::clone(&certificate));
                 for peer in self
                     .network
                     .thresholds()
@@ -175,7 +175,7 @@ impl Validator {
         let _ = self
             .call_peer(
                 requester,
-                &Request::SubmitCertificate(certificate.into_inner()),
+                &Request::from_certificate(certificate.into_inner()),
             )
             .await;
     }

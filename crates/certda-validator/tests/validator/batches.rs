@@ -11,7 +11,7 @@ use tokio::time::sleep;
 /// Submits the app's first state one-way, and returns its header.
 async fn submit_first_state(fixture: &Fixture, app: &App) -> StateHeader {
     let header = app.create_first_header();
-    let request = Request::SubmitCertificate(fixture.certify(Subject::State(header), [1, 2, 3]));
+    let request = Request::from_certificate(fixture.certify(Subject::State(header), [1, 2, 3]));
     let response = app.session.clone().handle_request(request, true).await;
     assert_eq!(response, Response::Done);
     header

@@ -15,7 +15,7 @@ async fn no_certificate_hides_a_lost_vote_before_the_mark_is_saved() {
     let certificate = fixture.certify(Subject::State(header), [0, 1, 2]);
     fixture.host.hold_jobs(JobClass::Commit);
     for peer in [1, 2] {
-        let request = Request::SubmitCertificate(certificate.clone());
+        let request = Request::from_certificate(certificate.clone());
         send_request(&fixture.connect_peer(peer).await, request).await;
     }
     sleep(Duration::from_secs(1)).await;
@@ -72,7 +72,7 @@ async fn the_background_pass_verifies_no_head_that_its_app_is_about_to_submit() 
         sleep(Duration::from_millis(300)).await;
     }
     assert_eq!(fixture.host.take_job_starts(JobClass::Compute), []);
-    call(&app.session, Request::SubmitCertificate(certificate)).await;
+    call(&app.session, Request::from_certificate(certificate)).await;
     sleep(FULL_PASS_DELAY).await;
     assert_eq!(fixture.host.take_job_starts(JobClass::Compute).len(), 1);
 }

@@ -36,7 +36,7 @@ async fn repeat_request(
 async fn a_known_certificate_is_not_stored_again() {
     let fixture = Fixture::start(Parameters::default()).await;
     let header = fixture.connect_app(1).await.create_first_header();
-    let request = Request::SubmitCertificate(fixture.certify(Subject::State(header), [1, 2, 3]));
+    let request = Request::from_certificate(fixture.certify(Subject::State(header), [1, 2, 3]));
     let session = fixture.connect_peer(1).await;
     let added_bytes = repeat_request(&fixture, &session, || request.clone()).await;
     assert!(added_bytes < 20, "{added_bytes}");
@@ -53,7 +53,7 @@ async fn an_expired_certificate_is_stored_only_as_a_new_head() {
     };
     let fixture = Fixture::start(parameters).await;
     let header = fixture.connect_app(1).await.create_first_header();
-    let request = Request::SubmitCertificate(fixture.certify(Subject::State(header), [1, 2, 3]));
+    let request = Request::from_certificate(fixture.certify(Subject::State(header), [1, 2, 3]));
     sleep(2 * retention).await;
     let session = fixture.connect_peer(1).await;
     let recent = Subject::Blob {
@@ -62,7 +62,7 @@ async fn an_expired_certificate_is_stored_only_as_a_new_head() {
     };
     call(
         &session,
-        Request::SubmitCertificate(fixture.certify(recent, [1, 2, 3])),
+        Request::from_certificate(fixture.certify(recent, [1, 2, 3])),
     )
     .await;
     assert_eq!(call(&session, request.clone()).await, Response::Done);

@@ -70,6 +70,7 @@ pub fn measure_floor(fragment_bytes: usize) -> Result<CryptographyFloor> {
     })?;
     let certificate_us = measure_batch(|| {
         let items = batch.iter().map(|(certificate, message)| BatchItem {
+            signature_hint: None,
             certificate: certificate.clone(),
             message: Some(*message),
         });

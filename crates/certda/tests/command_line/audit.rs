@@ -79,7 +79,7 @@ async fn post_invalid_block(workspace: &Workspace) {
         propose(validator, other_header).await.unwrap_err();
     }
     let submission =
-        Request::SubmitCertificate(aggregator.build_certificate().unwrap().into_inner());
+        Request::from_certificate(aggregator.build_certificate().unwrap().into_inner());
     for validator in network.thresholds().validator_indexes() {
         client.transport.call(validator, &submission).await.unwrap();
     }
