@@ -36,6 +36,9 @@ use std::sync::Arc;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, timeout_at};
 
+/// A state post starts only while the reciprocal of this of its timeout is left.
+const TIMEOUT_RESERVE_DIVISOR: u32 = 5;
+
 /// One app's writer. Cheap to clone; blobs are dispersed concurrently, and states in call order.
 ///
 /// Every call ends within the client's timeout, and its future may be dropped at any point. In both
@@ -170,11 +173,14 @@ impl Writer {
         futures::future::join(log_head, flush::flush_submissions(&self.context, deadline)).await;
     }
 
+    /// Stops waiting while there is still time for a round trip. In a backlog, every call would
+    /// otherwise start just before its deadline, load the validators, and end with an unknown outcome.
     async fn lock_chain(
         &self,
         deadline: Instant,
     ) -> Result<MutexGuard<'_, StateChain>, WriteError> {
-        let lock = timeout_at(deadline, self.chain.lock());
+        let reserve = deadline.saturating_duration_since(Instant::now()) / TIMEOUT_RESERVE_DIVISOR;
+        let lock = timeout_at(deadline - reserve, self.chain.lock());
         lock.await.map_err(|_| WriteError::Timeout {
             stage: "the app's earlier state posts",
         })

@@ -24,6 +24,24 @@ async fn concurrent_posts_are_linked_in_call_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backlog_beyond_the_timeout_keeps_its_throughput() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| {
+        validator.round_trip = Duration::from_secs(1)
+    });
+    let post_later = async |block_number: u8| {
+        sleep(Duration::from_millis(490) * block_number.into()).await;
+        post_block(&writer, block_number).await
+    };
+    let results = futures::future::join_all((0..100).map(post_later)).await;
+    let certified_count = results.iter().filter(|result| result.is_ok()).count();
+    assert!(certified_count >= 49, "{certified_count}");
+    let state_count = cluster.get_validator(0).app_state.next_sequence();
+    assert!(state_count <= certified_count as u64);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_explicit_sequence_is_idempotent_and_exclusive() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;

@@ -110,7 +110,7 @@ fn verifies_a_large_batch_with_equal_bitmaps() {
 #[test]
 fn a_hint_does_not_change_which_signature_is_checked() {
     let committee = Committee::new(4);
-    let genuine = committee.certify(create_subject(0), 0..4);
+    let genuine = committee.certify_subject(create_subject(0), 0..4);
     let mut negated = genuine.clone();
     negated.signature.0[0] ^= 0x20;
     let mut unflagged = genuine.clone();
