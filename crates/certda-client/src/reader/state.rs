@@ -2,6 +2,7 @@
 //!
 //! A certified header was locked by `q` validators, so any `q` current answers include an honest
 //! one with that lock, that certificate or a later one. Only without all three is it `NotFound`.
+//! A later certificate proves that the state exists (S3), so below the head nothing is `NotFound`.
 
 use super::app_view::{Claim, ClaimVerifier, get_sequence};
 use super::poll::Poll;
@@ -9,8 +10,8 @@ use super::ranking::Failure;
 use super::retry::{Attempt, retry_read};
 use super::{ReadError, Reader};
 use certda_core::{
-    AppId, AppState, BatchItem, Certificate, Network, Request, Response, StatesAnswer, Timestamp,
-    ValidatorIndex, Verified, verify_certificates,
+    AppId, AppState, Certificate, Network, Request, Response, StatesAnswer, Timestamp,
+    ValidatorIndex, Verified, verify_all_certificates,
 };
 use std::time::Duration;
 
@@ -105,7 +106,9 @@ impl Reader {
             Err(Inconclusive::BelowHead { head_sequence }) => Err(ReadError::Unavailable {
                 cause: format!(
                     "no validator served sequence {from} of app {app_id}, whose head is at \
-                     sequence {head_sequence}"
+                     sequence {head_sequence}, or a certificate that shows its expiry; {} \
+                     validators lack it in a complete history",
+                    absence.denial_count
                 ),
             }),
         }
@@ -150,15 +153,10 @@ impl Reader {
         certificates: Vec<Certificate>,
     ) -> Option<Vec<Verified<Certificate>>> {
         let seed = self.client.environment.generate_seed();
-        let create_item = |certificate| BatchItem {
-            signature_hint: None,
-            certificate,
-            message: None,
-        };
-        let items = certificates.into_iter().map(create_item).collect();
-        let results =
-            self.run_compute_job(move |network| verify_certificates(network, items, seed));
-        results.await.into_iter().map(Result::ok).collect()
+        self.run_compute_job(move |network| {
+            verify_all_certificates(network, certificates, seed).ok()
+        })
+        .await
     }
 
     async fn explain_absence(&self, absence: &Absence) -> Explanation {
@@ -220,7 +218,7 @@ impl Absence {
         }
     }
 
-    /// Returns whether this answer completes a quorum of current answers or of denials.
+    /// Returns whether this answer completes a quorum of current answers.
     fn add_answer(
         &mut self,
         validator: ValidatorIndex,
@@ -236,7 +234,7 @@ impl Absence {
         self.states.push((validator, answer.app_state));
         self.last_expired
             .extend(answer.last_expired.map(|expired| (validator, expired)));
-        (is_current && self.current_count == quorum) || (is_denial && self.denial_count == quorum)
+        is_current && self.current_count == quorum
     }
 
     fn explain(&self, network: &Network, now: Timestamp) -> Explanation {
@@ -246,14 +244,9 @@ impl Absence {
         }
         let quorum = network.thresholds().quorum();
         let view = verifier.merge_app_states(self.app_id, &self.states);
-        let has_retention = network.parameters().retention.is_some();
         match view.head_header().map(|head| head.sequence) {
             Some(head_sequence) if head_sequence >= self.sequence => {
-                if has_retention && self.denial_count >= quorum {
-                    Ok(Err(ReadError::NotFound))
-                } else {
-                    Err(Inconclusive::BelowHead { head_sequence })
-                }
+                Err(Inconclusive::BelowHead { head_sequence })
             }
             _ if view.next_sequence() == self.sequence && !view.pending.is_empty() => {
                 Ok(Err(ReadError::Pending))

@@ -150,7 +150,7 @@ async fn split_locks_are_ordered_by_holders_and_prove_an_equivocation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sequence_below_the_head_is_not_found_only_with_a_retention_and_a_quorum() {
+async fn sequence_below_the_head_is_never_not_found() {
     for retention in [None, Some(RETENTION)] {
         let network = ScriptedNetwork::with_retention(10, retention);
         let app_id = network.add_app().app_id();
@@ -158,10 +158,10 @@ async fn sequence_below_the_head_is_not_found_only_with_a_retention_and_a_quorum
         network.append_block(app_id, 1);
         network.update_all(|validator| validator.drop_block(&dropped));
         let reader = network.create_reader();
-        match (retention, reader.get_state(app_id, 0).await) {
-            (None, Err(ReadError::Unavailable { .. })) | (Some(_), Err(ReadError::NotFound)) => {}
-            unexpected => panic!("{unexpected:?}"),
-        }
+        assert_matches!(
+            reader.get_state(app_id, 0).await,
+            Err(ReadError::Unavailable { .. })
+        );
         network.set_behaviour(0..4, Behaviour::CatchingUp);
         assert_matches!(
             reader.get_state(app_id, 0).await,
@@ -184,7 +184,10 @@ async fn state_is_expired_only_by_a_certificate_and_the_clock() {
         validator.last_expired = Some(old_states[1].clone().into_inner());
     });
     let reader = network.create_reader();
-    assert_matches!(reader.get_state(app_id, 0).await, Err(ReadError::NotFound));
+    assert_matches!(
+        reader.get_state(app_id, 0).await,
+        Err(ReadError::Unavailable { .. })
+    );
     sleep(RETENTION / 2).await;
     for fault in FAULTS {
         network.set_behaviour(0..3, fault);
@@ -198,6 +201,29 @@ async fn state_is_expired_only_by_a_certificate_and_the_clock() {
         );
         assert_eq!(reader.get_state(app_id, 2).await.unwrap(), current);
     }
+}
+
+/// Validators that were replaced after the expiry have no expired certificate, and answer first.
+#[tokio::test(start_paused = true)]
+async fn state_is_expired_if_only_the_slowest_validator_can_show_it() {
+    let network = ScriptedNetwork::with_retention(10, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let [first, expired] = [(); 2].map(|()| network.append_block(app_id, 1).0);
+    sleep(RETENTION * 2).await;
+    network.append_block(app_id, 1);
+    for state in [&first, &expired] {
+        network.update_all(|validator| validator.drop_block(state));
+    }
+    network.update(0..1, |validator| {
+        validator.behaviour = Behaviour::Slow;
+        validator.last_expired = Some(expired.clone().into_inner());
+    });
+    let mut client = network.create_reader().client().clone();
+    client.timeout = Duration::from_secs(30);
+    assert_matches!(
+        certda_client::Reader::new(client).get_state(app_id, 0).await,
+        Err(ReadError::Expired { timestamp }) if timestamp == expired.timestamp
+    );
 }
 
 #[tokio::test(start_paused = true)]
