@@ -5,7 +5,7 @@ use crate::{AppId, FragmentIndex, MAX_VALIDATOR_COUNT, MerkleHash};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-const MAX_MERKLE_PATH_LENGTH: usize = MAX_VALIDATOR_COUNT.ilog2() as usize;
+pub(crate) const MAX_MERKLE_PATH_LENGTH: usize = MAX_VALIDATOR_COUNT.ilog2() as usize;
 
 /// The preimage of a blob id, apart from the network's encoding parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -22,6 +22,7 @@ mod network_file;
 mod proposal;
 mod record;
 mod refusal;
+mod response_decoding;
 mod subject;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -49,6 +50,7 @@ pub use network::*;
 pub use proposal::*;
 pub use record::*;
 pub use refusal::*;
+pub use response_decoding::decode_response;
 pub use subject::*;
 pub use thresholds::*;
 pub use timestamp::*;

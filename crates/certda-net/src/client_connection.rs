@@ -22,6 +22,10 @@ const MAX_STEPS_PER_POLL: usize = 64;
 const FIRST_AUTHENTICATION_ID: u64 = 1 << 63;
 /// No answer to an authentication, and no refusal that it causes, is larger.
 const MAX_REFUSAL_BYTES: usize = 4096;
+/// The plaintext of one TLS record. A payload that fits may need no buffer.
+const MAX_RECORD_BYTES: usize = 16 << 10;
+/// Holds a replay's fragment list, and bounds what a validator's header alone can make us allocate.
+const MAX_RESERVED_PAYLOAD_BYTES: usize = 512 << 10;
 /// Nearly fills the initial window, which doubles BBR's window before the first fragment.
 const WARM_UP_PADDING: [u8; 12 << 10] = [u8::MAX; _];
 /// The window is kept warm for this long after a large write.
@@ -161,6 +165,8 @@ impl ClientConnection {
         // The call was abandoned, or never made.
         if !is_authentication && !calls.contains_key(&request_id) {
             self.decoder.skip_payload();
+        } else if payload_bytes > MAX_RECORD_BYTES {
+            self.decoder.reserve_payload(MAX_RESERVED_PAYLOAD_BYTES);
         }
         Ok(())
     }

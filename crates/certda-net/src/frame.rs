@@ -44,7 +44,8 @@ pub enum FrameEvent<'input> {
     Payload(FrameHeader, Cow<'input, [u8]>),
 }
 
-/// Splits a byte stream into frames. Its memory is at most twice the bytes received of one payload.
+/// Splits a byte stream into frames. Beyond a reservation, its memory is at most twice the bytes
+/// received of one payload.
 #[derive(Debug, Default)]
 pub struct FrameDecoder {
     header_buffer: [u8; FRAME_HEADER_BYTES],
@@ -89,6 +90,16 @@ impl FrameDecoder {
     pub fn skip_payload(&mut self) {
         if let Some(partial) = &mut self.partial {
             partial.buffer = None;
+        }
+    }
+
+    /// Allocates up to `max_bytes` for the current payload at once, which saves the copies of a
+    /// growing buffer. For a receiver that has asked for the payload.
+    pub fn reserve_payload(&mut self, max_bytes: usize) {
+        if let Some(partial) = &mut self.partial
+            && let Some(buffer) = &mut partial.buffer
+        {
+            buffer.reserve_exact(partial.missing_bytes.min(max_bytes));
         }
     }
 

@@ -8,7 +8,7 @@ use crate::client_connection::{ClientConnection, PendingCalls, get_principal_key
 use crate::{CallError, encode_frame, open_raw_stream};
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
-    ValidatorInfo, compute_max_response_bytes, decode,
+    ValidatorInfo, compute_max_response_bytes, decode_response,
 };
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -366,7 +366,7 @@ impl Future for Call {
         let payload = result.map_err(|error| CallError::Unreachable {
             cause: error.to_string(),
         })??;
-        Poll::Ready(match decode(&payload) {
+        Poll::Ready(match decode_response(&payload.into()) {
             Ok(Response::Refused(refusal)) => Err(refusal.into()),
             Ok(response) => Ok(response),
             Err(error) => Err(CallError::InvalidResponse {
