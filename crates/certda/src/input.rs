@@ -58,6 +58,11 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Reads and verifies a certificate or proof, in binary or hex.
 pub fn read_artifact(path: &Path, network: &Network) -> Result<VerifiedArtifact> {
+    let artifact = read_unverified_artifact(path, network)?;
+    (artifact.verify(network)).with_context(|| path.display().to_string())
+}
+
+pub fn read_unverified_artifact(path: &Path, network: &Network) -> Result<Artifact> {
     // The largest artifact is the hex text of a proof about a blob of the largest size.
     let max_bytes = 2 * network.codec().max_stored_blob_bytes() + MAX_METADATA_BYTES as u64;
     let bytes = read_bounded(path, max_bytes)?.ok_or_else(|| {
@@ -66,9 +71,7 @@ pub fn read_artifact(path: &Path, network: &Network) -> Result<VerifiedArtifact>
             path.display()
         ))
     })?;
-    Artifact::from_bytes(&bytes, network.id())
-        .and_then(|artifact| artifact.verify(network))
-        .with_context(|| path.display().to_string())
+    Artifact::from_bytes(&bytes, network.id()).with_context(|| path.display().to_string())
 }
 
 pub fn read_certificate(path: &Path, network: &Network) -> Result<Verified<Certificate>> {

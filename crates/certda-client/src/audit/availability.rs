@@ -1,7 +1,7 @@
 //! Asks every validator for its fragment of certified blobs, and counts the verified ones.
 
 use super::Auditor;
-use super::inventory::{KeyPages, read_certificates, sample_keys};
+use super::inventory::{KeyPages, read_certificates, sample_keys, wait_for_complete_inventories};
 use crate::ReadError;
 use crate::reader::{
     CheckedAnswer, check_fragment_answer, count_fragment_bytes, is_full_response,
@@ -31,6 +31,9 @@ pub struct AvailabilityOptions {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AvailabilityReport {
+    /// Whether a quorum had compared its inventory. Otherwise the blobs that the most validators
+    /// have lost may be missing from this report.
+    pub is_listing_complete: bool,
     /// The blobs that were checked, apart from those below.
     pub blob_count: u64,
     /// Blobs that are certified as invalid encodings. Their proofs are checked as blobs of their own.
@@ -93,12 +96,15 @@ impl Auditor {
         options: AvailabilityOptions,
         report_progress: impl FnMut(&AvailabilityReport),
     ) -> Result<AvailabilityReport, ReadError> {
-        let validator_count = self.reader.client().network.thresholds().validator_count();
+        let thresholds = self.reader.client().network.thresholds();
+        let inventories =
+            wait_for_complete_inventories(&self.reader, options.response_timeout).await;
         let mut census = Census {
             auditor: self,
             response_timeout: options.response_timeout,
             report: AvailabilityReport {
-                validators: vec![ValidatorService::default(); validator_count],
+                is_listing_complete: inventories.is_ok(),
+                validators: vec![ValidatorService::default(); thresholds.validator_count()],
                 ..AvailabilityReport::default()
             },
             previous_blob_ids: BTreeSet::new(),
@@ -153,11 +159,15 @@ impl Auditor {
             let Ok(answers) = answers else {
                 break;
             };
-            remaining_time = match is_full_response(count_fragment_bytes(&answers)) {
+            let (latency, fragment_bytes) = (sent_at.elapsed(), count_fragment_bytes(&answers));
+            let results = self.classify_answers(validator, blob_ids, answers).await;
+            // Invalid bytes earn no time, or a liar could take one timeout for each blob.
+            let is_progress = is_full_response(fragment_bytes) && results.iter().all(Result::is_ok);
+            remaining_time = match is_progress {
                 true => response_timeout,
-                false => remaining_time.saturating_sub(sent_at.elapsed()),
+                false => remaining_time.saturating_sub(latency),
             };
-            for result in self.classify_answers(validator, blob_ids, answers).await {
+            for result in results {
                 let result = result.map_err(|cause| service.last_error = Some(cause));
                 observations.push(result.unwrap_or(Observation::Invalid));
             }

@@ -1,14 +1,18 @@
 //! The first stage of a replay: an app's state certificates, in order, verified and linked.
 
 use super::{ReplayError, ReplayItem, ReplayOptions};
-use crate::reader::{StateRange, retry_read};
+use crate::reader::{Attempt, StateRange, retry_read};
 use crate::{ReadError, Reader};
 use certda_core::{AppId, Certificate, StateHeader, Verified};
+use futures::future::{join, join_all};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// Certificates in one request and one batch check.
-const RANGE_LENGTH: u16 = 256;
+const RANGE_LENGTH: u16 = 512;
+/// Certificates take up to a third of a replay's CPU time, and one range occupies one core.
+const CORES_PER_RANGE: usize = 3;
+const MAX_CONCURRENT_RANGES: usize = 8;
 /// How often a replay that follows an app asks one validator for the next state.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How often it asks a quorum, which finds equivocations and states that the probes missed.
@@ -42,10 +46,13 @@ pub(super) struct ChainCursor {
     reader: Reader,
     app_id: AppId,
     options: ReplayOptions,
+    concurrent_range_count: usize,
     next_sequence: u64,
     previous: Option<StateHeader>,
     /// The sequence after the last one that is known to exist, or that `to` demands.
     end_sequence: u64,
+    /// The number of certified states in the latest quorum's answers.
+    state_count: u64,
     quorum_asked_at: Option<Instant>,
     has_reported_equivocation: bool,
     /// Whether a header was locked at `end_sequence`. Its write may have returned already.
@@ -53,14 +60,18 @@ pub(super) struct ChainCursor {
 }
 
 impl ChainCursor {
-    pub fn new(reader: Reader, app_id: AppId, options: ReplayOptions) -> Self {
+    pub fn new(reader: Reader, app_id: AppId, options: ReplayOptions, core_count: usize) -> Self {
         Self {
+            concurrent_range_count: core_count
+                .div_ceil(CORES_PER_RANGE)
+                .min(MAX_CONCURRENT_RANGES),
             reader,
             app_id,
             next_sequence: options.from,
             previous: options.previous,
             end_sequence: options.from,
             options,
+            state_count: 0,
             quorum_asked_at: None,
             has_reported_equivocation: false,
             has_pending_state: false,
@@ -72,7 +83,7 @@ impl ChainCursor {
         let is_past_to = self.options.to.is_some_and(|to| self.next_sequence > to);
         let result = match self.quorum_asked_at {
             None => self.read_head().await,
-            Some(_) if self.next_sequence < self.end_sequence => self.read_range().await,
+            Some(_) if self.next_sequence < self.end_sequence => self.read_ranges().await,
             Some(_) if self.has_pending_state => self.read_pending_state().await,
             Some(_) if is_past_to || !self.options.follow => return Ok(None),
             Some(asked_at) if asked_at.elapsed() >= QUORUM_INTERVAL => self.read_head().await,
@@ -94,17 +105,19 @@ impl ChainCursor {
         let is_unknown_app = view.grant.is_none() && view.head.is_none();
         let is_pending = !view.pending.is_empty();
         let max_sequence = view.next_sequence().saturating_add(is_pending.into());
-        if !self.options.follow && (is_unknown_app || self.next_sequence > max_sequence) {
+        let is_range_required = !self.options.follow && !self.options.stop_at_head;
+        if is_range_required && (is_unknown_app || self.next_sequence > max_sequence) {
             return Err(self.locate_error(ReadError::NotFound));
         }
         self.quorum_asked_at = Some(Instant::now());
+        self.state_count = view.next_sequence();
         self.end_sequence = match self.options.to {
-            Some(_) if !self.options.follow => self.get_sequence_limit(),
-            _ => view.next_sequence().min(self.get_sequence_limit()),
+            Some(_) if is_range_required => self.get_sequence_limit(),
+            _ => self.state_count.min(self.get_sequence_limit()),
         };
         self.has_pending_state = is_pending
-            && self.options.to.is_none()
             && !self.options.follow
+            && self.end_sequence < self.get_sequence_limit()
             && self.next_sequence <= self.end_sequence;
         let mut items = vec![ReplayItem::EndSequence(self.end_sequence)];
         if let Some(proof) = view
@@ -118,13 +131,33 @@ impl ChainCursor {
         Ok(items.map(ChainEvent::Item).collect())
     }
 
-    async fn read_range(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
-        let (app_id, from) = (self.app_id, self.next_sequence);
-        let count = self.compute_range_length(self.end_sequence);
-        let read = |attempt| self.reader.read_states(app_id, from, count, attempt);
-        let range = retry_read(self.reader.client().timeout, read).await;
+    /// Reads the next range and, for idle cores, those after it. A later range is dropped unless it
+    /// continues the chain, and is then read again.
+    async fn read_ranges(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
+        let (from, timeout) = (self.next_sequence, self.reader.client().timeout);
+        let read = |from, attempt| {
+            let count = compute_range_length(from, self.end_sequence);
+            self.reader.read_states(self.app_id, from, count, attempt)
+        };
+        let later_reads = (from..self.end_sequence.min(self.state_count))
+            .step_by(RANGE_LENGTH.into())
+            .take(self.concurrent_range_count)
+            .skip(1)
+            .map(|from| read(from, Attempt::new(timeout, Duration::ZERO)));
+        let first_read = retry_read(timeout, |attempt| read(from, attempt));
+        let (range, later_ranges) = join(first_read, join_all(later_reads)).await;
         match range.map_err(|error| self.locate_error(error))? {
-            StateRange::Certified(states) => self.append_states(states),
+            StateRange::Certified(mut states) => {
+                for range in later_ranges {
+                    if let Ok(StateRange::Certified(later_states)) = range
+                        && let Some(header) = later_states[0].subject.state_header()
+                        && header.sequence == from + states.len() as u64
+                    {
+                        states.extend(later_states);
+                    }
+                }
+                self.append_states(states)
+            }
             StateRange::Expired(certificate) => {
                 self.previous = certificate.subject.state_header().copied();
                 self.next_sequence = self.previous.map_or(from, |last| last.sequence) + 1;
@@ -148,7 +181,7 @@ impl ChainCursor {
 
     async fn probe_range(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
         sleep(PROBE_INTERVAL).await;
-        let count = self.compute_range_length(self.get_sequence_limit());
+        let count = compute_range_length(self.next_sequence, self.get_sequence_limit());
         let probe = self
             .reader
             .probe_states(self.app_id, self.next_sequence, count);
@@ -177,15 +210,15 @@ impl ChainCursor {
         self.options.to.map_or(u64::MAX, |to| to.saturating_add(1))
     }
 
-    fn compute_range_length(&self, end_sequence: u64) -> u16 {
-        let length = u16::try_from(end_sequence.saturating_sub(self.next_sequence));
-        length.map_or(RANGE_LENGTH, |length| length.min(RANGE_LENGTH))
-    }
-
     fn locate_error(&self, cause: ReadError) -> ReplayError {
         ReplayError::Read {
             sequence: self.next_sequence,
             cause,
         }
     }
+}
+
+fn compute_range_length(from: u64, end_sequence: u64) -> u16 {
+    let length = u16::try_from(end_sequence.saturating_sub(from));
+    length.map_or(RANGE_LENGTH, |length| length.min(RANGE_LENGTH))
 }

@@ -1,13 +1,14 @@
 //! Lists and samples the unexpired certificates in the validators' inventories.
 //!
 //! A key or a count is believed once `f + 1` validators report it, so liars can neither invent
-//! entries nor hide those that the honest validators hold.
+//! entries nor hide those that the honest validators hold. Validators that have lost their disks
+//! report nothing either, so a listing is complete only if a quorum has compared its inventory.
 
 use crate::reader::{Attempt, Poll, retry_read};
 use crate::{ReadError, Reader};
 use certda_core::{
-    Bucket, Certificate, CertificateKey, List, MAX_LIST_LENGTH, Request, Response, SubjectHash,
-    Timestamp, Verified,
+    AppId, Bucket, Certificate, CertificateKey, List, MAX_LIST_LENGTH, Request, Response,
+    SubjectHash, Timestamp, Verified,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -206,6 +207,32 @@ async fn collect_certificates(
             }));
         }
     }
+}
+
+/// Waits until a quorum claims a complete inventory, which takes a moment after a start.
+pub(super) async fn wait_for_complete_inventories(
+    reader: &Reader,
+    timeout: Duration,
+) -> Result<(), ReadError> {
+    let quorum = reader.client().network.thresholds().quorum();
+    retry_read(timeout, |attempt| async move {
+        let request = Request::GetStates {
+            app_id: AppId::ZERO,
+            from: 0,
+            count: 0,
+        };
+        let mut poll = Poll::new_broadcast(reader, request, attempt);
+        let mut complete_count = 0;
+        while complete_count < quorum {
+            match poll.receive_answer().await.map(|answer| answer.response) {
+                Some(Response::States(states)) if states.is_history_complete => complete_count += 1,
+                Some(_) => {}
+                None => return Err(poll.describe_missing_quorum(complete_count)),
+            }
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// Promises dated before this have expired.

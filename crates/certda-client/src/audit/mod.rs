@@ -40,6 +40,7 @@ const MAX_BUFFER_BYTES: usize = 1 << 30;
 #[derive(Clone)]
 pub struct Auditor {
     reader: Reader,
+    core_count: usize,
     buffer_bytes: usize,
     /// One permit for each byte of `buffer_bytes`.
     buffer: Arc<Semaphore>,
@@ -53,6 +54,7 @@ impl Auditor {
         let buffer_bytes = MAX_BUFFER_BYTES.min(batch_count.saturating_mul(BATCH_BYTES));
         Self {
             reader,
+            core_count,
             buffer_bytes,
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
         }

@@ -1,7 +1,8 @@
 //! An app's blocks as an ordered stream, fetched and decoded in parallel, in bounded memory.
 //!
-//! One task walks the chain of certificates and cuts it into batches. Each batch reserves its bytes
-//! in the auditor's buffer, and runs as a task of its own. The stream drains the batches in order.
+//! One task walks the chain of certificates, a step ahead, and cuts it into batches. Each batch
+//! reserves its bytes in the auditor's buffer, and runs as a task of its own. The stream drains the
+//! batches in order.
 
 use super::chain::{BrokenLink, ChainCursor, ChainEvent};
 use super::{Auditor, BATCH_BYTES};
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use certda_core::{
     AppId, Certificate, EquivocationProof, InvalidEncodingProof, StateHeader, Verified,
 };
-use futures::future::join_all;
+use futures::future::join;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub struct ReplayOptions {
     pub from: u64,
     /// The last sequence. Without it, the replay ends at the head that it finds when it starts.
     pub to: Option<u64>,
+    /// Ends at the head if the range reaches past it, instead of failing with `NotFound`.
+    pub stop_at_head: bool,
     /// Waits for new states, until `to` or for ever, and outlasts unavailability.
     pub follow: bool,
     /// The header at `from - 1`, which the first header must link to.
@@ -84,7 +87,7 @@ impl Auditor {
     /// Verifies the chain of `app_id` and every blob, in order. Dropping the stream ends its tasks.
     pub fn replay_app(&self, app_id: AppId, options: ReplayOptions) -> ItemStream {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
-        let cursor = ChainCursor::new(self.reader.clone(), app_id, options);
+        let cursor = ChainCursor::new(self.reader.clone(), app_id, options, self.core_count);
         let walk = self
             .clone()
             .walk_chain(cursor, options.follow, sender.clone());
@@ -121,25 +124,38 @@ impl Auditor {
         follow: bool,
         sender: mpsc::Sender<ItemStream>,
     ) -> Option<()> {
+        let mut events = Vec::new();
         loop {
-            let events = match cursor.read_events().await {
+            let sending = self.send_events(events, follow, &sender);
+            let (sent, next_events) = join(sending, cursor.read_events()).await;
+            sent?;
+            events = match next_events {
                 Ok(events) => events?,
                 Err(error) => return sender.send(stream::iter([Err(error)]).boxed()).await.ok(),
             };
-            for event in events {
-                match event {
-                    ChainEvent::Item(item) => {
-                        sender.send(stream::iter([Ok(*item)]).boxed()).await.ok()?;
-                    }
-                    ChainEvent::States(mut states) => {
-                        while !states.is_empty() {
-                            let slot = sender.reserve().await.ok()?;
-                            slot.send(self.start_batch(&mut states, follow).await?);
-                        }
+        }
+    }
+
+    async fn send_events(
+        &self,
+        events: Vec<ChainEvent>,
+        follow: bool,
+        sender: &mpsc::Sender<ItemStream>,
+    ) -> Option<()> {
+        for event in events {
+            match event {
+                ChainEvent::Item(item) => {
+                    sender.send(stream::iter([Ok(*item)]).boxed()).await.ok()?;
+                }
+                ChainEvent::States(mut states) => {
+                    while !states.is_empty() {
+                        let slot = sender.reserve().await.ok()?;
+                        slot.send(self.start_batch(&mut states, follow).await?);
                     }
                 }
             }
         }
+        Some(())
     }
 
     /// Starts fetching the first of `states`, and removes them. Until a blob's size is known, one
@@ -172,15 +188,11 @@ fn receive_all<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
 }
 
 /// Holds `permit` until the consumer has taken the batch's last item.
-fn drain_batch(
-    receiver: mpsc::Receiver<Vec<ReplayResult>>,
-    permit: OwnedSemaphorePermit,
-) -> ItemStream {
-    let chunks = receive_all(receiver).flat_map(move |items| {
+fn drain_batch(receiver: mpsc::Receiver<ReplayResult>, permit: OwnedSemaphorePermit) -> ItemStream {
+    let items = receive_all(receiver).inspect(move |_| {
         let _held_permit = &permit;
-        stream::iter(items)
     });
-    chunks.boxed()
+    items.boxed()
 }
 
 struct Batch {
@@ -191,50 +203,47 @@ struct Batch {
 }
 
 impl Batch {
-    /// Takes one fetch unless the blobs are larger than estimated. Then each further fetch waits
-    /// until the consumer has received the last.
-    async fn read_all(mut self, sender: mpsc::Sender<Vec<ReplayResult>>) -> Option<()> {
+    /// Takes one fetch unless the blobs are larger than estimated. Each block is sent as soon as it
+    /// is decoded, so that a fast consumer frees its buffer for the next one.
+    async fn read_all(mut self, sender: mpsc::Sender<ReplayResult>) -> Option<()> {
         while !self.states.is_empty() {
-            let slot = sender.reserve().await.ok()?;
+            // A further fetch waits until the consumer has received the last one's blocks.
+            drop(sender.reserve().await.ok()?);
             let states = self.states.iter();
             let blob_ids: Vec<_> = states.map(|state| state.subject.blob_id()).collect();
             let fetch = self.reader.fetch_fragments(&blob_ids, self.max_bytes, &[]);
             let outcomes = fetch.await;
-            let states: Vec<_> = self.states.drain(..outcomes.len()).collect();
-            let blocks = states.into_iter().zip(outcomes);
-            let reads = blocks.map(|(state, outcome)| self.decode_block(state, outcome));
-            let mut items = Vec::new();
-            for result in join_all(reads).await {
-                let item = match result {
-                    Ok(item) => Ok(item),
+            let start_decoding = |(blob_id, outcome)| match outcome {
+                FetchOutcome::Fragments(fragments) => {
+                    let decode = move |network: &_| decode_blob(network, blob_id, fragments);
+                    Some(self.reader.run_compute_job(decode))
+                }
+                _ => None,
+            };
+            let jobs: Vec<_> = blob_ids
+                .into_iter()
+                .zip(outcomes)
+                .map(start_decoding)
+                .collect();
+            let states: Vec<_> = self.states.drain(..jobs.len()).collect();
+            for (state, job) in states.into_iter().zip(jobs) {
+                let decoded = match job {
+                    Some(job) => create_item(&state, job.await).ok(),
+                    None => None,
+                };
+                let item = match decoded {
+                    Some(item) => Ok(item),
                     // One at a time, since their sizes are unknown.
-                    Err(state) => self.read_block(state).await,
+                    None => self.read_block(state).await,
                 };
                 let has_failed = item.is_err();
-                items.push(item);
+                sender.send(item).await.ok()?;
                 if has_failed {
-                    slot.send(items);
                     return None;
                 }
             }
-            slot.send(items);
         }
         Some(())
-    }
-
-    /// Returns `state` itself if `outcome` does not settle it.
-    async fn decode_block(
-        &self,
-        state: Verified<Certificate>,
-        outcome: FetchOutcome,
-    ) -> Result<ReplayItem, Verified<Certificate>> {
-        let FetchOutcome::Fragments(fragments) = outcome else {
-            return Err(state);
-        };
-        let blob_id = state.subject.blob_id();
-        let decode = move |network: &_| decode_blob(network, blob_id, fragments);
-        let result = self.reader.run_compute_job(decode).await;
-        create_item(&state, result).map_err(|_| state)
     }
 
     async fn read_block(&self, state: Verified<Certificate>) -> ReplayResult {

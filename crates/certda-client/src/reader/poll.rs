@@ -17,6 +17,10 @@ use tokio::time::{Instant, timeout_at};
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Each wave asks this many times more validators than the last.
 const WAVE_GROWTH_FACTOR: usize = 8;
+/// A validator reads each certificate of a list from its disk, one after another.
+const READ_TIME_PER_CERTIFICATE: Duration = Duration::from_millis(1);
+/// A request for more certificates costs a validator too much to be repeated on many.
+const MAX_CHEAP_CERTIFICATE_COUNT: u16 = 16;
 
 pub(crate) struct PollAnswer {
     pub validator: ValidatorIndex,
@@ -34,6 +38,9 @@ pub(crate) struct Poll<'a> {
     wave_size: usize,
     wave_sent_at: Instant,
     hedge_delay: Duration,
+    /// Whether the request is costly. Then silence may mean busy disks, and does not grow the waves.
+    is_costly: bool,
+    has_answer_since_wave: bool,
     in_flight: BTreeMap<ValidatorIndex, Instant>,
     responses: FuturesUnordered<BoxFuture<'static, (ValidatorIndex, Result<Response, CallError>)>>,
     errors: BTreeMap<ValidatorIndex, CallError>,
@@ -53,6 +60,12 @@ impl<'a> Poll<'a> {
         let mut candidates: Vec<_> = thresholds.validator_indexes().collect();
         reader.create_random_generator().shuffle(&mut candidates);
         candidates.sort_by_key(|validator| std::cmp::Reverse(penalties[validator.to_usize()]));
+        let certificate_count = match &request {
+            Request::GetStates { count, .. } => *count,
+            Request::GetCertificates { keys } => u16::try_from(keys.0.len()).unwrap_or(u16::MAX),
+            _ => 0,
+        };
+        let read_time = READ_TIME_PER_CERTIFICATE * u32::from(certificate_count.saturating_sub(1));
         Self {
             reader,
             request,
@@ -60,7 +73,9 @@ impl<'a> Poll<'a> {
             candidates,
             wave_size: first_wave_size,
             wave_sent_at: Instant::now(),
-            hedge_delay: ranking.compute_hedge_delay().unwrap_or(INITIAL_HEDGE_DELAY),
+            hedge_delay: ranking.compute_hedge_delay().unwrap_or(INITIAL_HEDGE_DELAY) + read_time,
+            is_costly: certificate_count > MAX_CHEAP_CERTIFICATE_COUNT,
+            has_answer_since_wave: false,
             in_flight: BTreeMap::new(),
             responses: FuturesUnordered::new(),
             errors: BTreeMap::new(),
@@ -104,6 +119,7 @@ impl<'a> Poll<'a> {
             };
             let (validator, result) = next?;
             let sent_at = self.in_flight.remove(&validator)?;
+            self.has_answer_since_wave = true;
             match result {
                 Ok(response) => {
                     return Some(PollAnswer {
@@ -142,9 +158,12 @@ impl<'a> Poll<'a> {
     }
 
     fn send_wave(&mut self) {
+        let has_answer = std::mem::take(&mut self.has_answer_since_wave);
+        if has_answer || (!self.is_costly && !self.in_flight.is_empty()) {
+            self.wave_size = self.wave_size.saturating_mul(WAVE_GROWTH_FACTOR);
+        }
         self.wave_sent_at = Instant::now();
         let remaining_count = self.candidates.len().saturating_sub(self.wave_size);
-        self.wave_size = self.wave_size.saturating_mul(WAVE_GROWTH_FACTOR);
         for validator in self.candidates.split_off(remaining_count) {
             self.reader.state_ranking.record_request(validator);
             let response = self.reader.client.transport.call(validator, &self.request);

@@ -6,7 +6,7 @@ use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 async fn check_availability(
     network: &Arc<ScriptedNetwork>,
@@ -48,6 +48,7 @@ async fn census_names_each_faulty_validator_and_its_fault() {
             "{fault:?}"
         );
         assert_eq!(report.validators[2].served, 5);
+        assert!(report.is_listing_complete, "{fault:?}");
     }
 }
 
@@ -83,4 +84,30 @@ async fn census_pages_through_all_unexpired_blobs_and_samples_distinct_ones() {
     );
     assert_eq!(report.least_held_blobs[0].blob_id, lost_blob_id);
     assert_eq!(check_availability(&network, Some(50)).await.blob_count, 50);
+}
+
+/// The two holders are too few to rebuild the blob, and also too few to get it listed.
+#[tokio::test(start_paused = true)]
+async fn census_is_incomplete_when_most_validators_have_lost_their_disks() {
+    let network = ScriptedNetwork::new(7);
+    network.append_block(network.add_app().app_id(), 100);
+    network.set_behaviour(0..5, Behaviour::CatchingUp);
+    for sample_count in [None, Some(10)] {
+        let report = check_availability(&network, sample_count).await;
+        assert_eq!((report.blob_count, report.is_listing_complete), (0, false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn census_gives_a_validator_no_time_for_corrupt_fragments() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    for _ in 0..20 {
+        network.append_block(app_id, 100);
+    }
+    network.set_behaviour(0..1, Behaviour::SlowCorruptPrefix);
+    let started_at = Instant::now();
+    let report = check_availability(&network, None).await;
+    assert_eq!(report.holder_counts, BTreeMap::from([(3, 20)]));
+    assert!(started_at.elapsed() < Duration::from_secs(3));
 }

@@ -1,6 +1,6 @@
 //! The replay stream.
 
-use crate::scripted_network::{RETENTION, ScriptedNetwork, TIMEOUT};
+use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork, TIMEOUT};
 use crate::scripted_validator::{Behaviour, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::{Auditor, ReadError, ReplayError, ReplayItem, ReplayOptions};
@@ -114,6 +114,85 @@ async fn replay_selects_a_range_and_names_the_first_missing_sequence() {
     assert_eq!(
         describe_replay(&network, app_id, all).await,
         "block:0 block:1 unavailable:2"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_that_stops_at_the_head_keeps_to_its_range_and_reports_equivocation() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    let app_id = key.app_id();
+    for _ in 0..2 {
+        network.lock_header(0..2, &key, network.create_header(app_id, BlobId::ZERO));
+    }
+    for _ in 0..3 {
+        network.append_block(app_id, 10);
+    }
+    for (from, to, expected) in [
+        (0, Some(1), "equivocation:0 block:0 block:1"),
+        (2, Some(9), "equivocation:0 block:2"),
+        (7, None, "equivocation:0"),
+    ] {
+        let options = ReplayOptions {
+            stop_at_head: true,
+            ..select_range(from, to)
+        };
+        assert_eq!(describe_replay(&network, app_id, options).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_ranges_skip_no_state_beside_short_or_forged_answers() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    let (blob_id, _) = network.store_blob(app_id, 10);
+    let states: Vec<_> = (0..1100)
+        .map(|_| network.append_state(app_id, blob_id))
+        .collect();
+    // Honest validators with gaps, so that one range or another ends early.
+    for (validator, sequence) in [(1, 300), (2, 511), (3, 700)] {
+        let key = CertificateKey::from_certificate(&states[sequence]);
+        network.get_validators(validator..validator + 1)[0]
+            .certificates
+            .remove(&key);
+    }
+    for fault in [
+        Behaviour::Honest,
+        Behaviour::ShortPrefix,
+        Behaviour::Corrupt,
+    ] {
+        network.set_behaviour(0..1, fault);
+        let auditor = Auditor::new(network.create_reader(), 9);
+        let items = auditor.replay_app(app_id, ReplayOptions::default());
+        let certificates = items.filter_map(|item| {
+            ready(match item.unwrap() {
+                ReplayItem::Block { certificate, .. } => Some(certificate),
+                _ => None,
+            })
+        });
+        assert!(
+            certificates.collect::<Vec<_>>().await == states,
+            "{fault:?}"
+        );
+    }
+}
+
+/// Asking all validators for a long range would multiply the load that made them slow.
+#[tokio::test(start_paused = true)]
+async fn slow_range_of_certificates_is_requested_from_few_validators() {
+    let network = ScriptedNetwork::new(40);
+    let app_id = network.add_app().app_id();
+    let options = select_range(0, Some(511));
+    let mut items = Auditor::new(network.create_reader(), 1).replay_app(app_id, options);
+    // The head is requested at once, and the range a round trip later.
+    sleep(ROUND_TRIP / 2).await;
+    network.set_behaviour(0..40, Behaviour::Slow);
+    assert_matches!(items.next().await, Some(Ok(ReplayItem::EndSequence(512))));
+    sleep(Duration::from_secs(2)).await;
+    let range_request_count = network.take_request_counts().iter().sum::<usize>() - 40;
+    assert!(
+        (2..=8).contains(&range_request_count),
+        "{range_request_count}"
     );
 }
 

@@ -205,6 +205,7 @@ impl Transport for ScriptedNetwork {
         let delay = match validator.behaviour {
             Behaviour::Honest => ROUND_TRIP,
             Behaviour::Slow => Duration::from_secs(5),
+            Behaviour::SlowCorruptPrefix => Duration::from_millis(900),
             // A liar answers first, which gives its answer the most weight.
             _ => ROUND_TRIP / 2,
         };

@@ -24,6 +24,8 @@ pub enum Behaviour {
     WrongSubject,
     /// Answers only the first item of a list.
     ShortPrefix,
+    /// Answers only the first item, with a large corrupt fragment, just within a second.
+    SlowCorruptPrefix,
     EmptyList,
     /// Invents certificates, heads, locks, apps and inventory entries, without end.
     Forge,
@@ -155,6 +157,12 @@ impl ScriptedValidator {
                         ..fragment.clone()
                     }))
                 }
+                (Behaviour::SlowCorruptPrefix, FragmentAnswer::Found(fragment)) => {
+                    Some(FragmentAnswer::Found(Fragment {
+                        data: vec![0; FRAGMENT_LIST_BYTES].into(),
+                        ..fragment.clone()
+                    }))
+                }
                 (Behaviour::WrongSubject, _) => (self.fragments.iter())
                     .find(|(other, _)| **other != blob_id)
                     .map(|(_, fragment)| FragmentAnswer::Found(fragment.clone())),
@@ -177,7 +185,7 @@ impl ScriptedValidator {
 
     fn shorten_list<T>(&self, list: &mut Vec<T>) {
         match self.behaviour {
-            Behaviour::ShortPrefix => list.truncate(1),
+            Behaviour::ShortPrefix | Behaviour::SlowCorruptPrefix => list.truncate(1),
             Behaviour::EmptyList => list.clear(),
             _ => {}
         }

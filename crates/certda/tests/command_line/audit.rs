@@ -124,7 +124,22 @@ fn export_resumes_after_a_kill_and_reveals_tampering_offline() {
     let mut falsely_expired = read_manifest(&workspace);
     falsely_expired["apps"][&app_id]["expired_ranges"] =
         json!([{"first_sequence": 1, "last_sequence": 2}]);
+    let mut falsely_invalid = read_manifest(&workspace);
+    falsely_invalid["apps"][&app_id]["invalid_sequences"] = json!([9]);
+    let mut forged_certificate = workspace.read_file(&get_path(3, "certificate"));
+    let signature_index = forged_certificate.len() - 48;
+    forged_certificate[signature_index] ^= 0x20;
     for (path, replacement, message) in [
+        (
+            get_path(3, "certificate"),
+            Some(forged_certificate),
+            "sequence 3",
+        ),
+        (
+            "export/manifest.json".into(),
+            Some(falsely_invalid.to_string().into()),
+            "outside its range",
+        ),
         (
             get_path(2, "blob"),
             Some(workspace.read_file("block-3")),
@@ -175,6 +190,8 @@ async fn replay_saves_proofs_of_a_dishonest_app_and_goes_on() {
             assert_eq!(verdict["kind"], get_text(finding, "kind") + "_proof");
         }
     }
+    let summary = &run_lines(&workspace, "audit replay --all --from 9", 5)[0];
+    assert_eq!(summary["equivocation_count"], 1);
     let apps = &run_lines(&workspace, "audit verify-export export", 5)[0];
     assert_eq!(apps[0]["invalid_encoding_count"], 1);
     assert_eq!(apps[0]["has_equivocation"], true);

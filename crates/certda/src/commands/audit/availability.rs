@@ -54,7 +54,10 @@ pub async fn run_availability(
     progress_bar.finish_and_clear();
     print_report(options.json, &report, required_count)?;
     match report.unavailable_count {
-        0 => Ok(()),
+        0 if report.is_listing_complete => Ok(()),
+        0 => Err(ExitReason::Unavailable.to_error(
+            "fewer than a quorum of validators have compared their inventories, so lost blobs may be unlisted",
+        )),
         count => Err(ExitReason::Unavailable.to_error(format!(
             "{count} of {} blobs have fewer than the {required_count} holders that a read needs",
             report.blob_count
@@ -69,6 +72,7 @@ fn print_report(is_json: bool, report: &AvailabilityReport, required_count: usiz
         .collect();
     let mut summary = json!({
         "blob_count": report.blob_count,
+        "is_listing_complete": report.is_listing_complete,
         "validator_count": report.validators.len(),
         "required_holder_count": required_count,
         "min_holder_count": report.min_holder_count(),

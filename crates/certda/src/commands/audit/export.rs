@@ -1,23 +1,28 @@
 //! Writes a replay to a directory, from which a later run resumes.
 //!
-//! Block files are written without a sync. A checkpoint syncs them together and then replaces
+//! Many files are written and synced at a time. A checkpoint waits for them and then replaces
 //! the manifest, so after a crash the manifest lists only durable files, and the rest is rewritten.
 
 use super::manifest::{AppDirectory, AppExport, ExpiredRange, MANIFEST_FILE, Manifest};
 use crate::exit::ExitReason;
 use crate::input::read_certificate;
 use anyhow::{Context, Result};
-use certda_client::{ReplayItem, ReplayOptions};
+use bytes::Bytes;
+use certda_client::{ReplayItem, ReplayOptions, create_directory};
 use certda_core::{AppId, Artifact, Certificate, Network};
 use certda_net::{JobClass, get_system_environment};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, FutureExt};
+use futures::stream::{FuturesUnordered, TryStreamExt};
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Concurrent syncs share the file system's journal commits.
-const MAX_CONCURRENT_SYNCS: usize = 64;
+const MAX_CONCURRENT_SYNCS: usize = 128;
+/// The memory of the files that are being written, beyond one file.
+const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 
 pub struct Export {
     directory: PathBuf,
@@ -25,14 +30,17 @@ pub struct Export {
     _directory_lock: File,
     network: Arc<Network>,
     manifest: Manifest,
-    /// The files and directories that have changed since the last checkpoint.
-    unsynced_paths: BTreeSet<PathBuf>,
+    /// Running jobs that end with a sync. Each returns the bytes that it has written.
+    syncs: FuturesUnordered<BoxFuture<'static, Result<usize>>>,
+    unsynced_bytes: usize,
+    /// The directories that have changed since the last checkpoint. They exist.
+    unsynced_directories: BTreeSet<PathBuf>,
 }
 
 impl Export {
     pub fn open(directory: &Path, network: Arc<Network>) -> Result<Self> {
-        let directory_handle = std::fs::create_dir_all(directory)
-            .and_then(|()| File::open(directory))
+        create_directory(directory).context("cannot open --output-dir")?;
+        let directory_handle = File::open(directory)
             .with_context(|| format!("cannot open --output-dir {}", directory.display()))?;
         directory_handle
             .try_lock()
@@ -46,7 +54,9 @@ impl Export {
             _directory_lock: directory_handle,
             network,
             manifest,
-            unsynced_paths: BTreeSet::from([directory.to_owned()]),
+            syncs: FuturesUnordered::new(),
+            unsynced_bytes: 0,
+            unsynced_directories: BTreeSet::from([directory.to_owned()]),
         })
     }
 
@@ -87,12 +97,12 @@ impl Export {
     }
 
     /// Adds `item`, whose proof file, if it has one, is already written and synced.
-    pub fn add_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
+    pub async fn add_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
         let directory = AppDirectory::new(&self.directory, app_id);
         match item {
             ReplayItem::Block { certificate, bytes } => {
                 let sequence = get_sequence(certificate);
-                self.write_file(directory.get_blob_path(sequence), bytes)?;
+                self.write_file(directory.get_blob_path(sequence), bytes.clone())?;
                 self.append_state(sequence, certificate)?;
             }
             ReplayItem::InvalidEncoding { certificate, .. } => {
@@ -113,11 +123,11 @@ impl Export {
                     .entry(app_id)
                     .or_default()
                     .has_equivocation = true;
-                self.unsynced_paths.insert(self.directory.clone());
+                self.unsynced_directories.insert(self.directory.clone());
             }
             ReplayItem::EndSequence(_) => {}
         }
-        Ok(())
+        self.wait_for_syncs(MAX_CONCURRENT_SYNCS).await
     }
 
     /// Extends the app's range from `first_sequence` to the sequence of `certificate`.
@@ -129,7 +139,7 @@ impl Export {
         let (app_id, sequence) = (certificate.subject.app_id(), get_sequence(certificate));
         let path = AppDirectory::new(&self.directory, app_id).get_certificate_path(sequence);
         let artifact = Artifact::Certificate(certificate.clone());
-        self.write_file(path, &artifact.to_bytes(self.network.id()))?;
+        self.write_file(path, artifact.to_bytes(self.network.id()).into())?;
         let app = self.manifest.apps.entry(app_id).or_default();
         if app.first_sequence == app.next_sequence {
             app.first_sequence = first_sequence;
@@ -138,32 +148,56 @@ impl Export {
         Ok(app)
     }
 
-    fn write_file(&mut self, path: PathBuf, bytes: &[u8]) -> Result<()> {
-        let app_directory = path.parent().unwrap_or(&path).to_owned();
-        std::fs::create_dir_all(&app_directory)
-            .and_then(|()| std::fs::write(&path, bytes))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        self.unsynced_paths
-            .extend([path, app_directory, self.directory.clone()]);
+    /// Starts the write. Its failure ends the replay before the next manifest.
+    fn write_file(&mut self, path: PathBuf, bytes: Bytes) -> Result<()> {
+        let app_directory = path.parent().unwrap_or(&path);
+        if !self.unsynced_directories.contains(app_directory) {
+            std::fs::create_dir_all(app_directory)
+                .with_context(|| format!("cannot create {}", app_directory.display()))?;
+            self.unsynced_directories
+                .extend([app_directory.to_owned(), self.directory.clone()]);
+        }
+        self.unsynced_bytes += bytes.len();
+        self.start_sync(path, bytes.len(), move |path| {
+            let mut file = File::create(path)?;
+            file.write_all(&bytes)?;
+            Ok(file)
+        });
+        Ok(())
+    }
+
+    fn start_sync(
+        &mut self,
+        path: PathBuf,
+        byte_count: usize,
+        open_file: impl FnOnce(&Path) -> io::Result<File> + Send + 'static,
+    ) {
+        let job = get_system_environment().run_job(JobClass::Commit, move || {
+            let result = open_file(&path).and_then(|file| file.sync_all());
+            result.with_context(|| format!("cannot write {}", path.display()))?;
+            Ok(byte_count)
+        });
+        self.syncs.push(job.boxed());
+    }
+
+    async fn wait_for_syncs(&mut self, max_remaining_count: usize) -> Result<()> {
+        while self.syncs.len() > max_remaining_count || self.unsynced_bytes > MAX_UNSYNCED_BYTES {
+            self.unsynced_bytes -= self.syncs.try_next().await?.unwrap_or(0);
+        }
         Ok(())
     }
 
     pub async fn write_checkpoint(&mut self) -> Result<()> {
-        if self.unsynced_paths.is_empty() {
+        if self.unsynced_directories.is_empty() {
             return Ok(());
         }
-        let environment = get_system_environment();
-        let start_sync = |path: PathBuf| {
-            environment.run_job(JobClass::Commit, move || {
-                let result = File::open(&path).and_then(|file| file.sync_all());
-                result.with_context(|| format!("cannot sync {}", path.display()))
-            })
-        };
-        let syncs = stream::iter(std::mem::take(&mut self.unsynced_paths)).map(start_sync);
-        syncs
-            .buffer_unordered(MAX_CONCURRENT_SYNCS)
-            .try_collect::<()>()
-            .await?;
+        // A directory is synced once its files exist.
+        self.wait_for_syncs(0).await?;
+        for directory in std::mem::take(&mut self.unsynced_directories) {
+            self.start_sync(directory, 0, |path| File::open(path));
+            self.wait_for_syncs(MAX_CONCURRENT_SYNCS).await?;
+        }
+        self.wait_for_syncs(0).await?;
         self.manifest.write(&self.directory)
     }
 }

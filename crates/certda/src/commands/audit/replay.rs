@@ -9,7 +9,8 @@ use crate::output::{print_result, write_standard_output};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use certda_client::{
-    Auditor, Reader, ReplayError, ReplayItem, ReplayOptions, write_file_atomically,
+    Auditor, Reader, ReplayError, ReplayItem, ReplayOptions, create_directory,
+    write_file_atomically,
 };
 use certda_core::{AppId, Artifact, Network};
 use futures::StreamExt;
@@ -171,21 +172,17 @@ impl Replay {
         Ok(())
     }
 
-    /// With `--all`, an app's `state_count` cuts the range, since chains differ in length.
+    /// `state_count` sizes the progress bar until the app's replay has started.
     fn add_app(&mut self, app_id: AppId, state_count: Option<u64>) -> Result<()> {
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
             from: arguments.from.unwrap_or(0),
             to: arguments.to,
+            // Chains differ in length.
+            stop_at_head: arguments.all,
             follow: arguments.follow,
             previous: None,
         };
-        if let Some(state_count) = state_count.filter(|_| !arguments.follow) {
-            if options.from > state_count {
-                return Ok(());
-            }
-            options.to = options.to.filter(|to| *to < state_count);
-        }
         if let Some(export) = &self.export {
             export.resume_app(app_id, arguments.from, &mut options)?;
         }
@@ -208,7 +205,7 @@ impl Replay {
         }
     }
 
-    /// Blocks its thread on file writes. The replays run on the runtime's other threads.
+    /// Blocks its thread on proof files and output. The replays run on the runtime's other threads.
     async fn handle_events(&mut self) -> Result<()> {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
@@ -227,7 +224,7 @@ impl Replay {
             };
             match event {
                 Some(Event::Item(app_id, item)) => match *item {
-                    Ok(item) => self.handle_item(app_id, &item)?,
+                    Ok(item) => self.handle_item(app_id, &item).await?,
                     Err(error) => self.handle_error(app_id, error),
                 },
                 Some(Event::AppFinished) => self.start_next_app(),
@@ -242,7 +239,7 @@ impl Replay {
         Ok(())
     }
 
-    fn handle_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
+    async fn handle_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
         let arguments = &self.arguments;
         let proof_directory = arguments
             .output_dir
@@ -302,7 +299,7 @@ impl Replay {
             }
         };
         if let Some(export) = &mut self.export {
-            export.add_item(app_id, item)?;
+            export.add_item(app_id, item).await?;
         }
         if self.arguments.list || self.arguments.follow {
             self.print_line(&line)?;
@@ -318,9 +315,7 @@ impl Replay {
         proof: &Artifact,
         path: &Path,
     ) -> Result<Value> {
-        let directory = path.parent().unwrap_or(path);
-        std::fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
+        create_directory(path.parent().unwrap_or(path))?;
         write_file_atomically(path, &proof.to_bytes(self.network.id()))?;
         let proof = path.display().to_string();
         self.progress_bar

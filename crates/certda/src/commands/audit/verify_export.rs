@@ -3,18 +3,24 @@
 use super::manifest::{AppDirectory, AppExport, Manifest};
 use super::{check_no_findings, create_progress_bar, get_core_count};
 use crate::exit::ExitReason;
-use crate::input::{read_artifact, read_blob, read_certificate};
+use crate::input::{read_artifact, read_blob, read_certificate, read_unverified_artifact};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
 use certda_client::check_link;
-use certda_core::{AppId, Network, StateHeader, SubjectHash, Timestamp, VerifiedArtifact};
+use certda_core::{
+    AppId, Artifact, Certificate, Network, StateHeader, SubjectHash, Timestamp, Verified,
+    VerifiedArtifact, verify_all_certificates,
+};
 use certda_net::{JobClass, get_system_environment};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// Certificates in one batch check.
+const BATCH_LENGTH: usize = 512;
 
 #[derive(clap::Args)]
 pub struct VerifyExportArguments {
@@ -66,8 +72,7 @@ pub async fn check_export(
     for app in manifest.apps.values() {
         progress_bar.inc_length(app.next_sequence.saturating_sub(app.first_sequence));
     }
-    let mut summaries = Vec::new();
-    for (&app_id, app) in &manifest.apps {
+    let check_app = async |(&app_id, app)| {
         let checker = AppChecker {
             network: network.clone(),
             app_id,
@@ -75,9 +80,10 @@ pub async fn check_export(
             now: get_system_environment().now(),
         };
         let summary = checker.check_app(app, &progress_bar).await;
-        let reject = |error| ExitReason::Invalid.to_error(format!("app {app_id}: {error:#}"));
-        summaries.push(summary.map_err(reject)?);
-    }
+        summary.map_err(|error| ExitReason::Invalid.to_error(format!("app {app_id}: {error:#}")))
+    };
+    let checks = stream::iter(&manifest.apps).map(check_app);
+    let summaries = checks.buffered(get_core_count()).try_collect().await?;
     progress_bar.finish_and_clear();
     let finding_count = manifest.apps.values().map(AppExport::count_findings).sum();
     Ok((summaries, finding_count))
@@ -119,17 +125,36 @@ impl AppChecker {
             ..AppSummary::default()
         };
         let environment = get_system_environment();
-        let start_check = |(sequence, entry)| {
+        let start_batch = |entries: Vec<(u64, Entry)>| {
             let checker = self.clone();
             environment.run_job(JobClass::Compute, move || {
-                let result = checker.check_entry(sequence, entry);
+                let mut certificates = checker
+                    .verify_batch(&entries)
+                    .unwrap_or_default()
+                    .into_iter();
+                let entries = entries.into_iter();
+                stream::iter(Vec::from_iter(
+                    entries.map(|entry| (entry, certificates.next())),
+                ))
+            })
+        };
+        let start_check = |((sequence, entry), certificate)| {
+            let checker = self.clone();
+            environment.run_job(JobClass::Compute, move || {
+                let result = checker.check_entry(sequence, entry, certificate);
                 (
                     entry,
                     result.with_context(|| format!("sequence {sequence}")),
                 )
             })
         };
-        let checks = stream::iter(list_entries(app)).map(start_check);
+        let batches = stream::iter(list_entries(app))
+            .chunks(BATCH_LENGTH)
+            .map(start_batch);
+        let checks = batches
+            .buffered(get_core_count())
+            .flatten()
+            .map(start_check);
         let mut results = checks.buffered(2 * get_core_count());
         let mut previous = None;
         while let Some((entry, result)) = results.next().await {
@@ -150,16 +175,39 @@ impl AppChecker {
         }
         summary.last_sequence = previous.map(|header| header.sequence);
         summary.last_header_hash = previous.map(|header| header.compute_hash());
+        ensure!(
+            summary.invalid_encoding_count == app.invalid_sequences.len() as u64,
+            "the manifest lists invalid_sequences that are outside its range or expired"
+        );
         if app.has_equivocation {
             self.check_equivocation()?;
         }
         Ok(summary)
     }
 
+    /// Returns `None` if any certificate is missing or invalid. Single checks then name it.
+    fn verify_batch(&self, entries: &[(u64, Entry)]) -> Option<Vec<Verified<Certificate>>> {
+        let read = |(sequence, _): &(u64, Entry)| {
+            let path = self.directory.get_certificate_path(*sequence);
+            match read_unverified_artifact(&path, &self.network) {
+                Ok(Artifact::Certificate(certificate)) => Some(certificate),
+                _ => None,
+            }
+        };
+        let certificates = entries.iter().map(read).collect::<Option<_>>()?;
+        let seed = get_system_environment().generate_seed();
+        verify_all_certificates(&self.network, certificates, seed).ok()
+    }
+
     /// Returns the certified header, and the size of its blob file.
-    fn check_entry(&self, sequence: u64, entry: Entry) -> Result<(StateHeader, u64)> {
+    fn check_entry(
+        &self,
+        sequence: u64,
+        entry: Entry,
+        certificate: Option<Verified<Certificate>>,
+    ) -> Result<(StateHeader, u64)> {
         let path = self.directory.get_certificate_path(sequence);
-        let certificate = read_certificate(&path, &self.network)?;
+        let certificate = certificate.map_or_else(|| read_certificate(&path, &self.network), Ok)?;
         let header = certificate.subject.state_header();
         let header = *header
             .filter(|header| (header.app_id, header.sequence) == (self.app_id, sequence))
