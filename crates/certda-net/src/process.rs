@@ -30,3 +30,13 @@ pub fn get_process_usage() -> (Duration, u64) {
         page_count.unwrap_or(0) * rustix::param::page_size() as u64,
     )
 }
+
+/// Returns free heap pages to the system. By itself glibc returns only the top of each heap, so a
+/// process would stay as large as its largest backlog made it.
+pub fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `malloc_trim` takes no pointer, and locks each arena that it changes.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

@@ -6,14 +6,20 @@ use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::{Network, ValidatorIndex, ValidatorKeys};
 use certda_net::{
-    Server, Service, create_connection_pool, get_system_environment, wait_before_polling,
+    JobClass, Server, Service, SharedEnvironment, create_connection_pool, get_system_environment,
+    release_free_memory, wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Above what nominal load needs, because a release costs page faults afterwards.
+const MAX_UNRELEASED_BYTES: u64 = 96 << 20;
 
 /// Writes the format mark, which states that this validator has never voted. Only for the set-up of
 /// a new network: on a replacement disk it would skip the recovery of lost locks.
@@ -65,6 +71,7 @@ pub fn run_wrapped_validator(
                 .map_err(|cause| StartError::Listen { address, cause })?;
             tokio::spawn(axum::serve(listener, create_router(validator.clone())).into_future());
         }
+        tokio::spawn(run_memory_release(validator.environment.clone()));
         tracing::info!(%index, %address, network_id = %validator.network.id(), "listening");
         let shutdown = async move {
             tokio::select! {
@@ -99,6 +106,18 @@ pub fn force_recovery(
         keys,
     })?;
     Ok(runtime.block_on(validator.force_recovery(skipped_peers))?)
+}
+
+async fn run_memory_release(environment: SharedEnvironment) {
+    loop {
+        tokio::time::sleep(MEMORY_CHECK_INTERVAL).await;
+        let (_, resident_bytes) = environment.get_process_usage();
+        if resident_bytes > MAX_UNRELEASED_BYTES {
+            environment
+                .run_job(JobClass::Background, release_free_memory)
+                .await;
+        }
+    }
 }
 
 fn read_identity(

@@ -1,7 +1,7 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
 use crate::admission::{
-    AppAccount, ByteBudget, Reservation, acquire_permits, reserve_sender_memory,
+    AppAccount, ByteBudget, Reservation, ReservedFrames, acquire_permits, reserve_sender_memory,
 };
 use crate::validator::Validator;
 use certda_core::{
@@ -34,6 +34,7 @@ struct ValidatorSession {
     source: IpAddr,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
+    reserved_frames: ReservedFrames,
     anonymous_budget: ByteBudget,
     fragment_reads: Arc<Semaphore>,
     metadata_reads: Arc<Semaphore>,
@@ -63,6 +64,7 @@ impl Service for Validator {
             source,
             binding,
             state: Mutex::default(),
+            reserved_frames: ReservedFrames::default(),
             anonymous_budget: ByteBudget::new(ANONYMOUS_BUDGET_BYTES),
             fragment_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             metadata_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
@@ -133,7 +135,12 @@ impl ValidatorSession {
         }
         metrics.client_request_bytes.inc_by(frame_bytes);
         if let Some(payer) = payer {
-            return admission.admit_app_frame(&payer, reservation).await;
+            admission.admit_app_frame(&payer, reservation).await?;
+            admission
+                .backlog
+                .admit_frame(&self.reserved_frames, reservation)
+                .await;
+            return Ok(());
         }
         let authentication_refusal = self.state.lock().authentication_refusal.clone();
         if let Err(refusal) = admission.check_anonymous_frame(reservation) {
@@ -333,6 +340,8 @@ impl ValidatorSession {
         if state.apps.insert(app_id, account).is_some() {
             // Proving a key twice on one connection only uses up CPU.
             payer.charge_refusal(&Refusal::InvalidAuthentication, 0);
+        } else {
+            self.reserved_frames.add_app();
         }
         Ok(())
     }

@@ -5,11 +5,13 @@
 //! number of them, so connections share a lane fairly.
 
 mod account;
+mod backlog;
 mod budget;
 mod overload;
 mod rate_limiter;
 
 pub(crate) use account::AppAccount;
+pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::{ByteBudget, Reservation, acquire_permits};
 pub(crate) use rate_limiter::{RateLimiter, wait_out};
 
@@ -60,6 +62,7 @@ const READ_BURST: Duration = Duration::from_millis(250);
 
 pub(crate) struct Admission {
     pub overload: OverloadControl,
+    pub backlog: backlog::Backlog,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
     /// A peer's frames up to this size bypass the shared budget. A few peers can exhaust that
@@ -168,6 +171,7 @@ impl Admission {
                 .saturating_add(FRAGMENT_LIST_BYTES + MAX_METADATA_BYTES),
             max_fragment_list_bytes: compute_max_response_bytes(&codec),
             overload: OverloadControl::default(),
+            backlog: backlog::Backlog::default(),
             accounts: Mutex::default(),
             app_frames: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
             peer_frames: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
