@@ -71,7 +71,7 @@ pub enum Request {
     },
     /// `Certificates`: those of `keys` that are stored.
     GetCertificates { keys: List<CertificateKey> },
-    /// `Apps`, like `ListApps`, but refused while the validator's own locks are in doubt. This and
+    /// `Apps`, like `ListApps`, but refused while the validator's own locks may be incomplete. This and
     /// the following requests need a validator's authentication.
     CatchUp { after: Option<AppId> },
     /// `Uncertified`, ascending by position. An empty list is the last.

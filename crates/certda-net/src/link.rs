@@ -272,7 +272,7 @@ impl LinkState {
     }
 
     /// Writes on the caller's thread, which saves a wake-up. The task takes over what remains, and
-    /// meets any error again.
+    /// gets any error again.
     fn write_directly(&mut self) {
         if let Phase::Connected(connection) = &mut self.phase
             && !matches!(connection.channel.write_batch(&mut self.queue), Ok(true))

@@ -99,7 +99,7 @@ impl Auditor {
         let thresholds = self.reader.client().network.thresholds();
         let inventories =
             wait_for_complete_inventories(&self.reader, options.response_timeout).await;
-        let mut census = Census {
+        let mut holder_check = HolderCheck {
             auditor: self,
             response_timeout: options.response_timeout,
             report: AvailabilityReport {
@@ -114,7 +114,7 @@ impl Auditor {
             let mut keys = sample_keys(&self.reader, sample_count).await?;
             keys.sort_unstable();
             for page in keys.chunks(MAX_LIST_LENGTH) {
-                census.check_keys(page).await?;
+                holder_check.check_keys(page).await?;
             }
         } else {
             // Ends at the present, or a busy network would never let it end.
@@ -122,10 +122,10 @@ impl Auditor {
             let until = client.environment.now() + client.network.parameters().clock_allowance;
             let mut pages = KeyPages::new(&self.reader, Bucket::ROOT.time_range().start..until);
             while let Some(page) = pages.read_page().await? {
-                census.check_keys(&page).await?;
+                holder_check.check_keys(&page).await?;
             }
         }
-        Ok(census.report)
+        Ok(holder_check.report)
     }
 
     /// One observation for each of `blob_ids`.
@@ -204,7 +204,7 @@ impl Auditor {
     }
 }
 
-struct Census<'a, F> {
+struct HolderCheck<'a, F> {
     auditor: &'a Auditor,
     response_timeout: Duration,
     report: AvailabilityReport,
@@ -213,7 +213,7 @@ struct Census<'a, F> {
     report_progress: F,
 }
 
-impl<F: FnMut(&AvailabilityReport)> Census<'_, F> {
+impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
     async fn check_keys(&mut self, keys: &[CertificateKey]) -> Result<(), ReadError> {
         let auditor = self.auditor;
         let mut certificates = read_certificates(&auditor.reader, keys).await?;

@@ -1,6 +1,6 @@
 //! Lists and samples the unexpired certificates in the validators' inventories.
 //!
-//! A key or a count is believed once `f + 1` validators report it, so liars can neither invent
+//! A key or a count is accepted once `f + 1` validators report it, so faulty ones can neither invent
 //! entries nor hide those that the honest validators hold. Validators that have lost their disks
 //! report nothing either, so a listing is complete only if a quorum has compared its inventory.
 

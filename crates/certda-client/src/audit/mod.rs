@@ -1,4 +1,4 @@
-//! Auditing: replay of an app's chain, and a census of who holds the certified blobs.
+//! Auditing: replay of an app's chain, and a count of who holds the certified blobs.
 
 mod availability;
 mod chain;

@@ -161,7 +161,7 @@ impl Reader {
 
     async fn explain_absence(&self, absence: &Absence) -> Explanation {
         let (absence, now) = (absence.clone(), self.client.environment.now());
-        self.run_compute_job(move |network| absence.explain(network, now))
+        self.run_compute_job(move |network| absence.determine_result(network, now))
             .await
     }
 }
@@ -237,7 +237,7 @@ impl Absence {
         is_current && self.current_count == quorum
     }
 
-    fn explain(&self, network: &Network, now: Timestamp) -> Explanation {
+    fn determine_result(&self, network: &Network, now: Timestamp) -> Explanation {
         let mut verifier = ClaimVerifier::new(network);
         if let Some(expired) = self.find_expired_range(&mut verifier, network, now) {
             return Ok(Ok(expired));

@@ -1,7 +1,7 @@
-//! The census of holders.
+//! The count of holders.
 
 use crate::scripted_network::{RETENTION, ScriptedNetwork};
-use crate::scripted_validator::{Behaviour, FAULTS};
+use crate::scripted_validator::{Behavior, FAULTS};
 use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,14 +31,14 @@ async fn census_names_each_faulty_validator_and_its_fault() {
         .into_iter()
         .zip([None, Some(100)].into_iter().cycle())
     {
-        network.set_behaviour(0..2, fault);
+        network.set_behavior(0..2, fault);
         let report = check_availability(&network, sample_count).await;
         let service = &report.validators[1];
         let (count, holder_count) = match fault {
-            Behaviour::ShortPrefix => (service.served, 7),
-            Behaviour::Silent | Behaviour::Slow | Behaviour::Unreachable => (service.unanswered, 5),
-            Behaviour::Deny => (service.denied, 5),
-            Behaviour::CatchingUp => (service.catching_up, 5),
+            Behavior::ShortPrefix => (service.served, 7),
+            Behavior::Silent | Behavior::Slow | Behavior::Unreachable => (service.unanswered, 5),
+            Behavior::Deny => (service.denied, 5),
+            Behavior::CatchingUp => (service.catching_up, 5),
             _ => (service.invalid, 5),
         };
         assert_eq!(count, 5, "{fault:?}: {service:?}");
@@ -71,10 +71,10 @@ async fn census_pages_through_all_unexpired_blobs_and_samples_distinct_ones() {
         sleep(Duration::from_millis(100)).await;
     }
     let lost_blob_id = last_state.subject.blob_id();
-    network.update(1..3, |validator| {
+    network.update_validators(1..3, |validator| {
         drop(validator.fragments.remove(&lost_blob_id))
     });
-    network.set_behaviour(0..1, Behaviour::Forge);
+    network.set_behavior(0..1, Behavior::Forge);
 
     let report = check_availability(&network, None).await;
     assert_eq!(report.holder_counts, BTreeMap::from([(1, 1), (3, 599)]));
@@ -91,7 +91,7 @@ async fn census_pages_through_all_unexpired_blobs_and_samples_distinct_ones() {
 async fn census_is_incomplete_when_most_validators_have_lost_their_disks() {
     let network = ScriptedNetwork::new(7);
     network.append_block(network.add_app().app_id(), 100);
-    network.set_behaviour(0..5, Behaviour::CatchingUp);
+    network.set_behavior(0..5, Behavior::CatchingUp);
     for sample_count in [None, Some(10)] {
         let report = check_availability(&network, sample_count).await;
         assert_eq!((report.blob_count, report.is_listing_complete), (0, false));
@@ -105,7 +105,7 @@ async fn census_gives_a_validator_no_time_for_corrupt_fragments() {
     for _ in 0..20 {
         network.append_block(app_id, 100);
     }
-    network.set_behaviour(0..1, Behaviour::SlowCorruptPrefix);
+    network.set_behavior(0..1, Behavior::SlowCorruptPrefix);
     let started_at = Instant::now();
     let report = check_availability(&network, None).await;
     assert_eq!(report.holder_counts, BTreeMap::from([(3, 20)]));

@@ -1,7 +1,7 @@
 //! Blob reads and the batched fetch.
 
 use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork, TIMEOUT};
-use crate::scripted_validator::{Behaviour, FAULTS};
+use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::{FetchOutcome, ReadError};
 use certda_core::*;
@@ -48,7 +48,7 @@ async fn third_of_faulty_validators_costs_a_few_hedge_delays_and_is_then_avoided
     network.append_block(APP_ID, 1);
     let blobs: Vec<_> = (0..20).map(|_| network.store_blob(APP_ID, 5000)).collect();
     for fault in FAULTS {
-        network.set_behaviour(0..33, fault);
+        network.set_behavior(0..33, fault);
         let warm_reader = network.create_reader();
         for (blob_id, bytes) in &blobs {
             let started_at = Instant::now();
@@ -87,9 +87,9 @@ async fn validator_that_returns_is_used_again() {
         }
         network.take_request_counts()[index]
     };
-    network.set_behaviour(index..index + 1, Behaviour::Silent);
+    network.set_behavior(index..index + 1, Behavior::Silent);
     assert!(count_requests().await <= 8);
-    network.set_behaviour(index..index + 1, Behaviour::Honest);
+    network.set_behavior(index..index + 1, Behavior::Honest);
     assert!(count_requests().await > 0);
     assert_eq!(count_requests().await, 100);
 }
@@ -99,7 +99,7 @@ async fn unknown_blob_is_not_found_beside_any_fault() {
     let network = ScriptedNetwork::new(10);
     network.append_block(APP_ID, 1);
     for fault in FAULTS {
-        network.set_behaviour(0..3, fault);
+        network.set_behavior(0..3, fault);
         let started_at = Instant::now();
         let result = network.create_reader().get_blob(BlobId([1; 32])).await;
         assert_matches!(result, Err(ReadError::NotFound), "{fault:?}");
@@ -111,11 +111,11 @@ async fn unknown_blob_is_not_found_beside_any_fault() {
 async fn fewer_than_a_quorum_of_denials_is_unavailable() {
     let network = ScriptedNetwork::new(10);
     for fault in [
-        Behaviour::CatchingUp,
-        Behaviour::Silent,
-        Behaviour::Unreachable,
+        Behavior::CatchingUp,
+        Behavior::Silent,
+        Behavior::Unreachable,
     ] {
-        network.set_behaviour(0..4, fault);
+        network.set_behavior(0..4, fault);
         let started_at = Instant::now();
         let result = network.create_reader().get_blob(BlobId([1; 32])).await;
         assert_matches!(result, Err(ReadError::Unavailable { .. }), "{fault:?}");
@@ -127,11 +127,11 @@ async fn fewer_than_a_quorum_of_denials_is_unavailable() {
 async fn read_succeeds_when_the_last_needed_fragment_returns() {
     let network = ScriptedNetwork::new(10);
     let (blob_id, bytes) = network.store_blob(APP_ID, 100);
-    network.set_behaviour(0..3, Behaviour::Silent);
-    network.set_behaviour(3..7, Behaviour::CatchingUp);
+    network.set_behavior(0..3, Behavior::Silent);
+    network.set_behavior(3..7, Behavior::CatchingUp);
     let repair = async {
         sleep(Duration::from_secs(2)).await;
-        network.set_behaviour(3..4, Behaviour::Honest);
+        network.set_behavior(3..4, Behavior::Honest);
     };
     let reader = network.create_reader();
     assert_eq!(
@@ -176,7 +176,7 @@ async fn invalid_encoding_yields_a_proof_before_and_after_its_fragments_are_lost
     network.store_encoding(&proof_blob);
     let certify_proof = |blob_id| {
         let (app_id, proof_blob_id) = (APP_ID, proof_blob.blob_id());
-        let certificate = network.certify(Subject::InvalidEncoding {
+        let certificate = network.certify_subject(Subject::InvalidEncoding {
             app_id,
             blob_id,
             proof_blob_id,
@@ -188,7 +188,7 @@ async fn invalid_encoding_yields_a_proof_before_and_after_its_fragments_are_lost
     };
     certify_proof(blob_id);
     for fault in FAULTS {
-        network.set_behaviour(0..3, fault);
+        network.set_behavior(0..3, fault);
         read_proof(blob_id).await;
     }
 
@@ -227,7 +227,7 @@ async fn batch_gives_each_blob_its_own_outcome_beside_any_fault() {
     let mut blob_ids = store_blobs(&network, 200, 100);
     blob_ids[5] = BlobId([1; 32]);
     for fault in FAULTS {
-        network.set_behaviour(0..3, fault);
+        network.set_behavior(0..3, fault);
         let started_at = Instant::now();
         let outcomes = network
             .create_reader()

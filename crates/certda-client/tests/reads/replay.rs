@@ -1,7 +1,7 @@
 //! The replay stream.
 
 use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork, TIMEOUT};
-use crate::scripted_validator::{Behaviour, FAULTS};
+use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::{Auditor, ReadError, ReplayError, ReplayItem, ReplayOptions};
 use certda_core::*;
@@ -76,7 +76,7 @@ async fn replay_returns_every_block_in_order_beside_any_fault() {
         .map(|index| network.append_block(app_id, index * 10))
         .collect();
     for fault in FAULTS {
-        network.set_behaviour(0..1, fault);
+        network.set_behavior(0..1, fault);
         let items =
             start_replay(&network, app_id, ReplayOptions::default()).map(|item| match item {
                 Ok(ReplayItem::Block { certificate, bytes }) => (certificate, bytes),
@@ -108,7 +108,7 @@ async fn replay_selects_a_range_and_names_the_first_missing_sequence() {
         describe_replay(&network, AppId([9; 32]), all).await,
         "not_found:0"
     );
-    network.update(0..3, |validator| {
+    network.update_validators(0..3, |validator| {
         drop(validator.fragments.remove(&states[2].subject.blob_id()))
     });
     assert_eq!(
@@ -156,12 +156,8 @@ async fn concurrent_ranges_skip_no_state_beside_short_or_forged_answers() {
             .certificates
             .remove(&key);
     }
-    for fault in [
-        Behaviour::Honest,
-        Behaviour::ShortPrefix,
-        Behaviour::Corrupt,
-    ] {
-        network.set_behaviour(0..1, fault);
+    for fault in [Behavior::Honest, Behavior::ShortPrefix, Behavior::Corrupt] {
+        network.set_behavior(0..1, fault);
         let auditor = Auditor::new(network.create_reader(), 9);
         let items = auditor.replay_app(app_id, ReplayOptions::default());
         let certificates = items.filter_map(|item| {
@@ -186,7 +182,7 @@ async fn slow_range_of_certificates_is_requested_from_few_validators() {
     let mut items = Auditor::new(network.create_reader(), 1).replay_app(app_id, options);
     // The head is requested at once, and the range a round trip later.
     sleep(ROUND_TRIP / 2).await;
-    network.set_behaviour(0..40, Behaviour::Slow);
+    network.set_behavior(0..40, Behavior::Slow);
     assert_matches!(items.next().await, Some(Ok(ReplayItem::EndSequence(512))));
     sleep(Duration::from_secs(2)).await;
     let range_request_count = network.take_request_counts().iter().sum::<usize>() - 40;
@@ -232,7 +228,7 @@ async fn replay_includes_a_pending_state_only_if_its_certificate_arrives() {
     assert_eq!(describe_replay(&network, app_id, all).await, "block:0");
     let submit_certificate = async {
         sleep(Duration::from_millis(400)).await;
-        let certificate = network.certify(Subject::State(header));
+        let certificate = network.certify_subject(Subject::State(header));
         network.update_all(|validator| validator.store_certificate(&certificate));
     };
     let (words, ()) = tokio::join!(describe_replay(&network, app_id, all), submit_certificate);
@@ -259,7 +255,7 @@ async fn replay_stops_at_a_header_that_does_not_link() {
         sequence: 2,
         ..*second.subject.state_header().unwrap()
     };
-    let unlinked = network.certify(Subject::State(header));
+    let unlinked = network.certify_subject(Subject::State(header));
     network.update_all(|validator| validator.store_certificate(&unlinked));
     assert_eq!(
         describe_replay(&network, app_id, select_range(0, None)).await,
@@ -271,7 +267,7 @@ async fn replay_stops_at_a_header_that_does_not_link() {
 async fn following_replay_outlasts_an_outage_and_stops_asking_when_dropped() {
     let network = ScriptedNetwork::new(10);
     let app_id = network.add_app().app_id();
-    network.set_behaviour(0..3, Behaviour::Forge);
+    network.set_behavior(0..3, Behavior::Forge);
     let options = ReplayOptions {
         follow: true,
         ..ReplayOptions::default()
@@ -279,10 +275,10 @@ async fn following_replay_outlasts_an_outage_and_stops_asking_when_dropped() {
     let mut items = start_replay(&network, app_id, options);
     for outage in [Duration::ZERO, TIMEOUT * 3, Duration::ZERO] {
         assert!(timeout(Duration::from_secs(3), items.next()).await.is_err());
-        network.set_behaviour(3..10, Behaviour::Unreachable);
+        network.set_behavior(3..10, Behavior::Unreachable);
         let (_, expected) = network.append_block(app_id, 10);
         sleep(outage).await;
-        network.set_behaviour(3..10, Behaviour::Honest);
+        network.set_behavior(3..10, Behavior::Honest);
         let item = timeout(Duration::from_secs(2), items.next()).await.unwrap();
         assert_matches!(item, Some(Ok(ReplayItem::Block { bytes, .. })) if bytes == expected);
     }

@@ -1,6 +1,6 @@
-//! An in-process network with real keys, whose stored data and behaviour a test sets directly.
+//! An in-process network with real keys, whose stored data and behavior a test sets directly.
 
-use crate::scripted_validator::{Behaviour, ScriptedValidator};
+use crate::scripted_validator::{Behavior, ScriptedValidator};
 use bytes::Bytes;
 use certda_client::{Client, Reader};
 use certda_core::*;
@@ -56,16 +56,20 @@ impl ScriptedNetwork {
         MutexGuard::map(self.validators.lock(), |all| &mut all[range])
     }
 
-    pub fn update(&self, range: Range<usize>, update: impl FnMut(&mut ScriptedValidator)) {
+    pub fn update_validators(
+        &self,
+        range: Range<usize>,
+        update: impl FnMut(&mut ScriptedValidator),
+    ) {
         self.get_validators(range).iter_mut().for_each(update);
     }
 
     pub fn update_all(&self, update: impl FnMut(&mut ScriptedValidator)) {
-        self.update(0..self.keys.len(), update);
+        self.update_validators(0..self.keys.len(), update);
     }
 
-    pub fn set_behaviour(&self, range: Range<usize>, behaviour: Behaviour) {
-        self.update(range, |validator| validator.behaviour = behaviour);
+    pub fn set_behavior(&self, range: Range<usize>, behavior: Behavior) {
+        self.update_validators(range, |validator| validator.behavior = behavior);
     }
 
     /// The requests that each validator has received since the last call.
@@ -82,7 +86,7 @@ impl ScriptedNetwork {
         count
     }
 
-    pub fn certify(&self, subject: Subject) -> Verified<Certificate> {
+    pub fn certify_subject(&self, subject: Subject) -> Verified<Certificate> {
         let timestamp = self.now();
         let message = VoteMessage::new(self.network.id(), &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
@@ -171,14 +175,14 @@ impl ScriptedNetwork {
             header,
             self.now(),
         ));
-        self.update(range, |validator| {
+        self.update_validators(range, |validator| {
             validator.apply_record(header.app_id, &lock)
         });
     }
 
     /// Certifies the app's next state on all validators.
     pub fn append_state(&self, app_id: AppId, blob_id: BlobId) -> Verified<Certificate> {
-        let certificate = self.certify(Subject::State(self.create_header(app_id, blob_id)));
+        let certificate = self.certify_subject(Subject::State(self.create_header(app_id, blob_id)));
         self.update_all(|validator| validator.store_certificate(&certificate));
         certificate
     }
@@ -198,18 +202,18 @@ impl Transport for ScriptedNetwork {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let mut validators = self.validators.lock();
-        let neighbour_index = (validator.to_usize() + 1) % validators.len();
-        let [validator, neighbour] = validators
-            .get_disjoint_mut([validator.to_usize(), neighbour_index])
+        let neighbor_index = (validator.to_usize() + 1) % validators.len();
+        let [validator, neighbor] = validators
+            .get_disjoint_mut([validator.to_usize(), neighbor_index])
             .unwrap();
-        let delay = match validator.behaviour {
-            Behaviour::Honest => ROUND_TRIP,
-            Behaviour::Slow => Duration::from_secs(5),
-            Behaviour::SlowCorruptPrefix => Duration::from_millis(900),
-            // A liar answers first, which gives its answer the most weight.
+        let delay = match validator.behavior {
+            Behavior::Honest => ROUND_TRIP,
+            Behavior::Slow => Duration::from_secs(5),
+            Behavior::SlowCorruptPrefix => Duration::from_millis(900),
+            // A faulty validator answers first, which gives its answer the most weight.
             _ => ROUND_TRIP / 2,
         };
-        match validator.answer_request(request, neighbour) {
+        match validator.answer_request(request, neighbor) {
             Some(result) => sleep(delay).map(|()| result).boxed(),
             None => pending().boxed(),
         }

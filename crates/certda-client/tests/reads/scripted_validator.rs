@@ -1,11 +1,11 @@
-//! One validator's answers: honest ones from its data, then altered by its behaviour.
+//! One validator's answers: honest ones from its data, then altered by its behavior.
 
 use certda_core::*;
 use certda_net::CallError;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Behaviour {
+pub enum Behavior {
     #[default]
     Honest,
     Silent,
@@ -31,24 +31,24 @@ pub enum Behaviour {
     Forge,
 }
 
-pub const FAULTS: [Behaviour; 12] = [
-    Behaviour::Silent,
-    Behaviour::Slow,
-    Behaviour::Unreachable,
-    Behaviour::WrongResponseType,
-    Behaviour::Deny,
-    Behaviour::CatchingUp,
-    Behaviour::Corrupt,
-    Behaviour::WrongIndex,
-    Behaviour::WrongSubject,
-    Behaviour::ShortPrefix,
-    Behaviour::EmptyList,
-    Behaviour::Forge,
+pub const FAULTS: [Behavior; 12] = [
+    Behavior::Silent,
+    Behavior::Slow,
+    Behavior::Unreachable,
+    Behavior::WrongResponseType,
+    Behavior::Deny,
+    Behavior::CatchingUp,
+    Behavior::Corrupt,
+    Behavior::WrongIndex,
+    Behavior::WrongSubject,
+    Behavior::ShortPrefix,
+    Behavior::EmptyList,
+    Behavior::Forge,
 ];
 
 #[derive(Clone, Default)]
 pub struct ScriptedValidator {
-    pub behaviour: Behaviour,
+    pub behavior: Behavior,
     pub fragments: BTreeMap<BlobId, Fragment>,
     pub certificates: BTreeMap<CertificateKey, Certificate>,
     pub apps: BTreeMap<AppId, AppState>,
@@ -80,18 +80,18 @@ impl ScriptedValidator {
     pub fn answer_request(
         &mut self,
         request: &Request,
-        neighbour: &Self,
+        neighbor: &Self,
     ) -> Option<Result<Response, CallError>> {
         self.request_count += 1;
-        let mut response = match self.behaviour {
-            Behaviour::Silent => return None,
-            Behaviour::Unreachable => {
+        let mut response = match self.behavior {
+            Behavior::Silent => return None,
+            Behavior::Unreachable => {
                 let cause = "connection refused".to_owned();
                 return Some(Err(CallError::Unreachable { cause }));
             }
-            Behaviour::WrongResponseType => Response::Done,
-            Behaviour::Deny | Behaviour::CatchingUp => Self::default().answer_honestly(request),
-            Behaviour::WrongIndex => neighbour.answer_honestly(request),
+            Behavior::WrongResponseType => Response::Done,
+            Behavior::Deny | Behavior::CatchingUp => Self::default().answer_honestly(request),
+            Behavior::WrongIndex => neighbor.answer_honestly(request),
             _ => self.answer_honestly(request),
         };
         match (request, &mut response) {
@@ -131,7 +131,7 @@ impl ScriptedValidator {
     }
 
     fn is_forging(&self) -> bool {
-        self.behaviour == Behaviour::Forge
+        self.behavior == Behavior::Forge
     }
 
     /// A genuine signature under another subject.
@@ -146,9 +146,9 @@ impl ScriptedValidator {
 
     fn alter_fragments(&self, blob_ids: &[BlobId], answers: &mut Vec<FragmentAnswer>) {
         for (&blob_id, answer) in blob_ids.iter().zip(answers.iter_mut()) {
-            let replacement = match (self.behaviour, &*answer) {
-                (Behaviour::CatchingUp, _) => Some(FragmentAnswer::CatchingUp),
-                (Behaviour::Corrupt, FragmentAnswer::Found(fragment)) => {
+            let replacement = match (self.behavior, &*answer) {
+                (Behavior::CatchingUp, _) => Some(FragmentAnswer::CatchingUp),
+                (Behavior::Corrupt, FragmentAnswer::Found(fragment)) => {
                     let mut data = fragment.data.to_vec();
                     data[0] ^= 1;
                     let data = data.into();
@@ -157,16 +157,16 @@ impl ScriptedValidator {
                         ..fragment.clone()
                     }))
                 }
-                (Behaviour::SlowCorruptPrefix, FragmentAnswer::Found(fragment)) => {
+                (Behavior::SlowCorruptPrefix, FragmentAnswer::Found(fragment)) => {
                     Some(FragmentAnswer::Found(Fragment {
                         data: vec![0; FRAGMENT_LIST_BYTES].into(),
                         ..fragment.clone()
                     }))
                 }
-                (Behaviour::WrongSubject, _) => (self.fragments.iter())
+                (Behavior::WrongSubject, _) => (self.fragments.iter())
                     .find(|(other, _)| **other != blob_id)
                     .map(|(_, fragment)| FragmentAnswer::Found(fragment.clone())),
-                (Behaviour::Forge, _) => {
+                (Behavior::Forge, _) => {
                     let (app_id, proof_blob_id) = (AppId::ZERO, blob_id);
                     let subject = Subject::InvalidEncoding {
                         app_id,
@@ -184,18 +184,18 @@ impl ScriptedValidator {
     }
 
     fn shorten_list<T>(&self, list: &mut Vec<T>) {
-        match self.behaviour {
-            Behaviour::ShortPrefix | Behaviour::SlowCorruptPrefix => list.truncate(1),
-            Behaviour::EmptyList => list.clear(),
+        match self.behavior {
+            Behavior::ShortPrefix | Behavior::SlowCorruptPrefix => list.truncate(1),
+            Behavior::EmptyList => list.clear(),
             _ => {}
         }
     }
 
     fn alter_certificates(&self, certificates: &mut Vec<Certificate>) {
         for certificate in certificates.iter_mut() {
-            match (self.behaviour, &mut certificate.subject) {
-                (Behaviour::Corrupt, Subject::State(header)) => header.state_root.0[0] ^= 1,
-                (Behaviour::Forge, _) => certificate.signature.0[47] ^= 1,
+            match (self.behavior, &mut certificate.subject) {
+                (Behavior::Corrupt, Subject::State(header)) => header.state_root.0[0] ^= 1,
+                (Behavior::Forge, _) => certificate.signature.0[47] ^= 1,
                 _ => {}
             }
         }
@@ -208,12 +208,12 @@ impl ScriptedValidator {
             sequence,
             ..StateHeader::new_successor(app_id, None, BlobId::ZERO, StateRoot::ZERO)
         };
-        match self.behaviour {
-            Behaviour::CatchingUp => {
+        match self.behavior {
+            Behavior::CatchingUp => {
                 answer.is_app_state_current = false;
                 answer.is_history_complete = false;
             }
-            Behaviour::WrongSubject => {
+            Behavior::WrongSubject => {
                 let is_requested = |certificate: &&Certificate| {
                     let header = certificate.subject.state_header();
                     header.is_some_and(|header| (header.app_id, header.sequence) == (app_id, from))
@@ -225,7 +225,7 @@ impl ScriptedValidator {
                 answer.certificates.0 = others.cloned().collect();
                 answer.app_state.head = answer.certificates.0.first().cloned();
             }
-            Behaviour::Forge => {
+            Behavior::Forge => {
                 let head = answer.app_state.head_header();
                 answer.app_state.locks = vec![SignedHeader {
                     header: StateHeader::new_successor(app_id, head, BlobId::ZERO, StateRoot::ZERO),

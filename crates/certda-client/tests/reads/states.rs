@@ -1,7 +1,7 @@
 //! States, heads and the list of apps: each result of S7.
 
 use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork};
-use crate::scripted_validator::{Behaviour, FAULTS};
+use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::ReadError;
 use certda_core::*;
@@ -30,7 +30,7 @@ async fn no_fault_changes_a_state_a_head_or_a_denial() {
         let app_id = network.add_app().app_id();
         let blocks: Vec<_> = (0..4).map(|_| network.append_block(app_id, 100)).collect();
         for fault in FAULTS {
-            network.set_behaviour(0..3, fault);
+            network.set_behavior(0..3, fault);
             let started_at = Instant::now();
             for (block, sequence) in blocks.iter().zip(0..) {
                 let result = network.create_reader().get_block(app_id, sequence).await;
@@ -61,9 +61,9 @@ async fn head_is_found_when_one_answer_of_the_quorum_has_it() {
     let network = ScriptedNetwork::new(10);
     let app_id = network.add_app().app_id();
     network.append_block(app_id, 1);
-    let head = network.certify(Subject::State(network.create_header(app_id, BlobId::ZERO)));
-    network.update(9..10, |validator| validator.store_certificate(&head));
-    network.set_behaviour(0..3, Behaviour::Silent);
+    let head = network.certify_subject(Subject::State(network.create_header(app_id, BlobId::ZERO)));
+    network.update_validators(9..10, |validator| validator.store_certificate(&head));
+    network.set_behavior(0..3, Behavior::Silent);
     assert_eq!(
         network.create_reader().get_head(app_id).await.unwrap(),
         head
@@ -79,7 +79,7 @@ async fn validators_that_catch_up_are_no_part_of_a_quorum() {
     let network = ScriptedNetwork::new(10);
     let app_id = network.add_app().app_id();
     let (certificate, _) = network.append_block(app_id, 1);
-    network.set_behaviour(0..4, Behaviour::CatchingUp);
+    network.set_behavior(0..4, Behavior::CatchingUp);
     let reader = network.create_reader();
     assert_matches!(
         reader.get_head(app_id).await,
@@ -97,16 +97,16 @@ async fn state_whose_certificate_only_its_writer_holds_is_pending() {
     let network = ScriptedNetwork::new(10);
     let key = network.add_app();
     let (app_id, reader) = (key.app_id(), network.create_reader());
-    // The quorum that voted: three liars and four honest validators, three of which are slow.
-    network.set_behaviour(0..3, Behaviour::Deny);
-    network.set_behaviour(3..6, Behaviour::Slow);
+    // The quorum that voted: three faulty and four honest validators, three of which are slow.
+    network.set_behavior(0..3, Behavior::Deny);
+    network.set_behavior(3..6, Behavior::Slow);
     let first_header = network.create_header(app_id, BlobId::ZERO);
     network.lock_header(3..7, &key, first_header);
     assert_matches!(reader.get_state(app_id, 0).await, Err(ReadError::Pending));
     assert_matches!(reader.get_head(app_id).await, Err(ReadError::Pending));
     assert_matches!(reader.get_state(app_id, 1).await, Err(ReadError::NotFound));
 
-    let first = network.certify(Subject::State(first_header));
+    let first = network.certify_subject(Subject::State(first_header));
     network.update_all(|validator| validator.store_certificate(&first));
     let second_header = network.create_header(app_id, BlobId::ZERO);
     network.lock_header(3..7, &key, second_header);
@@ -117,7 +117,7 @@ async fn state_whose_certificate_only_its_writer_holds_is_pending() {
         second_header
     );
 
-    let second = network.certify(Subject::State(second_header));
+    let second = network.certify_subject(Subject::State(second_header));
     let submit_certificate = async {
         sleep(Duration::from_millis(400)).await;
         network.update_all(|validator| validator.store_certificate(&second));
@@ -137,7 +137,7 @@ async fn split_locks_are_ordered_by_holders_and_prove_an_equivocation() {
     let [rare, common] = [(); 2].map(|()| network.create_header(key.app_id(), BlobId::ZERO));
     network.lock_header(0..2, &key, rare);
     network.lock_header(2..10, &key, common);
-    network.set_behaviour(7..10, Behaviour::Silent);
+    network.set_behavior(7..10, Behavior::Silent);
     let view = network.create_reader().get_app(key.app_id()).await.unwrap();
     assert_eq!(
         view.pending
@@ -162,7 +162,7 @@ async fn sequence_below_the_head_is_never_not_found() {
             reader.get_state(app_id, 0).await,
             Err(ReadError::Unavailable { .. })
         );
-        network.set_behaviour(0..4, Behaviour::CatchingUp);
+        network.set_behavior(0..4, Behavior::CatchingUp);
         assert_matches!(
             reader.get_state(app_id, 0).await,
             Err(ReadError::Unavailable { .. })
@@ -190,7 +190,7 @@ async fn state_is_expired_only_by_a_certificate_and_the_clock() {
     );
     sleep(RETENTION / 2).await;
     for fault in FAULTS {
-        network.set_behaviour(0..3, fault);
+        network.set_behavior(0..3, fault);
         assert_matches!(
             reader.get_state(app_id, 0).await,
             Err(ReadError::Expired { .. })
@@ -214,8 +214,8 @@ async fn state_is_expired_if_only_the_slowest_validator_can_show_it() {
     for state in [&first, &expired] {
         network.update_all(|validator| validator.drop_block(state));
     }
-    network.update(0..1, |validator| {
-        validator.behaviour = Behaviour::Slow;
+    network.update_validators(0..1, |validator| {
+        validator.behavior = Behavior::Slow;
         validator.last_expired = Some(expired.clone().into_inner());
     });
     let mut client = network.create_reader().client().clone();
@@ -232,8 +232,8 @@ async fn list_of_apps_is_complete_and_ends_beside_endless_pages() {
     let mut app_ids: Vec<_> = (0..1100).map(|_| network.add_app().app_id()).collect();
     app_ids.sort();
     let (head, _) = network.append_block(app_ids[1099], 1);
-    for fault in [Behaviour::Forge, Behaviour::Deny, Behaviour::Silent] {
-        network.set_behaviour(0..1, fault);
+    for fault in [Behavior::Forge, Behavior::Deny, Behavior::Silent] {
+        network.set_behavior(0..1, fault);
         let apps = network.create_reader().list_apps().await.unwrap();
         assert!(
             apps.iter().map(|(app_id, _)| app_id).eq(&app_ids),

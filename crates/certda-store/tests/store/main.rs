@@ -1,4 +1,4 @@
-//! The store's behaviour through its public API, on a `MemoryDisk` and on the real file system.
+//! The store's behavior through its public API, on a `MemoryDisk` and on the real file system.
 #![allow(clippy::unwrap_used, clippy::cast_possible_truncation)]
 
 mod capacity;

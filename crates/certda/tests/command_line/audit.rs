@@ -1,4 +1,4 @@
-//! `certda audit`: replay, export, resume, offline verification and the census of holders.
+//! `certda audit`: replay, export, resume, offline verification and the count of holders.
 
 use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use certda_client::{Client, KeyRole, Reader, read_grant_file, read_key_file, read_network_file};
