@@ -32,5 +32,5 @@ pub use rate_limiter::*;
 pub use server::*;
 pub use service::*;
 pub use system_environment::*;
-pub use tls::{ConnectError, RawStream, open_raw_stream};
+pub use tls::{ConnectError, RawStream, open_raw_stream, start_raw_stream};
 pub use transport::*;

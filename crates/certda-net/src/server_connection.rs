@@ -5,7 +5,10 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::connection_table::Registration;
-use crate::{FrameDecoder, FrameEvent, FrameHeader, Permit, ServerLimits, Session, encode_frame};
+use crate::{
+    ClientProgress, FrameDecoder, FrameEvent, FrameHeader, Permit, ServerLimits, Session,
+    encode_frame,
+};
 use certda_core::{DecodeError, Refusal, Request, Response, decode};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -139,6 +142,7 @@ impl ServerConnection {
         if self.registration.is_draining() {
             self.input = Input::Closed;
         }
+        let (read_bytes, written_bytes) = (self.read_bytes, self.channel.written_bytes());
         self.read_requests(context)?;
         let was_saturated = self.is_saturated();
         while let Poll::Ready(Some((header, response, permit))) =
@@ -158,7 +162,24 @@ impl ServerConnection {
             return Poll::Ready(Ok(()));
         }
         self.registration.set_busy(!is_idle);
+        let mut progress = ClientProgress {
+            moved_bytes: self.channel.written_bytes() - written_bytes,
+            is_waiting: self.channel.has_unwritten_ciphertext(),
+        };
+        if !progress.is_waiting {
+            progress.moved_bytes += self.read_bytes - read_bytes;
+            progress.is_waiting = self.is_awaiting_input();
+        }
+        if self.session.poll_eviction(context, progress).is_ready() {
+            return Poll::Ready(Err(io::Error::other("evicted for holding buffers")));
+        }
         self.poll_stall(context).map(Err)
+    }
+
+    fn is_awaiting_input(&self) -> bool {
+        matches!(self.input, Input::Header | Input::Payload(_))
+            && self.decoder.is_inside_frame()
+            && !self.is_saturated()
     }
 
     /// Whether the next frame has to wait for earlier requests.
@@ -271,9 +292,7 @@ impl ServerConnection {
 
     /// Ready once the client has stalled a frame or the responses for the progress timeout.
     fn poll_stall(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
-        let awaits_input = matches!(self.input, Input::Header | Input::Payload(_))
-            && self.decoder.is_inside_frame()
-            && !self.is_saturated();
+        let awaits_input = self.is_awaiting_input();
         let read_start = self
             .read_progress
             .update_checkpoint(awaits_input, self.read_bytes);

@@ -4,9 +4,19 @@ use certda_core::{ChannelBinding, Refusal, Request, Response};
 use futures::future::BoxFuture;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 /// Resources reserved for one request. Dropped once its response is written to the socket.
 pub type Permit = Box<dyn Send + Sync>;
+
+/// How a client is keeping up with its connection.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientProgress {
+    /// Since the last report. Received bytes do not count while responses wait for the socket.
+    pub moved_bytes: u64,
+    /// Whether the connection waits for the client to take responses or to finish a frame.
+    pub is_waiting: bool,
+}
 
 pub trait Service: Send + Sync + 'static {
     fn open_session(self: Arc<Self>, source: IpAddr, binding: ChannelBinding) -> Arc<dyn Session>;
@@ -29,6 +39,11 @@ pub trait Session: Send + Sync + 'static {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
 
-    /// Whether an app or a validator has proved its key. Only other connections are evicted.
+    /// Whether an app or a validator has proved its key. Only other connections make room for new ones.
     fn is_authenticated(&self) -> bool;
+
+    /// Called whenever the connection has been polled. Ready if it must close to free its buffers.
+    fn poll_eviction(&self, _context: &mut Context<'_>, _progress: ClientProgress) -> Poll<()> {
+        Poll::Pending
+    }
 }

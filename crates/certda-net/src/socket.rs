@@ -21,6 +21,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_TIMEOUT_MS: libc::c_int = 2_000;
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The response bytes that the kernel queues for a client beyond its window. The default, 4 MiB,
+/// would let slow readers exhaust the memory that all TCP sockets share.
+const MAX_UNSENT_BYTES: libc::c_int = 128 << 10;
 
 /// Accepted sockets inherit the listener's options.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -32,6 +35,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
     let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_socket_reuseaddr(&socket, true)?;
     configure_socket(&socket)?;
+    set_tcp_option(&socket, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     rustix::net::bind(&socket, &address)?;
     rustix::net::listen(&socket, LISTEN_BACKLOG)?;
     Ok(socket.into())
@@ -87,13 +91,17 @@ fn configure_socket(socket: &impl AsFd) -> io::Result<()> {
 
 /// An older kernel refuses the option. There the user timeout bounds the backoff, to about 4 s.
 fn limit_retransmission_timeout(socket: &TcpStream) {
-    let value = MAX_RETRANSMISSION_TIMEOUT_MS;
+    set_tcp_option(socket, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS);
+}
+
+/// For options that rustix lacks, and that a connection works without.
+fn set_tcp_option(socket: &impl AsRawFd, option: libc::c_int, value: libc::c_int) {
     // SAFETY: the descriptor is open, and the pointer and length describe `value`.
     unsafe {
         libc::setsockopt(
             socket.as_raw_fd(),
             libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
+            option,
             (&raw const value).cast(),
             libc::c_int::BITS / 8,
         );

@@ -58,7 +58,15 @@ pub async fn open_raw_stream(
     network_id: NetworkId,
     identity_key: Ed25519PublicKey,
 ) -> Result<(RawStream, ChannelBinding), ConnectError> {
-    let socket = connect_socket(address).await?;
+    start_raw_stream(connect_socket(address).await?, network_id, identity_key).await
+}
+
+/// [`open_raw_stream`] on a connected `socket`.
+pub async fn start_raw_stream(
+    socket: TcpStream,
+    network_id: NetworkId,
+    identity_key: Ed25519PublicKey,
+) -> Result<(RawStream, ChannelBinding), ConnectError> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()

@@ -7,15 +7,17 @@ use certda_client::{Client, Reader};
 use certda_core::{
     AppId, BlobId, Credential, List, Proposal, ProposalBody, Request, Subject, ValidatorIndex,
 };
-use certda_net::{CallError, encode_frame, open_raw_stream};
+use certda_net::{CallError, RawStream, encode_frame, open_raw_stream, start_raw_stream};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, lookup_host};
 use tokio::time::{interval, sleep, timeout};
 
 /// Bounds the unanswered requests of one pool, for each validator.
@@ -24,6 +26,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BLOB_COUNT: usize = 64;
 /// Below the limit for an anonymous frame, so that the validator waits for the rest.
 const HALF_FRAME_PAYLOAD_BYTES: usize = 16 << 10;
+/// Just enough for the validator's progress timeout and for TCP's.
+const SLOW_READ_BYTES_PER_SECOND: u32 = 64 << 10;
+const SLOW_READ_REQUESTS_PER_SECOND: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FloodKind {
@@ -39,9 +44,11 @@ pub enum FloodKind {
     Connections,
     /// Anonymous connections that send half of a frame and stay open
     HalfFrames,
+    /// Anonymous connections that request fragments and take 64 KiB of them a second
+    SlowReads,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Flood {
     pub kind: FloodKind,
     pub duration: Duration,
@@ -50,6 +57,8 @@ pub struct Flood {
     /// The time between two requests, or two handshakes, of one connection.
     pub interval: Duration,
     pub blob_size: usize,
+    /// Local addresses that slow readers take in turn. If empty, the system selects one.
+    pub source_addresses: Vec<IpAddr>,
 }
 
 /// How often each outcome occurred.
@@ -69,7 +78,7 @@ pub async fn run_flood(
 ) -> Result<FloodCounts> {
     let network = client.network.clone();
     let flooder = Arc::new(Flooder {
-        flood,
+        flood: flood.clone(),
         client,
         counts: Mutex::default(),
     });
@@ -80,7 +89,7 @@ pub async fn run_flood(
             app_id = credential.key.app_id();
             Some(credential)
         }
-        FloodKind::Reads => {
+        FloodKind::Reads | FloodKind::SlowReads => {
             let apps = Reader::new(flooder.client.clone()).list_apps().await?;
             let heads = apps.into_iter().filter_map(|(_, view)| view.head);
             blob_ids.extend(
@@ -94,13 +103,20 @@ pub async fn run_flood(
         FloodKind::Connections | FloodKind::HalfFrames => None,
     };
     let mut tasks = tokio::task::JoinSet::new();
+    let mut source_addresses = flood.source_addresses.iter().copied().cycle();
     for _ in 0..flood.connection_count {
+        let source_address = source_addresses.next();
         let (flooder, blob_ids, credential) =
             (flooder.clone(), blob_ids.clone(), credential.clone());
         let validators = network.thresholds().validator_indexes();
         tasks.spawn(async move {
             if matches!(flood.kind, FloodKind::Connections | FloodKind::HalfFrames) {
                 join_all(validators.map(|validator| flooder.open_connections(validator))).await;
+                return Ok(());
+            }
+            if flood.kind == FloodKind::SlowReads {
+                let read = |validator| flooder.read_slowly(validator, source_address, &blob_ids);
+                join_all(validators.map(read)).await;
                 return Ok(());
             }
             flooder.send_requests(credential, app_id, blob_ids).await
@@ -198,6 +214,67 @@ impl Flooder {
             }
         };
         Ok(vec![request; network.validators().len()])
+    }
+
+    async fn read_slowly(
+        &self,
+        validator: ValidatorIndex,
+        source_address: Option<IpAddr>,
+        blob_ids: &[BlobId],
+    ) {
+        let blob_ids = List(
+            blob_ids
+                .iter()
+                .copied()
+                .cycle()
+                .take(2 * READ_BLOB_COUNT)
+                .collect(),
+        );
+        let frame = encode_frame(0, false, &Request::GetFragments { blob_ids });
+        let requests = frame.repeat(SLOW_READ_REQUESTS_PER_SECOND);
+        let mut buffer = vec![0; SLOW_READ_BYTES_PER_SECOND as usize];
+        loop {
+            self.count_outcome("offered");
+            match self.open_slow_stream(validator, source_address).await {
+                Err(_) => self.count_outcome("unreachable"),
+                Ok(mut stream) => {
+                    self.count_outcome("connected");
+                    let mut ticks = interval(Duration::from_secs(1));
+                    while stream.write_all(&requests).await.is_ok()
+                        && stream.flush().await.is_ok()
+                        && stream.read_exact(&mut buffer).await.is_ok()
+                    {
+                        ticks.tick().await;
+                    }
+                    self.count_outcome("closed_by_validator");
+                }
+            }
+            sleep(self.flood.interval).await;
+        }
+    }
+
+    /// The small receive buffer leaves unread responses with the validator.
+    async fn open_slow_stream(
+        &self,
+        validator: ValidatorIndex,
+        source_address: Option<IpAddr>,
+    ) -> Result<RawStream> {
+        let network = &self.client.network;
+        let info = &network.validators()[validator.to_usize()];
+        let address = lookup_host(&info.address).await?.next();
+        let address = address.context("the host name has no IP address")?;
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_recv_buffer_size(SLOW_READ_BYTES_PER_SECOND)?;
+        if let Some(source_address) = source_address {
+            socket.bind((source_address, 0).into())?;
+        }
+        let socket = socket.connect(address).await?;
+        Ok(start_raw_stream(socket, network.id(), info.identity_key)
+            .await?
+            .0)
     }
 
     async fn open_connections(&self, validator: ValidatorIndex) {

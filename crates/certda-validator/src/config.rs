@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// Certificates reach readers late, and shedding starts late, by up to the commit interval.
+/// Certificates reach readers late by up to the commit interval.
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +81,9 @@ pub struct Limits {
     pub read_requests_per_second: NonZeroU64,
     /// For all readers together. One source address gets half.
     pub read_bytes_per_second: ByteSize,
+    /// For all readers together while apps write, or four times the fragment bytes written if that
+    /// is more. The default is a fifth of a 1 Gbit/s uplink.
+    pub read_bytes_per_second_beside_writes: ByteSize,
     /// Blob bytes decoded for other validators.
     pub repair_bytes_per_second: ByteSize,
     pub scrub_bytes_per_second: ByteSize,
@@ -96,6 +99,7 @@ impl Default for Limits {
             commit_interval: Duration::from_millis(2),
             read_requests_per_second: const { NonZeroU64::new(20_000).unwrap() },
             read_bytes_per_second: ByteSize::gib(2),
+            read_bytes_per_second_beside_writes: ByteSize::mib(24),
             repair_bytes_per_second: ByteSize::mib(256),
             scrub_bytes_per_second: ByteSize::mib(4),
             plain_repair: false,

@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     pub vote_seconds: Histogram,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     pub connections: Gauge,
+    pub evicted_connections: Counter,
     pub client_request_bytes: Counter,
     pub peer_request_bytes: Counter,
     pub checked_certificates: Counter,
@@ -44,6 +45,7 @@ impl Default for Metrics {
             vote_seconds: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
             refusals: Family::default(),
             connections: Gauge::default(),
+            evicted_connections: Counter::default(),
             client_request_bytes: Counter::default(),
             peer_request_bytes: Counter::default(),
             checked_certificates: Counter::default(),
@@ -143,6 +145,11 @@ impl Validator {
                 "certificate_batches",
                 "Batches of certificates checked",
                 metrics.certificate_batches.get(),
+            ),
+            (
+                "evicted_connections",
+                "Connections closed to free the buffers that they held",
+                metrics.evicted_connections.get(),
             ),
             (
                 "equivocations",

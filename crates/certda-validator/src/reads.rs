@@ -2,8 +2,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppsPage, BlobId, Bucket, CertificateKey, FRAGMENT_LIST_BYTES, FragmentAnswer, List,
-    MAX_LIST_LENGTH, Refusal, Response, StatesAnswer, Timestamp,
+    AppId, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
+    Refusal, Response, StatesAnswer, Timestamp,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
@@ -11,9 +11,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 impl Validator {
+    /// The list ends with the fragment that takes it past `list_bytes`.
     pub(crate) async fn read_fragments(
         self: &Arc<Self>,
         blob_ids: Vec<BlobId>,
+        list_bytes: usize,
     ) -> Result<Response, Refusal> {
         let validator = self.clone();
         let read = move |store: &Store| {
@@ -25,7 +27,7 @@ impl Validator {
                     byte_count += fragment.data.len();
                 }
                 answers.push(answer);
-                if byte_count > FRAGMENT_LIST_BYTES {
+                if byte_count > list_bytes {
                     break;
                 }
             }

@@ -1,43 +1,29 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
-use crate::admission::{
-    AppAccount, ByteBudget, Reservation, ReservedFrames, acquire_permits, reserve_sender_memory,
-};
+use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames};
 use crate::validator::Validator;
 use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
     ValidatorIndex,
 };
-use certda_net::{Permit, Service, Session};
+use certda_net::{ClientProgress, Permit, Service, Session};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use std::task::{Context, Poll};
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Bounds the apps that one gateway proves on one connection.
 const MAX_APP_COUNT: usize = 16_384;
-/// For the requests of an anonymous connection that are in progress: about 250 small ones.
-const ANONYMOUS_BUDGET_BYTES: u32 = 512 << 10;
-/// A connection's reads in progress, of fragments and again of metadata, so that it has a bounded
-/// share of its lane and a head never waits behind fragments.
-const MAX_READ_COUNT: usize = 8;
-/// A reader has asked others by then. Serving abandoned reads in order would make every later one
-/// late too.
-const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct ValidatorSession {
     validator: Arc<Validator>,
-    source: IpAddr,
+    connection: Arc<ConnectionAccount>,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
     reserved_frames: ReservedFrames,
-    anonymous_budget: ByteBudget,
-    fragment_reads: Arc<Semaphore>,
-    metadata_reads: Arc<Semaphore>,
     /// Makes a repairer's `GetNeeds` see the effect of its earlier `StoreFragments`.
     repair_order: tokio::sync::Mutex<()>,
 }
@@ -61,13 +47,10 @@ impl Service for Validator {
         self.metrics.connections.inc();
         Arc::new(ValidatorSession {
             validator: self,
-            source,
+            connection: ConnectionAccount::new(source),
             binding,
             state: Mutex::default(),
             reserved_frames: ReservedFrames::default(),
-            anonymous_budget: ByteBudget::new(ANONYMOUS_BUDGET_BYTES),
-            fragment_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
-            metadata_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             repair_order: tokio::sync::Mutex::default(),
         })
     }
@@ -119,6 +102,13 @@ impl Session for ValidatorSession {
     fn is_authenticated(&self) -> bool {
         self.state.lock().connection_permit.is_some()
     }
+
+    fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
+        let eviction = self.connection.poll_eviction(context, progress);
+        eviction.map(|()| {
+            self.validator.metrics.evicted_connections.inc();
+        })
+    }
 }
 
 impl ValidatorSession {
@@ -131,7 +121,9 @@ impl ValidatorSession {
         let frame_bytes = reservation.frame_bytes as u64;
         if let Some(peer) = peer {
             metrics.peer_request_bytes.inc_by(frame_bytes);
-            return admission.admit_peer_frame(peer, reservation).await;
+            return admission
+                .admit_peer_frame(peer, &self.connection, reservation)
+                .await;
         }
         metrics.client_request_bytes.inc_by(frame_bytes);
         if let Some(payer) = payer {
@@ -147,9 +139,11 @@ impl ValidatorSession {
             return Err(authentication_refusal.unwrap_or(refusal));
         }
         if authentication_refusal.is_some() {
-            admission.wait_for_penalty(self.source).await;
+            admission.wait_for_penalty(&self.connection).await;
         }
-        reserve_sender_memory(&self.anonymous_budget, reservation).await;
+        admission
+            .reserve_anonymous_frame(&self.connection, reservation)
+            .await;
         Ok(())
     }
 
@@ -241,31 +235,25 @@ impl ValidatorSession {
                 }
                 let peer = self.state.lock().peer;
                 let is_bulk = matches!(request, Request::GetFragments { .. });
-                let reads = if is_bulk {
-                    &self.fragment_reads
-                } else {
-                    &self.metadata_reads
-                };
-                let permit = timeout(READ_QUEUE_TIMEOUT, acquire_permits(reads, 1)).await;
-                reservation.hold(permit.map_err(|_| Refusal::Overloaded)?);
-                validator
-                    .admission
-                    .run_read(
-                        peer,
-                        self.source,
-                        is_bulk,
-                        reservation,
-                        self.dispatch_read(request),
-                    )
+                let read = |list_bytes| self.dispatch_read(request.clone(), list_bytes);
+                let admission = &validator.admission;
+                admission
+                    .run_read(peer, &self.connection, is_bulk, reservation, read)
                     .await
             }
         }
     }
 
-    async fn dispatch_read(&self, request: Request) -> Result<Response, Refusal> {
+    async fn dispatch_read(
+        &self,
+        request: Request,
+        list_bytes: usize,
+    ) -> Result<Response, Refusal> {
         let validator = &self.validator;
         match request {
-            Request::GetFragments { blob_ids } => validator.read_fragments(blob_ids.0).await,
+            Request::GetFragments { blob_ids } => {
+                validator.read_fragments(blob_ids.0, list_bytes).await
+            }
             Request::GetStates {
                 app_id,
                 from,
@@ -372,7 +360,10 @@ impl ValidatorSession {
 
     /// Makes requests that a connection has no right to send cost their source.
     async fn delay_refusal(&self, refusal: Refusal) -> Refusal {
-        self.validator.admission.wait_for_penalty(self.source).await;
+        self.validator
+            .admission
+            .wait_for_penalty(&self.connection)
+            .await;
         refusal
     }
 }

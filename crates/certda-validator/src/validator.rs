@@ -180,7 +180,7 @@ impl Validator {
             controlled
                 .admission
                 .overload
-                .run_controller(limits.commit_interval)
+                .run_controller(&controlled.environment)
                 .await
         });
         Ok(validator)

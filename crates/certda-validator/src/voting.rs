@@ -33,15 +33,16 @@ impl Validator {
         let (subject, timestamp) = (body.subject(), body.timestamp());
         let turn = self.admit_proposal(account, fragment.as_ref()).await?;
         let now = self.environment.now();
-        if let Some(retry_after_ms) = self
-            .admission
-            .overload
-            .find_retry_delay(account.app_id, now)
-        {
-            self.keep_unvoted_fragment(account, &subject, timestamp, fragment)
-                .await?;
-            return Err(Refusal::LoadShed { retry_after_ms });
-        }
+        let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
+        let overload = &self.admission.overload;
+        let queue_entry = match overload.admit_proposal(account.app_id, now, fragment_bytes) {
+            Ok(queue_entry) => queue_entry,
+            Err(retry_after_ms) => {
+                self.keep_unvoted_fragment(account, &subject, timestamp, fragment)
+                    .await?;
+                return Err(Refusal::LoadShed { retry_after_ms });
+            }
+        };
 
         let signed_header = match &body {
             ProposalBody::Blob { .. } => None,
@@ -61,7 +62,7 @@ impl Validator {
                 .await?;
         }
         let position = self.decide(account, signed_header.as_ref(), timestamp, promise)?;
-        drop(turn);
+        drop((queue_entry, turn));
 
         let vote = self
             .sign_after_sync(position, &subject, timestamp, Some(account))

@@ -9,6 +9,7 @@ use certda::output::print_result;
 use certda::units::parse_positive_duration;
 use certda_core::{Credential, Principal};
 use clap::value_parser;
+use std::net::IpAddr;
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -26,6 +27,9 @@ pub struct FloodArguments {
     /// The blob size of --kind bytes
     #[arg(long, default_value = "512KiB", value_parser = parse_blob_size)]
     size: usize,
+    /// Addresses of this host for the connections of --kind slow-reads, separated by commas
+    #[arg(long, value_name = "IP", value_delimiter = ',')]
+    source_addresses: Vec<IpAddr>,
 }
 
 pub async fn flood_network(options: &GlobalOptions, arguments: FloodArguments) -> Result<()> {
@@ -44,6 +48,7 @@ pub async fn flood_network(options: &GlobalOptions, arguments: FloodArguments) -
         connection_count: arguments.connections.into(),
         interval: Duration::from_secs(arguments.connections.into()) / arguments.rate,
         blob_size: arguments.size,
+        source_addresses: arguments.source_addresses,
     };
     print_result(
         options.json,

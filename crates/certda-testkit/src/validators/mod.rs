@@ -25,13 +25,14 @@ use certda_core::{
     AppId, AppState, BlobId, Certificate, ChannelBinding, Refusal, Request, Response, Subject,
     Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage,
 };
-use certda_net::{Permit, Service, Session};
+use certda_net::{ClientProgress, Permit, Service, Session};
 use certda_validator::Validator;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use tokio::sync::watch;
 
 const RECENT_BLOB_COUNT: usize = 64;
@@ -182,5 +183,9 @@ impl Session for ByzantineSession {
 
     fn is_authenticated(&self) -> bool {
         self.honest_session.is_authenticated()
+    }
+
+    fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
+        self.honest_session.poll_eviction(context, progress)
     }
 }

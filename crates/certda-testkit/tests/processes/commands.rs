@@ -39,6 +39,7 @@ async fn attacks_and_floods_reach_a_local_network() {
         ("reads", "answered"),
         ("connections", "connected"),
         ("half-frames", "connected"),
+        ("slow-reads", "connected"),
         ("bytes", "answered"),
         ("requests", "answered"),
         ("certificates", "offered"),

@@ -4,6 +4,7 @@
 
 mod commands;
 mod scenarios;
+mod slow_clients;
 mod traces;
 
 use serde_json::Value;

@@ -15,6 +15,10 @@ use tokio::time::Instant;
 
 const BYTE_BURST: Duration = Duration::from_secs(8);
 const REQUEST_BURST: Duration = Duration::from_secs(4);
+/// A full bucket drains at this multiple of the request quota. At once, it would take the CPU from
+/// other apps for 40 ms.
+const PEAK_RATE_FACTOR: u64 = 25;
+const PEAK_BURST: Duration = Duration::from_millis(16);
 /// A proposal over quota waits this long rather than being refused. Validators' buckets differ
 /// slightly, and a blob that only some accept must be repaired on the others.
 const MAX_QUOTA_DELAY: Duration = Duration::from_millis(500);
@@ -43,6 +47,7 @@ pub(crate) struct AppAccount {
 struct AccountState {
     bytes: RateLimiter,
     proposals: RateLimiter,
+    peak_proposals: RateLimiter,
     certificates: RateLimiter,
     wasted_requests: RateLimiter,
     has_sent_invalid_certificate: bool,
@@ -75,6 +80,7 @@ impl AppAccount {
         let state = AccountState {
             bytes: RateLimiter::new(0, BYTE_BURST),
             proposals: RateLimiter::new(0, REQUEST_BURST),
+            peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
             has_sent_invalid_certificate: false,
@@ -97,6 +103,7 @@ impl AppAccount {
         let mut state = self.state.lock();
         state.bytes.set_rate(quota.bytes_per_second);
         state.proposals.set_rate(quota.requests_per_second.into());
+        (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
         // A writer that exits submits its last certificates a second time, for an acknowledgement.
         state
             .certificates
@@ -117,7 +124,7 @@ impl AppAccount {
         check_delay(delay, MAX_QUOTA_DELAY)?;
         state.bytes.charge(size, now);
         state.proposals.charge(1, now);
-        Ok(delay)
+        Ok(delay.max(state.peak_proposals.charge(1, now)))
     }
 
     pub fn reserve_certificate(&self) -> Result<(), Refusal> {

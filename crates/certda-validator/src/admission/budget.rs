@@ -1,5 +1,6 @@
 //! Bounds on buffered bytes.
 
+use super::buffer_pool::BufferPermit;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -18,11 +19,26 @@ impl ByteBudget {
         }
     }
 
-    /// A request larger than the whole budget takes all of it.
+    pub fn get_capacity(&self) -> usize {
+        self.capacity as usize
+    }
+
+    pub fn get_free_bytes(&self) -> usize {
+        self.semaphore.available_permits()
+    }
+
     pub async fn acquire(&self, byte_count: usize) -> OwnedSemaphorePermit {
-        let count =
-            u32::try_from(byte_count).map_or(self.capacity, |count| count.min(self.capacity));
-        acquire_permits(&self.semaphore, count).await
+        acquire_permits(&self.semaphore, self.count_permits(byte_count)).await
+    }
+
+    pub fn try_acquire(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let permit_count = self.count_permits(byte_count);
+        (self.semaphore.clone().try_acquire_many_owned(permit_count)).ok()
+    }
+
+    /// A request larger than the whole budget takes all of it.
+    fn count_permits(&self, byte_count: usize) -> u32 {
+        u32::try_from(byte_count).map_or(self.capacity, |count| count.min(self.capacity))
     }
 }
 
@@ -42,17 +58,22 @@ pub(crate) async fn acquire_permits(
 pub(crate) struct Reservation {
     pub frame_bytes: usize,
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
+    buffers: Mutex<Vec<BufferPermit>>,
 }
 
 impl Reservation {
     pub fn new(frame_bytes: usize) -> Self {
         Self {
             frame_bytes,
-            permits: Mutex::default(),
+            ..Self::default()
         }
     }
 
     pub fn hold(&self, permit: OwnedSemaphorePermit) {
         self.permits.lock().push(permit);
+    }
+
+    pub fn hold_buffer(&self, permit: BufferPermit) {
+        self.buffers.lock().push(permit);
     }
 }

@@ -1,33 +1,41 @@
-//! Sheds votes when the validator has more proposals than CPU.
+//! Sheds votes while proposals wait too long for the CPU. See journal/overload.md.
 //!
-//! A queue would make every vote late. Refusing at random would be as bad, because a certificate
-//! needs the same block admitted by a quorum. So all validators rank proposals alike, by a hash of
-//! the app and the time, with busy apps last, and each admits down to its own threshold.
+//! An app has one block in flight, and a long queue makes batches cheap, so a queue is the best
+//! answer to a mild overload. Once it nears the writers' timeouts it causes repeated work, and the
+//! validator refuses instead. A certificate needs the same block admitted by a quorum, so all
+//! validators rank proposals alike, by a hash of the app and the time, with busy apps last. Each
+//! admits down to its own threshold.
 
-use certda_core::{AppId, Timestamp, hash_with_domain};
+use certda_core::{AppId, Timestamp, hash_with_domain, to_milliseconds};
+use certda_net::{JobClass, SharedEnvironment};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// An app's rank is drawn anew this often, so that all apps take turns.
 const RANK_PERIOD_MS: u64 = 1000;
+/// Bounds the time that a refused app waits after the overload has ended.
+const MAX_SKIPPED_PERIOD_COUNT: u64 = 3;
 /// This many proposals of one app in one period double its rank.
 const BUSY_PROPOSAL_COUNT: f64 = 4.0;
 const CONTROL_INTERVAL: Duration = Duration::from_millis(250);
-/// Below this rate the delay has another cause, which shedding would not remove.
-const MIN_ADMITTED_PER_SECOND: f64 = 400.0;
-/// The runtime has a standing queue if each of several timers fires this late.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
-const PROBE_COUNT: usize = 4;
-const PROBE_DURATION: Duration = Duration::from_millis(10);
-/// A synchronized burst can fill one probe, but not two in a row.
-const SATURATED_INTERVAL_COUNT: u32 = 2;
+/// For the average. The peaks are twice as high, and a writer repeats a proposal after 3 s.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// With fewer proposals in the queue, a delay has another cause, which shedding would not remove.
+const MIN_QUEUE_LENGTH: usize = 16;
 const INITIAL_THRESHOLD: f64 = 1.0;
-const THRESHOLD_DECREASE: f64 = 0.85;
-const THRESHOLD_INCREASE: f64 = 1.04;
+/// Whatever causes the delay, each app keeps a turn in about this share of the periods.
+const MIN_THRESHOLD: f64 = 0.05;
+/// Each step multiplies the threshold by this power of the target over the delay, up to the maximum.
+const CONTROL_GAIN: f64 = 0.2;
+const MAX_THRESHOLD_INCREASE: f64 = 1.25;
 /// Shedding ends when the threshold has risen to this.
 const FINAL_THRESHOLD: f64 = 2.0;
+/// Apps count as writing for this long after a proposal.
+const WRITE_MEMORY: Duration = Duration::from_secs(2);
 /// Repair waits at most this long for an overload to end, so that it never starves.
 const MAX_REPAIR_PAUSE: Duration = Duration::from_secs(5);
 /// While signing and syncing take longer than this, a repairer pauses between batches.
@@ -43,12 +51,39 @@ pub(crate) struct OverloadControl(Mutex<State>);
 struct State {
     /// `None` while nothing is shed.
     threshold: Option<f64>,
-    admitted_count: u32,
-    saturated_count: u32,
+    /// The moving average of the time from a proposal's arrival at the host to its decision.
+    queue_delay: Duration,
+    /// When each undecided proposal was admitted. An app has at most one. Ids ascend.
+    queue: BTreeMap<u64, Instant>,
+    next_id: u64,
+    probe_due_at: Option<Instant>,
+    last_step_at: Option<Instant>,
+    /// This and `written_bytes` count from the last control step.
+    proposal_count: usize,
+    written_bytes: u64,
+    written_bytes_per_second: u64,
+    last_admitted_at: Option<Instant>,
     /// The moving average of the time to sign and sync a vote, and when it was last updated.
     vote_delay: Option<(Duration, Instant)>,
     /// While shedding: each app's current period, and its admitted proposals in it.
     usage: BTreeMap<AppId, (u64, u32)>,
+}
+
+/// A proposal between its admission and its decision.
+pub(crate) struct QueueEntry<'a> {
+    control: &'a OverloadControl,
+    id: u64,
+}
+
+impl Drop for QueueEntry<'_> {
+    fn drop(&mut self) {
+        self.control.0.lock().queue.remove(&self.id);
+    }
+}
+
+/// Between 0 and 1, and the same on every validator.
+fn draw_rank(app_id: AppId, period: u64) -> f64 {
+    (f64::from(hash_with_domain("certda/v1/rank", &(app_id, period))[0]) + 0.5) / 256.0
 }
 
 impl OverloadControl {
@@ -56,9 +91,22 @@ impl OverloadControl {
         self.0.lock().threshold.is_some()
     }
 
-    /// Returns the milliseconds until the app's rank changes, if its proposal is to be shed.
-    pub fn find_retry_delay(&self, app_id: AppId, now: Timestamp) -> Option<u64> {
-        let mut state = self.0.lock();
+    /// The error is the milliseconds until a period in which the app may be admitted.
+    pub fn admit_proposal(
+        &self,
+        app_id: AppId,
+        now: Timestamp,
+        fragment_bytes: usize,
+    ) -> Result<QueueEntry<'_>, u64> {
+        let (mut state, admitted_at) = (self.0.lock(), Instant::now());
+        // The probe may be stuck in the queue that it measures.
+        if let Some(due_at) = state.probe_due_at
+            && admitted_at > due_at + CONTROL_INTERVAL
+            && state.proposal_count >= MIN_QUEUE_LENGTH
+        {
+            state.run_control_step(admitted_at - due_at);
+        }
+        state.proposal_count += 1;
         if let Some(threshold) = state.threshold {
             // Periods start at a different moment for each app, so that retries do not come at once.
             let app_time = now
@@ -69,14 +117,28 @@ impl OverloadControl {
             if usage.0 != period {
                 *usage = (period, 0);
             }
-            let draw = f64::from(hash_with_domain("certda/v1/rank", &(app_id, period))[0]) + 0.5;
-            if draw / 256.0 * (1.0 + f64::from(usage.1) / BUSY_PROPOSAL_COUNT) > threshold {
-                return Some(RANK_PERIOD_MS - app_time % RANK_PERIOD_MS);
+            let busy_factor = 1.0 + f64::from(usage.1) / BUSY_PROPOSAL_COUNT;
+            if draw_rank(app_id, period) * busy_factor > threshold {
+                // A refusal costs a tenth of a vote, so the app skips the periods that would refuse it.
+                let period_count = (1..MAX_SKIPPED_PERIOD_COUNT)
+                    .find(|count| draw_rank(app_id, period + count) <= threshold)
+                    .unwrap_or(MAX_SKIPPED_PERIOD_COUNT);
+                return Err(period_count * RANK_PERIOD_MS - app_time % RANK_PERIOD_MS);
             }
             usage.1 += 1;
         }
-        state.admitted_count = state.admitted_count.saturating_add(1);
-        None
+        let id = state.next_id;
+        state.next_id += 1;
+        state.queue.insert(id, admitted_at);
+        state.written_bytes += fragment_bytes as u64;
+        state.last_admitted_at = Some(admitted_at);
+        Ok(QueueEntry { control: self, id })
+    }
+
+    /// The fragment bytes written a second, or `None` if no app is writing.
+    pub fn get_write_rate(&self) -> Option<u64> {
+        let state = self.0.lock();
+        (state.last_admitted_at?.elapsed() < WRITE_MEMORY).then_some(state.written_bytes_per_second)
     }
 
     pub fn record_vote_delay(&self, delay: Duration) {
@@ -106,48 +168,66 @@ impl OverloadControl {
         let _ = timeout(MAX_REPAIR_PAUSE, wait_for_end).await;
     }
 
-    /// An idle runtime may defer a timer by `commit_interval`, so that much delay is no queue.
-    pub async fn run_controller(&self, commit_interval: Duration) {
-        let mut counted_since = Instant::now();
+    pub async fn run_controller(&self, environment: &SharedEnvironment) {
         loop {
-            sleep(CONTROL_INTERVAL).await;
-            let admitted_count = std::mem::take(&mut self.0.lock().admitted_count);
-            let elapsed = std::mem::replace(&mut counted_since, Instant::now()).elapsed();
-            let is_busy =
-                f64::from(admitted_count) > MIN_ADMITTED_PER_SECOND * elapsed.as_secs_f64();
-            let is_saturated =
-                is_busy && has_standing_queue(commit_interval + MAX_TIMER_DELAY).await;
-            self.0.lock().update_threshold(is_saturated);
+            let due_at = Instant::now() + CONTROL_INTERVAL;
+            self.0.lock().probe_due_at = Some(due_at);
+            sleep_until(due_at).await;
+            let mut scheduling_delay = Duration::ZERO;
+            if self.0.lock().proposal_count >= MIN_QUEUE_LENGTH {
+                pass_run_queues(environment).await;
+                scheduling_delay = due_at.elapsed();
+            }
+            self.0.lock().run_control_step(scheduling_delay);
         }
     }
 }
 
-async fn has_standing_queue(max_delay: Duration) -> bool {
-    for _ in 0..PROBE_COUNT {
-        let started_at = Instant::now();
-        sleep(PROBE_DURATION).await;
-        if started_at.elapsed() < PROBE_DURATION + max_delay {
-            return false;
+/// Takes as long as a connection with new input waits for its turn. A timer alone would not show
+/// that, because tokio runs the task that it woke last first.
+async fn pass_run_queues(environment: &SharedEnvironment) {
+    // A task that another thread wakes joins the shared queue, which holds the workers' overflow.
+    environment.run_job(JobClass::Commit, || ()).await;
+    // A task that wakes itself goes to the end of its worker's queue.
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
         }
-    }
-    true
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }
 
 impl State {
-    fn update_threshold(&mut self, is_saturated: bool) {
-        self.saturated_count = if is_saturated {
-            self.saturated_count.saturating_add(1)
+    /// `scheduling_delay` is how long a proposal waits before it is read.
+    fn run_control_step(&mut self, scheduling_delay: Duration) {
+        let elapsed = self
+            .last_step_at
+            .map_or(CONTROL_INTERVAL, |at| at.elapsed());
+        if elapsed < CONTROL_INTERVAL {
+            return;
+        }
+        let rate = self.written_bytes * 1000 / to_milliseconds(elapsed);
+        self.written_bytes_per_second = (3 * self.written_bytes_per_second + rate) / 4;
+        (self.last_step_at, self.proposal_count, self.written_bytes) = (Some(Instant::now()), 0, 0);
+        let admitted_at = self.queue.values().nth(MIN_QUEUE_LENGTH - 1);
+        let decision_delay = admitted_at.map_or(Duration::ZERO, Instant::elapsed);
+        self.update_threshold(scheduling_delay + decision_delay);
+    }
+
+    fn update_threshold(&mut self, queue_delay: Duration) {
+        // The cap keeps one pause of the process from starting to shed.
+        self.queue_delay = (3 * self.queue_delay + queue_delay.min(3 * TARGET_QUEUE_DELAY)) / 4;
+        let headroom = TARGET_QUEUE_DELAY.div_duration_f64(self.queue_delay);
+        let factor = headroom.powf(CONTROL_GAIN).min(MAX_THRESHOLD_INCREASE);
+        self.threshold = if headroom < 1.0 {
+            let threshold = self.threshold.unwrap_or(INITIAL_THRESHOLD);
+            Some(MIN_THRESHOLD.max(threshold.min(INITIAL_THRESHOLD) * factor))
         } else {
-            0
-        };
-        self.threshold = match self.threshold {
-            None => (self.saturated_count >= SATURATED_INTERVAL_COUNT).then_some(INITIAL_THRESHOLD),
-            Some(threshold) if is_saturated => {
-                Some(threshold.min(INITIAL_THRESHOLD) * THRESHOLD_DECREASE)
-            }
-            Some(threshold) => {
-                Some(threshold * THRESHOLD_INCREASE).filter(|next| *next < FINAL_THRESHOLD)
-            }
+            (self.threshold.map(|threshold| threshold * factor))
+                .filter(|next| *next < FINAL_THRESHOLD)
         };
         if self.threshold.is_none() {
             self.usage.clear();
@@ -160,22 +240,51 @@ mod tests {
     use super::*;
     use std::collections::BTreeSet;
 
-    fn create_control(saturated_interval_count: usize) -> OverloadControl {
+    fn create_control(threshold: f64) -> OverloadControl {
         let control = OverloadControl::default();
-        (0..saturated_interval_count).for_each(|_| control.0.lock().update_threshold(true));
+        control.0.lock().threshold = Some(threshold);
         control
+    }
+
+    /// Runs every job at once.
+    struct InlineEnvironment;
+
+    impl certda_net::Environment for InlineEnvironment {
+        fn now(&self) -> Timestamp {
+            Timestamp(0)
+        }
+
+        fn generate_seed(&self) -> [u8; 32] {
+            [0; 32]
+        }
+
+        fn spawn_task(&self, task: futures::future::BoxFuture<'static, ()>) {
+            tokio::spawn(task);
+        }
+
+        fn spawn_job(&self, _: JobClass, job: Box<dyn FnOnce() + Send>) {
+            job();
+        }
+    }
+
+    /// Runs the controller for `duration` while `app_count` proposals are undecided.
+    async fn run_with_queue(control: &OverloadControl, app_count: u8, duration: Duration) {
+        let admit_proposal = |app| control.admit_proposal(AppId([app; 32]), Timestamp(0), 0);
+        let _queue: Vec<_> = (0..app_count).map(admit_proposal).collect();
+        let environment: SharedEnvironment = std::sync::Arc::new(InlineEnvironment);
+        let _ = timeout(duration, control.run_controller(&environment)).await;
     }
 
     fn list_admitted(control: &OverloadControl, now: Timestamp) -> BTreeSet<AppId> {
         let app_ids = (0..1000_u32).map(|index| AppId(hash_with_domain("test", &index)));
         app_ids
-            .filter(|app_id| control.find_retry_delay(*app_id, now).is_none())
+            .filter(|app_id| control.admit_proposal(*app_id, now, 0).is_ok())
             .collect()
     }
 
     #[test]
     fn a_busier_validator_admits_a_subset_and_apps_take_turns() {
-        let (lighter, busier) = (create_control(4), create_control(7));
+        let (lighter, busier) = (create_control(0.7), create_control(0.45));
         let admitted = list_admitted(&busier, Timestamp(0));
         assert!(
             (380..510).contains(&admitted.len()),
@@ -192,7 +301,7 @@ mod tests {
 
     #[test]
     fn repeated_proposals_of_one_app_are_shed_first() {
-        let control = create_control(2);
+        let control = create_control(INITIAL_THRESHOLD);
         let counts: Vec<_> = (0..9)
             .map(|_| list_admitted(&control, Timestamp(0)).len())
             .collect();
@@ -211,11 +320,23 @@ mod tests {
         assert_eq!(control.compute_batch_pause(), Duration::ZERO);
     }
 
-    #[test]
-    fn one_burst_sheds_nothing_and_shedding_ends_by_itself() {
-        assert!(!create_control(1).is_shedding());
-        let control = create_control(10);
-        (0..60).for_each(|_| control.0.lock().update_threshold(false));
+    #[tokio::test(start_paused = true)]
+    async fn a_standing_queue_sheds_at_any_rate_and_shedding_ends_by_itself() {
+        let control = OverloadControl::default();
+        run_with_queue(&control, 20, Duration::from_secs(60)).await;
+        assert_eq!(control.0.lock().threshold, Some(MIN_THRESHOLD));
+        run_with_queue(&control, 0, Duration::from_secs(7)).await;
+        assert!(!control.is_shedding());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_bursts_nor_a_few_slow_proposals_start_shedding() {
+        let control = OverloadControl::default();
+        for _ in 0..10 {
+            run_with_queue(&control, 200, Duration::from_millis(990)).await;
+            assert!(!control.is_shedding());
+        }
+        run_with_queue(&control, 15, Duration::from_secs(60)).await;
         assert!(!control.is_shedding());
     }
 }

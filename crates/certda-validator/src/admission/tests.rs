@@ -1,62 +1,290 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
 use super::*;
-use certda_core::Parameters;
+use bytes::Bytes;
 use certda_core::testing::{create_admin_key, create_network};
+use certda_core::{
+    BlobHeader, Fragment, FragmentAnswer, FragmentIndex, List, MerkleHash, Parameters, Response,
+    Timestamp,
+};
+use certda_net::ClientProgress;
 use futures::future::join_all;
+use std::future::poll_fn;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use tokio::time::sleep;
 
-const TIMEOUT: Duration = Duration::from_secs(600);
+const NOMINAL_FRAGMENT_BYTES: usize = 15_424;
+const LARGE_FRAGMENT_BYTES: usize = 2 << 20;
+static FRAGMENT_DATA: [u8; LARGE_FRAGMENT_BYTES] = [0; _];
 
-fn create_admission(lane_key: [u8; 32]) -> Admission {
-    Admission::new(
+fn create_admission(lane_key: [u8; 32]) -> Arc<Admission> {
+    Arc::new(Admission::new(
         &create_network(28, Parameters::default()),
         &Limits::default(),
         lane_key,
-    )
+    ))
+}
+
+fn open_connection(host: u32) -> Arc<ConnectionAccount> {
+    ConnectionAccount::new(Ipv4Addr::from_bits(0x7f00_0000 + host).into())
+}
+
+/// Acts as a client that moves `bytes_per_second`, until the validator closes its connection.
+async fn wait_for_eviction(connection: &ConnectionAccount, bytes_per_second: u64) {
+    let mut progress = ClientProgress {
+        moved_bytes: 0,
+        is_waiting: true,
+    };
+    loop {
+        let eviction = poll_fn(|context| {
+            let eviction = connection.poll_eviction(context, progress);
+            progress.moved_bytes = 0;
+            eviction
+        });
+        if timeout(Duration::from_millis(100), eviction).await.is_ok() {
+            return;
+        }
+        progress.moved_bytes = bytes_per_second / 10;
+    }
+}
+
+/// Returns the fragment bytes in the response, and what the response holds until it is written.
+async fn read_fragments(
+    admission: &Admission,
+    connection: &Arc<ConnectionAccount>,
+    fragment_bytes: usize,
+) -> Result<(usize, Reservation), Refusal> {
+    let answer = FragmentAnswer::Found(Fragment {
+        header: BlobHeader {
+            app_id: AppId::ZERO,
+            size: 0,
+            merkle_root: MerkleHash::ZERO,
+        },
+        index: FragmentIndex(0),
+        merkle_path: Vec::new(),
+        data: Bytes::from_static(&FRAGMENT_DATA[..fragment_bytes]),
+    });
+    let read = |list_bytes| {
+        let answers = vec![answer.clone(); list_bytes / fragment_bytes + 1];
+        async { Ok(Response::Fragments(List(answers))) }
+    };
+    let reservation = Reservation::new(0);
+    match admission
+        .run_read(None, connection, true, &reservation, read)
+        .await?
+    {
+        Response::Fragments(answers) => Ok((answers.0.len() * fragment_bytes, reservation)),
+        response => panic!("unexpected response: {response:?}"),
+    }
+}
+
+/// Starts 256 readers at 64 addresses, which reconnect when evicted. Returns their unread bytes.
+fn spawn_slow_readers(admission: &Arc<Admission>, fragment_bytes: usize) -> Arc<AtomicUsize> {
+    let unread_bytes = Arc::new(AtomicUsize::new(0));
+    for index in 0..256 {
+        let (admission, unread_bytes) = (admission.clone(), unread_bytes.clone());
+        tokio::spawn(async move {
+            loop {
+                let connection = open_connection(1 + index % 64);
+                let read_slowly = async || {
+                    let result = read_fragments(&admission, &connection, fragment_bytes).await;
+                    if let Ok((byte_count, _reservation)) = result {
+                        unread_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                        wait_for_eviction(&connection, 1 << 10).await;
+                        unread_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+                    }
+                };
+                join_all((0..8).map(|_| read_slowly())).await;
+                sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+    unread_bytes
 }
 
 #[tokio::test(start_paused = true)]
-async fn peers_that_never_finish_large_frames_do_not_block_repair() {
-    let network = create_network(28, Parameters::default());
-    let admission = Admission::new(&network, &Limits::default(), [0; 32]);
-    let admit_frame = async |peer, frame_bytes| {
-        let reservation = Reservation::new(frame_bytes);
-        let admitted = admission.admit_peer_frame(ValidatorIndex(peer), &reservation);
-        let result = timeout(Duration::from_secs(3600), admitted).await.unwrap();
-        result.map(|()| reservation)
-    };
-
-    let large_frame_bytes = SHARED_FRAME_BUDGET_BYTES as usize / 8;
-    let mut unfinished_frames = Vec::new();
-    for peer in 0..8 {
-        unfinished_frames.push(admit_frame(peer, large_frame_bytes).await.unwrap());
+async fn slow_readers_in_bounded_memory_do_not_block_another_reader() {
+    for (fragment_bytes, max_delay_ms) in
+        [(NOMINAL_FRAGMENT_BYTES, 250), (LARGE_FRAGMENT_BYTES, 6000)]
+    {
+        let admission = create_admission([0; 32]);
+        let unread_bytes = spawn_slow_readers(&admission, fragment_bytes);
+        let connection = open_connection(0);
+        for _ in 0..5 {
+            sleep(Duration::from_millis(700)).await;
+            let started_at = Instant::now();
+            read_fragments(&admission, &connection, fragment_bytes)
+                .await
+                .unwrap();
+            let delay = started_at.elapsed();
+            assert!(
+                delay.as_millis() <= max_delay_ms,
+                "{fragment_bytes}: {delay:?}"
+            );
+            let max_bytes = admission.large_responses.get_capacity() + SMALL_BUFFER_POOL_BYTES;
+            assert!(unread_bytes.load(Ordering::Relaxed) <= max_bytes);
+        }
+        assert!(!connection.is_evicted());
     }
-    let refusal = admit_frame(9, large_frame_bytes).await.err();
-    assert_eq!(refusal, Some(Refusal::Overloaded));
-    let largest_fragment_bytes = (network.codec()).compute_fragment_length(64 << 20);
-    let admitted = admit_frame(9, FRAGMENT_LIST_BYTES + largest_fragment_bytes).await;
-    assert!(admitted.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_pool_evicts_neither_its_oldest_reader_nor_one_that_keeps_up() {
+    let admission = create_admission([0; 32]);
+    let (oldest, fast, mut reservations) = (open_connection(100), open_connection(101), Vec::new());
+    let others = (0..12).map(open_connection);
+    for connection in [oldest.clone()]
+        .into_iter()
+        .chain(others)
+        .chain([fast.clone()])
+    {
+        reservations.push(
+            read_fragments(&admission, &connection, LARGE_FRAGMENT_BYTES)
+                .await
+                .unwrap(),
+        );
+    }
+    spawn_slow_readers(&admission, LARGE_FRAGMENT_BYTES);
+    let evictions = futures::future::select(
+        Box::pin(wait_for_eviction(&oldest, 1 << 10)),
+        Box::pin(wait_for_eviction(&fast, 1 << 20)),
+    );
+    assert!(timeout(Duration::from_secs(5), evictions).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_anonymous_frames_are_bounded() {
+    let admission = create_admission([0; 32]);
+    let mut frames = Vec::new();
+    for (index, frame_bytes) in (0..).zip([100].into_iter().chain([SMALL_FRAME_BYTES; 1000])) {
+        let (connection, reservation) = (open_connection(index), Reservation::new(frame_bytes));
+        admission
+            .reserve_anonymous_frame(&connection, &reservation)
+            .await;
+        frames.push((connection, reservation));
+    }
+    frames.retain(|(connection, _)| !connection.is_evicted());
+    assert!(frames.len() <= SMALL_BUFFER_POOL_BYTES / SMALL_FRAME_BYTES);
+    assert_eq!(frames[0].1.frame_bytes, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_take_a_small_rate_only_while_apps_write() {
+    let admission = create_admission([0; 32]);
+    let measure_bytes = async |duration| {
+        let deadline = Instant::now() + duration;
+        let read_until_deadline = async |host| {
+            let (connection, mut total_bytes) = (open_connection(host), 0);
+            while Instant::now() < deadline {
+                let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
+                total_bytes += response.await.unwrap().0;
+            }
+            total_bytes
+        };
+        join_all((0..60).map(read_until_deadline))
+            .await
+            .iter()
+            .sum::<usize>()
+    };
+    drop(
+        admission
+            .overload
+            .admit_proposal(AppId::ZERO, Timestamp(0), 0),
+    );
+    let byte_count = measure_bytes(Duration::from_secs(1)).await;
+    assert!((20 << 20..32 << 20).contains(&byte_count), "{byte_count}");
+    sleep(Duration::from_secs(2)).await;
+    assert!(measure_bytes(Duration::from_millis(100)).await > 200 << 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_never_finish_large_frames_block_neither_repair_nor_proofs() {
+    const PROOF_BYTES: usize = 64 << 20;
+    let admission = create_admission([0; 32]);
+    for peer in 1..28 {
+        let admission = admission.clone();
+        tokio::spawn(async move {
+            loop {
+                let (connection, reservation) = (open_connection(0), Reservation::new(PROOF_BYTES));
+                let admitted =
+                    admission.admit_peer_frame(ValidatorIndex(peer), &connection, &reservation);
+                if admitted.await.is_ok() {
+                    wait_for_eviction(&connection, 1 << 10).await;
+                }
+                drop(reservation);
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+    sleep(Duration::from_millis(100)).await;
+    let admit_frame = async |frame_bytes| {
+        let (connection, reservation) = (open_connection(1), Reservation::new(frame_bytes));
+        admission
+            .admit_peer_frame(ValidatorIndex(0), &connection, &reservation)
+            .await
+    };
+    let largest_fragment_bytes = create_network(28, Parameters::default())
+        .codec()
+        .compute_fragment_length(64 << 20);
+    let started_at = Instant::now();
+    assert_eq!(
+        admit_frame(FRAGMENT_LIST_BYTES + largest_fragment_bytes).await,
+        Ok(())
+    );
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+    assert_eq!(admit_frame(PROOF_BYTES).await, Ok(()));
+    assert_eq!(admit_frame(PROOF_BYTES).await, Err(Refusal::Overloaded));
 }
 
 #[tokio::test(start_paused = true)]
 async fn unread_metadata_responses_are_bounded() {
     const RESPONSE_BYTES: usize = 1 << 20;
+    for (peer, max_count) in [(None, 48), (Some(ValidatorIndex(0)), 4 + 16)] {
+        let admission = create_admission([0; 32]);
+        let reservations: Vec<_> = (0..200).map(|_| Reservation::new(0)).collect();
+        let results = join_all(reservations.iter().map(async |reservation| {
+            let read = |_| async {
+                let cause = "x".repeat(RESPONSE_BYTES);
+                Ok(Response::Refused(Refusal::StorageFailed { cause }))
+            };
+            let connection = open_connection(1);
+            let response = admission.run_read(peer, &connection, false, reservation, read);
+            timeout(Duration::from_secs(600), response).await
+        }))
+        .await;
+        let is_refused = |result: &&_| matches!(result, Ok(Err(Refusal::Overloaded)));
+        let buffered_count = results.len() - results.iter().filter(is_refused).count();
+        assert!(buffered_count <= max_count, "{peer:?}: {buffered_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_with_many_connections_puts_little_debt_ahead_of_another() {
     let admission = create_admission([0; 32]);
-    let reservations: Vec<_> = (0..200).map(|_| Reservation::new(0)).collect();
-    let results = join_all(reservations.iter().map(|reservation| {
-        let cause = "x".repeat(RESPONSE_BYTES);
-        let read = async { Ok(Response::Refused(Refusal::StorageFailed { cause })) };
-        let source = IpAddr::from([127, 0, 0, 1]);
-        timeout(
-            TIMEOUT,
-            admission.run_read(None, source, false, reservation, read),
-        )
-    }))
-    .await;
-    let is_refused = |result: &&_| matches!(result, Ok(Err(Refusal::Overloaded)));
-    let buffered_count = results.len() - results.iter().filter(is_refused).count();
-    let budgeted_count = SOURCE_RESPONSE_BUDGET_BYTES as usize / RESPONSE_BYTES;
-    assert!(buffered_count <= budgeted_count + LANE_WAITING_RESPONSE_COUNT);
+    drop(
+        admission
+            .overload
+            .admit_proposal(AppId::ZERO, Timestamp(0), 0),
+    );
+    let read_metadata = async |host| {
+        let (connection, reservation) = (open_connection(host), Reservation::new(0));
+        let read = |_| async { Ok(Response::Done) };
+        admission
+            .run_read(None, &connection, false, &reservation, read)
+            .await
+    };
+    let measure_delay = async {
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        read_metadata(0).await.unwrap();
+        started_at.elapsed()
+    };
+    let (_, delay) = tokio::join!(
+        join_all((0..15_000).map(|_| read_metadata(1))),
+        measure_delay
+    );
+    assert!(delay < Duration::from_millis(10), "{delay:?}");
 }
 
 #[tokio::test]
@@ -64,16 +292,32 @@ async fn two_sources_share_a_lane_on_few_validators() {
     let admissions = [0, 1, 2].map(|key| create_admission([key; 32]));
     let count_shared_lanes = |source: IpAddr| {
         let other = IpAddr::from([127, 0, 0, 0]);
-        let is_shared = |admission: &&Admission| {
-            std::ptr::eq(
-                admission.get_source_lane(source),
-                admission.get_source_lane(other),
-            )
+        let is_shared = |admission: &&Arc<Admission>| {
+            admission.clients.get_lane_index(source) == admission.clients.get_lane_index(other)
         };
         admissions.iter().filter(is_shared).count()
     };
-    let sources = (1..=100).map(|host| IpAddr::from([127, 0, 0, host]));
+    let sources = (1..=10_000).map(|host| open_connection(host).source);
     assert!(sources.map(count_shared_lanes).max() < Some(admissions.len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_bucket_is_not_spent_at_once() {
+    let (admin_key, quota) = (create_admin_key(), Quota::default());
+    let grant = AppGrant::sign(
+        &admin_key,
+        create_network(28, Parameters::default()).id(),
+        AppId::ZERO,
+        String::new(),
+        0,
+        quota,
+    );
+    let account = create_admission([0; 32]).open_account(grant, quota);
+    let delays: Vec<_> = (0..160)
+        .map(|_| account.reserve_proposal(0).unwrap())
+        .collect();
+    assert_eq!(delays[16], Duration::ZERO);
+    assert_eq!(delays[159].as_millis(), 143);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,135 @@
+//! Clients that hold a validator's buffers must not block the others.
+
+use crate::EXECUTABLE;
+use certda::bench::Payload;
+use certda::localnet::{LaunchCommand, Localnet, LocalnetSpec};
+use certda_client::{Client, KeyRole, Reader, Writer, read_key_file};
+use certda_core::{
+    Credential, Principal, Refusal, Request, Timestamp, ValidatorIndex, ValidatorKeys,
+};
+use certda_net::{CallError, FrameHeader, encode_frame, open_raw_stream};
+use certda_testkit::flood::{Flood, FloodKind, run_flood};
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+fn create_localnet(directory: &Path, validator_count: usize) -> Localnet {
+    let command = LaunchCommand {
+        executable: EXECUTABLE.into(),
+        arguments: vec!["validator".into(), "--exit-with-parent".into()],
+    };
+    Localnet::create(directory, &LocalnetSpec::new(validator_count, 2), command).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
+    let directory = tempfile::tempdir().unwrap();
+    let localnet = create_localnet(directory.path(), 4);
+    localnet.start_all_validators().await.unwrap();
+    let create_client = || Client::new(localnet.network().clone());
+    let mut blobs = Vec::new();
+    for (app_index, size) in [30 << 10, 2 << 20].into_iter().enumerate() {
+        let app_directory = localnet.layout().app_directory(app_index);
+        let writer = Writer::open(create_client(), &app_directory).await.unwrap();
+        let payload = Payload {
+            seed: [7; 32],
+            size,
+        };
+        let block = writer.post_block(payload.generate_bytes(), payload.state_root(), None);
+        blobs.push((
+            block.await.unwrap().subject.blob_id(),
+            payload.generate_bytes(),
+        ));
+        writer.flush().await;
+    }
+
+    let flood = Flood {
+        kind: FloodKind::SlowReads,
+        duration: Duration::from_secs(300),
+        connection_count: 96,
+        interval: Duration::from_millis(100),
+        blob_size: 0,
+        source_addresses: (1..=96)
+            .map(|host| IpAddr::from([127, 0, 1, host]))
+            .collect(),
+    };
+    let read_blobs = async {
+        for (blob_id, bytes) in blobs.iter().cycle().take(4) {
+            sleep(Duration::from_secs(1)).await;
+            let reader = Reader::new(create_client().with_timeout(Duration::from_secs(60)));
+            assert!(reader.get_blob(*blob_id).await.unwrap() == bytes);
+        }
+    };
+    tokio::select! {
+        () = read_blobs => {}
+        counts = run_flood(create_client(), None, flood) => panic!("the flood ended: {counts:?}"),
+    }
+    localnet
+        .kill_validators(&localnet.list_validators())
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
+    let directory = tempfile::tempdir().unwrap();
+    let localnet = create_localnet(directory.path(), 28);
+    let (network, target) = (localnet.network(), ValidatorIndex(0));
+    localnet.start_validators(&[target]).await.unwrap();
+    let read_credential = |index| {
+        let key_file = localnet.layout().validator(index).key_file();
+        let keys = ValidatorKeys::from_seed(read_key_file(&key_file, KeyRole::Validator).unwrap());
+        Credential {
+            principal: Principal::Validator(index),
+            key: keys.identity_key,
+        }
+    };
+
+    let mut dishonest_peers = tokio::task::JoinSet::new();
+    for peer in 1..=9 {
+        let info = &network.validators()[target.to_usize()];
+        let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
+        let (mut stream, binding) = stream.await.unwrap();
+        let authentication =
+            read_credential(ValidatorIndex(peer)).authenticate(network.id(), &binding);
+        let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
+        let header = FrameHeader {
+            payload_bytes: 64 << 20,
+            request_id: 1,
+            is_one_way: false,
+        };
+        bytes.extend(certda_core::encode(&header));
+        stream.write_all(&bytes).await.unwrap();
+        dishonest_peers.spawn(async move {
+            while stream.write_all(&[0; 16 << 10]).await.is_ok() && stream.flush().await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+    sleep(Duration::from_millis(500)).await;
+
+    let client = Client::new(network.clone());
+    client
+        .transport
+        .add_credential(read_credential(ValidatorIndex(10)));
+    let payload = Payload {
+        seed: [7; 32],
+        size: 16 << 20,
+    };
+    let blob = (network.codec())
+        .encode_blob(certda_core::AppId::ZERO, payload.generate_bytes())
+        .unwrap();
+    let fragments = (0..10)
+        .map(|index| blob.get_fragment(ValidatorIndex(index)))
+        .collect();
+    let request = Request::ProposeInvalidEncoding {
+        proof: certda_core::InvalidEncodingProof { fragments },
+        timestamp: Timestamp(0),
+    };
+    // The validator has no peers to catch up with, which it reports once it has read the proof.
+    let result = client.transport.call(target, &request).await;
+    assert_eq!(result.err(), Some(CallError::Refused(Refusal::CatchingUp)));
+    localnet.kill_validators(&[target]).await.unwrap();
+}

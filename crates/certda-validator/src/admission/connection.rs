@@ -1,0 +1,134 @@
+//! What one connection has buffered, and how far its client lags in sending or taking those bytes.
+
+use super::budget::ByteBudget;
+use certda_core::Refusal;
+use certda_net::ClientProgress;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+/// For the requests of an anonymous connection that are in progress: about 250 small ones.
+const ANONYMOUS_BUDGET_BYTES: u32 = 512 << 10;
+/// A connection's reads in progress, of fragments and again of metadata, so that it has a bounded
+/// share of its lane and a head never waits behind fragments.
+const MAX_READ_COUNT: usize = 8;
+/// Holds a full fragment list for each of those reads.
+pub(super) const LARGE_RESPONSE_BUDGET_BYTES: u32 = 10 << 20;
+/// A client does not lag if it moves bytes at a rate that would empty its buffers in this time. So
+/// buffers cost their holder bandwidth in proportion to their size.
+const DRAIN_TIME: Duration = Duration::from_secs(4);
+
+pub(crate) struct ConnectionAccount {
+    pub source: IpAddr,
+    pub(super) anonymous_frames: ByteBudget,
+    pub(super) fragment_reads: Arc<Semaphore>,
+    pub(super) metadata_reads: Arc<Semaphore>,
+    /// Gives the connection one entry in its lane's queue for bulk reads.
+    pub(super) lane_turn: tokio::sync::Mutex<()>,
+    pub(super) large_responses: ByteBudget,
+    /// Has no permits. An eviction closes it.
+    eviction: Semaphore,
+    waker: AtomicWaker,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    buffered_bytes: usize,
+    moved_bytes: u64,
+    /// Up to `waiting_since`.
+    lag: Duration,
+    /// The time of the last report, if the connection has waited for its client since.
+    waiting_since: Option<Instant>,
+}
+
+impl State {
+    fn get_lag(&self) -> Duration {
+        self.lag + (self.waiting_since).map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+impl ConnectionAccount {
+    pub fn new(source: IpAddr) -> Arc<Self> {
+        Arc::new(Self {
+            source,
+            anonymous_frames: ByteBudget::new(ANONYMOUS_BUDGET_BYTES),
+            fragment_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
+            metadata_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
+            lane_turn: tokio::sync::Mutex::default(),
+            large_responses: ByteBudget::new(LARGE_RESPONSE_BUDGET_BYTES),
+            eviction: Semaphore::new(0),
+            waker: AtomicWaker::new(),
+            state: Mutex::default(),
+        })
+    }
+
+    /// Records `progress`. Ready once the connection is evicted.
+    pub fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
+        self.waker.register(context.waker());
+        let mut state = self.state.lock();
+        state.moved_bytes += progress.moved_bytes;
+        if state.buffered_bytes == 0 {
+            (state.lag, state.waiting_since) = (Duration::ZERO, None);
+        } else {
+            let moved_share = progress.moved_bytes as f64 / state.buffered_bytes as f64;
+            let credit = DRAIN_TIME.mul_f64(moved_share.min(1.0));
+            state.lag = state.get_lag().saturating_sub(credit);
+            state.waiting_since = progress.is_waiting.then(Instant::now);
+        }
+        if self.is_evicted() {
+            return Poll::Ready(());
+        }
+        Poll::Pending
+    }
+
+    /// Waits for `admission` for at most `max_delay`. An eviction ends the wait, because the
+    /// connection's requests count against no pool afterwards.
+    pub(super) async fn wait_in_queue<T>(
+        &self,
+        max_delay: Duration,
+        admission: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        tokio::select! {
+            biased;
+            _ = self.eviction.acquire() => Err(Refusal::Overloaded),
+            result = timeout(max_delay, admission) => result.map_err(|_| Refusal::Overloaded),
+        }
+    }
+
+    pub(super) fn evict(&self) {
+        self.eviction.close();
+        self.waker.wake();
+    }
+
+    pub(super) fn is_evicted(&self) -> bool {
+        self.eviction.is_closed()
+    }
+
+    /// The time that the connection has waited for its client, less the credit for moved bytes.
+    pub(super) fn get_lag(&self) -> Duration {
+        self.state.lock().get_lag()
+    }
+
+    pub(super) fn get_buffered_bytes(&self) -> usize {
+        self.state.lock().buffered_bytes
+    }
+
+    /// The bytes that the client has sent and taken since it connected.
+    pub(super) fn get_moved_bytes(&self) -> u64 {
+        self.state.lock().moved_bytes
+    }
+
+    pub(super) fn add_buffer(&self, byte_count: usize) {
+        self.state.lock().buffered_bytes += byte_count;
+    }
+
+    pub(super) fn remove_buffer(&self, byte_count: usize) {
+        self.state.lock().buffered_bytes -= byte_count;
+    }
+}
