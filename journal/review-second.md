@@ -50,6 +50,7 @@ to its end when its future is dropped, which the write-ahead log and `report_loc
    during which the validator answers `CatchingUp`.
 8. A state below the head reads as `NotFound`, not `Expired`, if none of the first q answers has an expired
    certificate at or after it. `last_expired` is not repaired, so this needs q recently replaced or lying validators.
+   Fixed: see [review-auditor.md](review-auditor.md).
 9. A group that was partly written to a full disk is written again to the next segment. After a crash
    before the checkpoint, the repeated counts can look like lost locks, which costs a full pass.
 
