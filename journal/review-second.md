@@ -30,20 +30,20 @@ erasure engine's 64 bytes. The TLS verifier compares the pinned key and checks t
 Direct writes are aligned in offset, length and memory, and a failed sync of the log is final. A job runs
 to its end when its future is dropped, which the write-ahead log and `report_lock_loss` rely on.
 
-## Lesser findings, not changed
+## Lesser findings
 
 1. `report_lock_loss` makes only its first caller wait for the mark. A second caller can append a
-   certificate that hides the evidence, and a crash before the mark is synced then restarts under S9.
+   certificate that hides the evidence, and a crash before the mark is synced then restarts under S9. Fixed.
 2. `prepare_fragment_record` and `decide` each check the vote window. A timestamp that enters the window
    between them gets a vote, while the fragment's record is up to one clock allowance older. The
-   certificate's arrival renews the promise; otherwise it uses up the margin of expiry.
+   certificate's arrival renews the promise; otherwise it uses up the margin of expiry. Fixed.
 3. A store that sees no certificate for a whole retention period still trusts its first fragment's
-   timestamp. A store with lost locks that starts on a completely full disk still needs its operator.
+   timestamp. A store with lost locks that starts on a completely full disk still needs its operator. Fixed.
 4. Eight dishonest validators can still keep proofs above about 4 MiB from being certified, and each such
    proof stalls its sender's connection for 10 s.
 5. A dishonest validator can fill a peer's disk slowly. `SubmitCertificate` appends a known certificate
    again, and `ProposeInvalidEncoding` appends its fragment again while it withholds the certificate. Only
-   the peer's request and byte rates bound this.
+   the peer's request and byte rates bound this. Fixed.
 6. An anonymous reader that takes its responses slowly holds its lane's 32 MiB and four bulk reads, which
    delays the other sources of that lane, a sixteenth of all addresses.
 7. A dishonest peer can keep renewing a lease on a range of certificates. That delays a full comparison,
@@ -52,7 +52,25 @@ to its end when its future is dropped, which the write-ahead log and `report_loc
    certificate at or after it. `last_expired` is not repaired, so this needs q recently replaced or lying validators.
    Fixed: see [review-auditor.md](review-auditor.md).
 9. A group that was partly written to a full disk is written again to the next segment. After a crash
-   before the checkpoint, the repeated counts can look like lost locks, which costs a full pass.
+   before the checkpoint, the repeated counts can look like lost locks, which costs a full pass. Fixed.
+
+## Lesser findings, fixed later
+
+Each was reproduced first: its test failed before the fix. The tests are in `certda-store`'s `expiry.rs` and
+`capacity.rs`, and in `certda-validator`'s `catch_up.rs`, `voting.rs` and `repetition.rs`.
+
+| Finding | Fix | Rejected, or still true |
+|---|---|---|
+| 1 | Every caller waits until the mark is durable | Writing the mark on every call could set it again just after the full pass had cleared it |
+| 2 | A proposal that was outside the window when its fragment was recorded is refused. Its retry needs no upload | |
+| 3, the clock | Until the first certificate the horizon is provisional. That certificate resets it, and an earlier fragment lowers it. The cache of recent fragments is cleared then, or a vote could rely on a deleted one | Never expiring without a certificate: a disk full of uncertified fragments would have no room for the first one |
+| 3, the full disk | Deleting the anchor records a lock loss without any free space, so expiry may then hide the other signs | A reserved file could be taken by another process once released. Rebuilding a lost index still needs room |
+| 5 | A peer's certificate that is stored or expired, and is no new head, is neither verified nor stored. A repeated proof renews the promise on the stored fragment | A repetition still adds a promise of 70 bytes, instead of 4,481 in the test, because the vote has a new timestamp (S2) |
+| 9 | The replay recognizes a group that starts again in another segment, and forgets the first attempt's missing frames | The simulated disk wrote all of a group or nothing, which hid this. It now writes the blocks that fit |
+| A tombstone's rename fails for lack of space | The segment was deleted, and any restart before the next checkpoint reported lost locks. It is now emptied, and the rename is repeated | A crash between those two calls still costs a needless full pass |
+
+The last test passed before its fix at first: its simulated power loss usually undid the unsynced deletion. It now
+includes a plain process kill.
 
 ## Changes to tests and checks
 

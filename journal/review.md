@@ -17,6 +17,9 @@ before the fix.
 | 32 dishonest apps with unfinished frames could hold the apps' shared 512 MiB, and block other apps' large blobs | Each app has one large frame of its own | `admission/tests.rs` |
 | A validator could repeat an invalid-encoding proposal and withhold its certificate, so that each repetition stored a fragment | 256 KiB of proofs a second for each peer | `admission/tests.rs` |
 
+A clock that was ahead for a whole retention period, on a store without any certificate, still moved the
+horizon for good. That is [fixed too](review-second.md#lesser-findings-fixed-later).
+
 The first test passed before the fix at first: the horizon reaches the disk only with a checkpoint, which
 the test had not forced.
 
@@ -26,8 +29,6 @@ the test had not forced.
   lane's response budget is held for as long as 16 KiB move every 20 s. Writes and repair use other lanes.
 - A peer that lists invented certificate keys holds the lease on that time range for 5 s. Colluding peers
   can delay a full comparison by taking it in turn.
-- A clock that is ahead for a whole retention period, on a store that sees no certificate in that time,
-  still moves the horizon for good.
 
 ## Checked and found sound
 

@@ -20,7 +20,8 @@ const RESTART_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A full pass spaces its queries, so that it does not delay writes. A validator that already
 /// votes has no need for a short interval.
 const RECOVERY_QUERY_SPACING: Duration = Duration::from_millis(5);
-const BACKGROUND_QUERY_SPACING: Duration = Duration::from_millis(100);
+const BACKGROUND_QUERY_SPACING: Duration = Duration::from_millis(200);
+const PROBE_SPACING: Duration = Duration::from_millis(20);
 const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);
 /// With `f` peers down a pass cannot complete, and a validator that votes repeats it this rarely.
 const MAX_BACKGROUND_ROUND_PAUSE: Duration = Duration::from_secs(30);
@@ -152,7 +153,7 @@ impl Validator {
                                 sleep_until(send_at).await;
                                 (round, peer, self.merge_peer_state(peer, after, merge_lock).await)
                             });
-                            send_at += spacing;
+                            send_at += if is_probe { PROBE_SPACING } else { spacing };
                         }
                     }
                     next_round_at = if is_full_pass {
