@@ -61,7 +61,8 @@ impl Validator {
             self.learn_predecessor(account, &signed_header.header, predecessor)
                 .await?;
         }
-        let position = self.decide(account, signed_header.as_ref(), timestamp, promise)?;
+        let position =
+            self.apply_voting_rule(account, signed_header.as_ref(), timestamp, promise)?;
         drop((queue_entry, turn));
 
         let vote = self
@@ -224,7 +225,7 @@ impl Validator {
 
     /// Applies the voting rule and appends its records, as one step. The fragment is kept even if
     /// the vote is refused: the others may certify the blob, and repair would cost `k` times more.
-    fn decide(
+    fn apply_voting_rule(
         &self,
         account: &AppAccount,
         signed_header: Option<&Verified<SignedHeader>>,
