@@ -66,6 +66,8 @@ impl Validator {
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
         account.remember_submitted_state(&certificate);
+        let age_ms = (self.environment.now().0).saturating_sub(certificate.timestamp.0);
+        (self.repair.write_lag).record_submission(Duration::from_millis(age_ms));
         (self.certificates.submitted).push_certificate(account, certificate)
     }
 

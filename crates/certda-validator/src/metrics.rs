@@ -32,6 +32,8 @@ pub(crate) struct Metrics {
     pub repaired_bytes: Counter,
     pub failed_repairs: Counter,
     pub decoded_blobs: Counter,
+    pub decoded_batches: Counter,
+    pub stalled_repairs: Counter,
     pub scrub_passes: Counter,
     fewest_holders: Gauge,
     /// When the window began, the count of repaired fragments then, and the previous window's rate.
@@ -58,6 +60,8 @@ impl Default for Metrics {
             repaired_bytes: Counter::default(),
             failed_repairs: Counter::default(),
             decoded_blobs: Counter::default(),
+            decoded_batches: Counter::default(),
+            stalled_repairs: Counter::default(),
             scrub_passes: Counter::default(),
             fewest_holders: Gauge::default(),
             repair_rate: Mutex::new((Instant::now(), 0, 0.0)),
@@ -185,6 +189,16 @@ impl Validator {
                 "decoded_blobs",
                 "Blobs decoded as a repairer",
                 metrics.decoded_blobs.get(),
+            ),
+            (
+                "decoded_batches",
+                "Batches of blobs fetched as a repairer",
+                metrics.decoded_batches.get(),
+            ),
+            (
+                "stalled_repairs",
+                "Repair requests whose blobs went to other repairers after a timeout",
+                metrics.stalled_repairs.get(),
             ),
             (
                 "damaged_records",

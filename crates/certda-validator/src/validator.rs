@@ -195,12 +195,11 @@ impl Validator {
 
     pub fn get_status(&self) -> ValidatorStatus {
         let statistics = self.store.get_statistics();
-        // Sampled first, because a comparison adds to the backlog before it ends.
-        let is_compared = self.is_inventory_compared();
+        let is_restored = self.is_inventory_restored();
         let repair_backlog = self.get_repair_backlog();
         let state = if !self.can_vote() {
             ValidatorState::CatchingUp
-        } else if is_compared && repair_backlog == 0 {
+        } else if is_restored {
             ValidatorState::Ready
         } else {
             ValidatorState::Repairing

@@ -15,6 +15,8 @@ mod probe;
 mod process;
 mod random;
 mod read_checks;
+#[cfg(test)]
+mod repair_tests;
 mod scenario;
 mod transport;
 mod world;

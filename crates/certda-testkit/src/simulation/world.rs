@@ -54,7 +54,10 @@ struct Conditions {
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
-        let scenario = Scenario::draw(&random);
+        Self::from_scenario(Scenario::draw(&random), random)
+    }
+
+    pub fn from_scenario(scenario: Scenario, random: Random) -> Arc<Self> {
         let admin_key = Ed25519SecretKey::from_seed(random.draw_bytes());
         let validator_keys: Vec<_> = (0..scenario.thresholds.validator_count())
             .map(|_| ValidatorKeys::from_seed(random.draw_bytes()))

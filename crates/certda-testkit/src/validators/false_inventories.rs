@@ -6,8 +6,11 @@ use certda_core::{
     AppId, BlobId, BucketHash, CertificateKey, List, MAX_LIST_LENGTH, Request, Response, Subject,
     SubjectHash, Timestamp, UncertifiedBlob, hash_with_domain,
 };
+use std::time::Duration;
 
 const FALSE_BLOB_COUNT: u64 = 64;
+/// Just below the requester's timeout, so that it holds its lease for as long as possible.
+const STALL_DURATION: Duration = Duration::from_millis(4800);
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     let (network, now) = (
@@ -31,6 +34,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
                 forge_certificate(network, Subject::Blob { app_id, blob_id }, key.timestamp)
             };
             certificates.0 = keys.0.iter().map(forge).collect();
+            tokio::time::sleep(STALL_DURATION * u32::from(adversary.select_variant(2))).await;
         }
         (Request::ListUncertified { after_position }, Response::Uncertified { blobs, .. }) => {
             // The ids depend on the position alone, so all liars vouch for the same blobs.

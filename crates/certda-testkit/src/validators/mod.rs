@@ -35,7 +35,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use tokio::sync::watch;
 
-const RECENT_BLOB_COUNT: usize = 64;
+const RECENT_BLOB_COUNT: usize = 1024;
 
 /// Serves connections in the place of a [`Validator`].
 pub struct ByzantineValidator {

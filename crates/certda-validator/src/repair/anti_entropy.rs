@@ -18,10 +18,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A newer certificate is probably on its way from its app.
-pub(super) const SUBMISSION_GRACE_PERIOD: Duration = Duration::from_secs(3);
+const SUBMISSION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// One peer gets this long at a time, so that a slow one cannot hold a comparison up.
 pub(super) const TURN_DURATION: Duration = Duration::from_secs(5);
-const CONCURRENT_TURN_COUNT: usize = 16;
+/// Enough to keep the imports busy if the peers answer at once.
+const CONCURRENT_TURN_COUNT: usize = 6;
+/// One more turn starts this often while the imports have room, so slow peers occupy no slot.
+const EXTRA_TURN_INTERVAL: Duration = Duration::from_millis(50);
 /// Periodic turns that may be waiting for slow peers.
 const CONCURRENT_PERIODIC_TURN_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -38,6 +41,20 @@ impl Validator {
     pub(crate) fn is_inventory_compared(&self) -> bool {
         let current = self.get_current_comparison();
         *self.repair.comparison.lock() == Some(current)
+    }
+
+    /// Whether the lists of missing blobs have been empty since the last full comparison. What they
+    /// gain later are writes that passed this validator by, of which it promised nothing.
+    pub(crate) fn is_inventory_restored(&self) -> bool {
+        let current = self.get_current_comparison();
+        // Sampled first, because a comparison adds to the backlog before it ends.
+        let is_compared = *self.repair.comparison.lock() == Some(current);
+        let is_empty = is_compared && self.get_repair_backlog() == 0;
+        let mut restored = self.repair.restored_comparison.lock();
+        if is_empty {
+            *restored = Some(current);
+        }
+        *restored == Some(current)
     }
 
     fn get_current_comparison(&self) -> Comparison {
@@ -83,22 +100,25 @@ impl Validator {
             .map(|peer| (peer, Instant::now()))
             .collect();
         let mut turns = FuturesUnordered::new();
+        let mut next_extra_at = Instant::now() + EXTRA_TURN_INTERVAL;
         while remaining_count > 0 && (is_final || !self.can_vote()) {
-            let free_count = CONCURRENT_TURN_COUNT
-                .saturating_sub(turns.len())
-                .min(waiting.len());
-            turns.extend(
-                waiting
-                    .drain(..free_count)
-                    .map(|(peer, start_at)| async move {
-                        sleep_until(start_at).await;
-                        (peer, self.compare_with_peer(peer, true).await)
-                    }),
-            );
-            match turns.next().await {
-                Some((_, true)) => remaining_count -= 1,
-                Some((peer, false)) => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
-                None => return,
+            let now = Instant::now();
+            let mut free_count = CONCURRENT_TURN_COUNT.saturating_sub(turns.len());
+            if next_extra_at <= now {
+                next_extra_at = now + EXTRA_TURN_INTERVAL;
+                free_count += usize::from(self.repair.imports.available_permits() > 0);
+            }
+            let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
+            for (peer, _) in waiting.drain(..due.count().min(free_count)) {
+                turns.push(async move { (peer, self.compare_with_peer(peer, is_final).await) });
+            }
+            tokio::select! {
+                biased;
+                Some((peer, is_complete)) = turns.next() => match is_complete {
+                    true => remaining_count -= 1,
+                    false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
+                },
+                () = sleep_until(next_extra_at) => {}
             }
         }
     }
@@ -113,7 +133,8 @@ impl Validator {
                 biased;
                 Some(_) = turns.next() => {}
                 () = sleep_until(next_turn_at) => {
-                    next_turn_at = Instant::now() + COMPARISON_INTERVAL;
+                    let extension = self.repair.write_lag.compute_grace_extension();
+                    next_turn_at = Instant::now() + COMPARISON_INTERVAL + extension / 8;
                     if peers.is_empty() {
                         peers = self.shuffle_peers();
                     }
@@ -132,7 +153,8 @@ impl Validator {
         // In this order, because a certificate that arrives meanwhile moves its blob from the
         // peer's uncertified list to its certificates.
         let compare = async {
-            let settled_until = self.environment.now() - SUBMISSION_GRACE_PERIOD;
+            let extension = self.repair.write_lag.compute_grace_extension();
+            let settled_until = self.environment.now() - (SUBMISSION_GRACE_PERIOD + extension);
             let is_scanned = self.scan_uncertified(peer, settled_until, is_full).await?;
             // Read after the scan: the certificate that ended an entry may be far newer than it.
             let latest = self.environment.now() + 2 * self.network.parameters().clock_allowance;

@@ -4,8 +4,8 @@
 //! difference and not the history. Every claim of the peer must lead to a real certificate; the
 //! first one that does not ends its turn.
 
-use super::anti_entropy::{SUBMISSION_GRACE_PERIOD, TURN_DURATION};
-use crate::maintenance::CHECKPOINT_INTERVAL;
+use super::anti_entropy::TURN_DURATION;
+use super::leases::Lease;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
@@ -13,30 +13,15 @@ use certda_core::{
     Timestamp, ValidatorIndex,
 };
 use certda_net::JobClass;
-use certda_store::Store;
-use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-/// The time ranges that turns with other peers are fetching, or have fetched since the last
-/// checkpoint, with the end of each lease.
-#[derive(Default)]
-pub(super) struct RangeLeases(Mutex<Vec<(Range<Timestamp>, Instant)>>);
-
-impl RangeLeases {
-    fn is_leased(&self, range: &Range<Timestamp>) -> bool {
-        let (leases, now) = (self.0.lock(), Instant::now());
-        (leases.iter())
-            .any(|(leased, end)| *end > now && leased.start < range.end && range.start < leased.end)
-    }
-
-    fn set_lease(&self, range: &Range<Timestamp>, duration: Duration) {
-        let (mut leases, now) = (self.0.lock(), Instant::now());
-        leases.retain(|(leased, end)| *end > now && leased != range);
-        leases.push((range.clone(), now + duration));
-    }
-}
+/// A turn skips this many keys that other turns have leased before it waits for them.
+const MAX_DEFERRED_COUNT: usize = 16 * MAX_LIST_LENGTH;
+/// After this wait a turn fetches the keys regardless of leases.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(3);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Validator {
     /// Returns whether it reached the end, rather than leaving buckets to a later turn.
@@ -48,7 +33,7 @@ impl Validator {
         let deadline = Instant::now() + TURN_DURATION;
         let retention = self.network.parameters().retention;
         let oldest = retention.map_or(Timestamp(0), |retention| self.environment.now() - retention);
-        let mut is_complete = true;
+        let mut deferred = Vec::new();
         let mut stack = self.find_differing_children(peer, Bucket::ROOT).await?;
         while let Some(BucketSummary {
             bucket,
@@ -60,17 +45,12 @@ impl Validator {
             if range.end <= oldest || until <= range.start {
                 continue;
             }
-            if bucket.level == 0 && self.repair.leases.is_leased(&range) {
-                is_complete = false;
-                continue;
-            }
             // Validators expire certificates at different moments, so the oldest leaf always differs.
             let is_inside = oldest <= range.start && range.end <= until;
             if bucket.level == 0 || (is_inside && certificate_count < MAX_LIST_LENGTH as u64) {
-                let end = self.merge_adjacent_buckets(&mut stack, range.end, certificate_count);
-                is_complete &= self
-                    .fetch_range(peer, range.start.max(oldest)..end.min(until))
-                    .await?;
+                let end = merge_adjacent_buckets(&mut stack, range.end, certificate_count);
+                let range = range.start.max(oldest)..end.min(until);
+                self.fetch_range(peer, range, &mut deferred).await?;
             } else {
                 stack.extend(self.find_differing_children(peer, bucket).await?);
             }
@@ -78,27 +58,8 @@ impl Validator {
                 return Ok(false);
             }
         }
-        Ok(is_complete)
-    }
-
-    /// Takes from `stack` the buckets that directly follow `end` and fit the same list, and returns
-    /// their end. A larger batch needs fewer pairings for each certificate.
-    fn merge_adjacent_buckets(
-        &self,
-        stack: &mut Vec<BucketSummary>,
-        mut end: Timestamp,
-        mut certificate_count: u64,
-    ) -> Timestamp {
-        while let Some(next) = stack.pop_if(|next| {
-            let range = next.bucket.time_range();
-            range.start == end
-                && certificate_count.saturating_add(next.certificate_count) < MAX_LIST_LENGTH as u64
-                && !self.repair.leases.is_leased(&range)
-        }) {
-            certificate_count += next.certificate_count;
-            end = next.bucket.time_range().end;
-        }
-        end
+        self.fetch_deferred(peer, &mut deferred).await?;
+        Ok(true)
     }
 
     /// The peer's children of `parent` that differ from this validator's, the oldest last.
@@ -127,22 +88,18 @@ impl Validator {
         Ok(children)
     }
 
-    /// Returns `false` if a turn with another peer has part of `range`.
+    /// Adds the missing keys that other turns have leased to `deferred`.
     async fn fetch_range(
         &self,
         peer: ValidatorIndex,
         range: Range<Timestamp>,
-    ) -> Result<bool, PeerError> {
-        let leases = &self.repair.leases;
-        let mut has_lease = false;
+        deferred: &mut Vec<CertificateKey>,
+    ) -> Result<(), PeerError> {
         let mut after = CertificateKey {
             timestamp: range.start,
             subject_hash: SubjectHash::ZERO,
         };
         loop {
-            if !has_lease && leases.is_leased(&range) {
-                return Ok(false);
-            }
             let request = Request::ListCertificateKeys {
                 after,
                 until: range.end,
@@ -160,44 +117,53 @@ impl Validator {
             if !is_ascending || after.timestamp > range.end {
                 return Err(PeerError::UnexpectedResponse);
             }
-            let missing_keys = self
-                .run_on_store(JobClass::Read, move |store| {
-                    select_missing_keys(store, keys)
-                })
-                .await?;
-            if !missing_keys.is_empty() {
-                if !has_lease && leases.is_leased(&range) {
-                    return Ok(false);
-                }
-                has_lease = true;
-                // Under load every peer has a few of the newest certificates first. A lease on
-                // those would let only one turn at a time finish.
-                let is_settled = range.end < self.environment.now() - SUBMISSION_GRACE_PERIOD;
-                leases.set_lease(&range, TURN_DURATION * u32::from(is_settled));
-                let result = self.fetch_certificates(peer, missing_keys).await;
-                leases.set_lease(
-                    &range,
-                    if result.is_ok() && is_settled {
-                        CHECKPOINT_INTERVAL
-                    } else {
-                        Duration::ZERO
-                    },
-                );
-                result?;
+            let mut missing_keys = self.select_missing_keys(keys).await?;
+            let lease = self.repair.leases.acquire_lease(&mut missing_keys, false);
+            self.fetch_certificates(peer, lease).await?;
+            deferred.extend(missing_keys);
+            if deferred.len() > MAX_DEFERRED_COUNT {
+                self.fetch_deferred(peer, deferred).await?;
             }
             if is_last_page {
-                return Ok(true);
+                return Ok(());
             }
         }
+    }
+
+    /// Empties `deferred`: waits for the turns that leased the keys, and fetches what they did not.
+    async fn fetch_deferred(
+        &self,
+        peer: ValidatorIndex,
+        deferred: &mut Vec<CertificateKey>,
+    ) -> Result<(), PeerError> {
+        let deadline = Instant::now() + LEASE_TIMEOUT;
+        for keys in std::mem::take(deferred).chunks(MAX_LIST_LENGTH) {
+            let mut keys = keys.to_vec();
+            keys.sort_unstable();
+            keys.dedup();
+            while !keys.is_empty() {
+                keys = self.select_missing_keys(keys).await?;
+                let is_forced = Instant::now() >= deadline;
+                let lease = self.repair.leases.acquire_lease(&mut keys, is_forced);
+                self.fetch_certificates(peer, lease).await?;
+                if !keys.is_empty() {
+                    sleep(LEASE_POLL_INTERVAL).await;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn fetch_certificates(
         &self,
         peer: ValidatorIndex,
-        keys: Vec<CertificateKey>,
+        mut lease: Lease<'_>,
     ) -> Result<(), PeerError> {
+        if lease.keys.is_empty() {
+            return Ok(());
+        }
         let request = Request::GetCertificates {
-            keys: List(keys.clone()),
+            keys: List(lease.keys.clone()),
         };
         let Response::Certificates(List(certificates)) = self.call_peer(peer, &request).await?
         else {
@@ -208,35 +174,59 @@ impl Validator {
             .map(CertificateKey::from_certificate)
             .collect();
         if !received_keys.is_sorted_by(|left, right| left < right)
-            || received_keys
-                .iter()
-                .any(|key| keys.binary_search(key).is_err())
+            || (received_keys.iter()).any(|key| lease.keys.binary_search(key).is_err())
         {
             return Err(PeerError::UnexpectedResponse);
         }
+        lease.extend_for_import();
         let permit = self.repair.imports.acquire().await;
-        self.import_certificates(JobClass::Background, certificates)
+        // Their apps, or a turn that took the lease over, may have brought some meanwhile.
+        let missing_keys = self.select_missing_keys(received_keys.clone()).await?;
+        let missing = (certificates.into_iter().zip(&received_keys))
+            .filter(|(_, key)| missing_keys.binary_search(key).is_ok())
+            .map(|(certificate, _)| certificate);
+        self.import_certificates(JobClass::Background, missing.collect())
             .await?;
         drop(permit);
         self.log.write(&[]).await?;
         self.metrics
             .repaired_certificates
-            .inc_by(received_keys.len() as u64);
-        (received_keys == keys)
+            .inc_by(missing_keys.len() as u64);
+        (received_keys == lease.keys)
             .then_some(())
             .ok_or(PeerError::UnexpectedResponse)
     }
+
+    async fn select_missing_keys(
+        &self,
+        keys: Vec<CertificateKey>,
+    ) -> Result<Vec<CertificateKey>, PeerError> {
+        let select = self.run_on_store(JobClass::Read, move |store| {
+            let mut missing_keys = Vec::new();
+            for key in keys {
+                if !store.contains_certificate(&key)? {
+                    missing_keys.push(key);
+                }
+            }
+            Ok(missing_keys)
+        });
+        Ok(select.await?)
+    }
 }
 
-fn select_missing_keys(
-    store: &Store,
-    keys: Vec<CertificateKey>,
-) -> Result<Vec<CertificateKey>, certda_store::StoreError> {
-    let mut missing_keys = Vec::new();
-    for key in keys {
-        if !store.contains_certificate(&key)? {
-            missing_keys.push(key);
-        }
+/// Takes from `stack` the buckets that directly follow `end` and fit the same list, and returns
+/// their end. A larger batch needs fewer pairings for each certificate.
+fn merge_adjacent_buckets(
+    stack: &mut Vec<BucketSummary>,
+    mut end: Timestamp,
+    mut certificate_count: u64,
+) -> Timestamp {
+    while let Some(next) = stack.pop_if(|next| {
+        next.bucket.time_range().start == end
+            && certificate_count.saturating_add(next.certificate_count) < MAX_LIST_LENGTH as u64
+    }) {
+        certificate_count += next.certificate_count;
+        end = next.bucket.time_range().end;
     }
-    Ok(missing_keys)
+    end
 }

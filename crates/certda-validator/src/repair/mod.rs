@@ -7,22 +7,26 @@
 mod anti_entropy;
 mod certificate_sync;
 mod claims;
+mod deliveries;
 mod invalid_encoding;
+mod leases;
 mod receiver;
 mod recovery;
 mod repairer;
 mod repairer_selection;
 mod uncertified;
 mod window;
+mod write_lag;
 
 use crate::config::Limits;
 use crate::validator::Validator;
 use anti_entropy::Comparison;
-use certificate_sync::RangeLeases;
+use leases::KeyLeases;
 use parking_lot::Mutex;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
 use uncertified::UncertifiedBlobs;
+use write_lag::WriteLag;
 
 /// Fewer than the background threads, so that decoding and checkpoints never queue behind imports.
 const CONCURRENT_IMPORT_COUNT: usize = 3;
@@ -30,20 +34,25 @@ const CONCURRENT_IMPORT_COUNT: usize = 3;
 pub(crate) struct Repair {
     /// The last full comparison with the peers.
     comparison: Mutex<Option<Comparison>>,
-    leases: RangeLeases,
+    /// The last one after which nothing was missing.
+    restored_comparison: Mutex<Option<Comparison>>,
+    leases: KeyLeases,
     imports: Semaphore,
     pub uncertified: UncertifiedBlobs,
     repairer: Repairer,
+    pub write_lag: WriteLag,
 }
 
 impl Repair {
     pub fn new(limits: &Limits) -> Self {
         Self {
             comparison: Mutex::default(),
-            leases: RangeLeases::default(),
+            restored_comparison: Mutex::default(),
+            leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             uncertified: UncertifiedBlobs::default(),
             repairer: Repairer::new(limits),
+            write_lag: WriteLag::default(),
         }
     }
 }

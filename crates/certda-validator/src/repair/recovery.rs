@@ -1,19 +1,23 @@
 //! Works through the missing blobs, fewest holders first, by asking repairers for them.
 //!
 //! The store's missing list is the durable queue, so a restart loses nothing. The sweep holds a
-//! bounded window of it in memory, and no repairer waits for another.
+//! bounded part of it in memory, and no repairer waits for another: a batch that stalls leaves the
+//! window, and its blobs go to other repairers.
 
-use super::repairer_selection::RepairerSelection;
+use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
+use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::MissingBlob;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// A newer blob's fragment is probably on its way from its app.
 const UPLOAD_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -21,10 +25,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_LENGTH: usize = 512;
 pub(super) const MAX_BATCH_LENGTH: usize = 8;
 pub(super) const MAX_BATCHES_PER_REPAIRER: usize = 2;
-/// A blob whose repairer has this many waiting is left to the next sweep.
+/// A blob whose repairer has this many waiting goes to its next candidate.
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH;
-/// The sweep pauses while the queues hold this many blobs for each validator.
-const MEAN_QUEUE_LENGTH: usize = 2 * MAX_BATCH_LENGTH;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FAILURE_COUNT: usize = 65_536;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
@@ -36,6 +38,8 @@ const MAX_UNCERTIFIED_BACKOFF: Duration = Duration::from_secs(2);
 struct RepairerQueue {
     blob_ids: VecDeque<BlobId>,
     batch_count: usize,
+    /// A repairer gets no blobs while it has a stalled batch.
+    stalled_count: usize,
 }
 
 struct Failure {
@@ -63,14 +67,34 @@ impl Schedule {
         let length = queue.blob_ids.len().min(MAX_BATCH_LENGTH);
         Some((*repairer, queue.blob_ids.drain(..length).collect()))
     }
+
+    /// Whether the sweep should go on: at most half of the queues in use hold a whole batch. Their
+    /// total length would let a few slow repairers stop the sweep for all others.
+    fn needs_more_blobs(&self) -> bool {
+        let (mut used_count, mut filled_count) = (0, 0);
+        for queue in self.queues.values() {
+            used_count += usize::from(!queue.blob_ids.is_empty() || queue.batch_count > 0);
+            filled_count += usize::from(queue.blob_ids.len() >= MAX_BATCH_LENGTH);
+        }
+        2 * filled_count <= used_count
+    }
 }
 
-struct BatchResult {
+struct BatchResult<'a> {
     repairer: ValidatorIndex,
     blob_ids: Vec<BlobId>,
-    /// Whether each blob of the attempted prefix is restored. `None` if the request failed.
-    outcomes: Option<Vec<bool>>,
-    duration: Duration,
+    outcome: BatchOutcome<'a>,
+    started_at: Instant,
+}
+
+enum BatchOutcome<'a> {
+    /// Other validators' requests brought all the fragments while the blobs were queued.
+    Unneeded,
+    /// Whether each blob of the attempted prefix is restored.
+    Attempted(Vec<bool>),
+    Failed,
+    /// Holds the request, which is still in progress.
+    Stalled(BoxFuture<'a, BatchOutcome<'a>>),
 }
 
 impl Validator {
@@ -84,19 +108,25 @@ impl Validator {
             failures: BTreeMap::new(),
         };
         let mut batches = FuturesUnordered::new();
+        let mut stalled_batches = FuturesUnordered::new();
         let mut cursor = None;
         let mut next_page_at = Instant::now();
         loop {
-            let queued_count: usize = schedule
-                .queues
-                .values()
-                .map(|queue| queue.blob_ids.len())
-                .sum();
-            let has_room = queued_count < MEAN_QUEUE_LENGTH * thresholds.validator_count() / 2;
             tokio::select! {
                 biased;
-                Some(result) = batches.next() => self.finish_batch(&mut schedule, result),
-                () = sleep_until(next_page_at), if has_room => {
+                Some(result) = batches.next() => {
+                    let BatchResult { repairer, started_at, .. } = result;
+                    if let Some(request) = self.finish_batch(&mut schedule, result) {
+                        stalled_batches.push(request.map(move |outcome| (repairer, started_at, outcome)));
+                    }
+                }
+                Some((repairer, started_at, outcome)) = stalled_batches.next() => {
+                    schedule.queues.entry(repairer).or_default().stalled_count -= 1;
+                    if let BatchOutcome::Attempted(_) = outcome {
+                        schedule.selection.record_duration(repairer, started_at.elapsed());
+                    }
+                }
+                () = sleep_until(next_page_at), if batches.is_empty() || schedule.needs_more_blobs() => {
                     cursor = self.schedule_page(&mut schedule, cursor).await.unwrap_or_else(|refusal| {
                         tracing::debug!(%refusal, "cannot read the missing list");
                         None
@@ -107,7 +137,8 @@ impl Validator {
             while schedule.window.has_room(batches.len())
                 && let Some((repairer, blob_ids)) = schedule.take_batch()
             {
-                batches.push(self.request_batch(repairer, blob_ids));
+                let stall_duration = schedule.selection.compute_stall_duration();
+                batches.push(self.run_batch(repairer, blob_ids, stall_duration));
             }
         }
     }
@@ -119,6 +150,7 @@ impl Validator {
         cursor: Option<MissingBlob>,
     ) -> Result<Option<MissingBlob>, Refusal> {
         let thresholds = self.network.thresholds();
+        let is_restored = self.is_inventory_restored();
         if self.get_repair_backlog() == 0 {
             schedule.failures.clear();
             self.metrics
@@ -129,7 +161,7 @@ impl Validator {
             return Err(crate::validator::to_refusal(error));
         }
         self.admission.overload.pause_repair().await;
-        let page_length = PAGE_LENGTH.min(MEAN_QUEUE_LENGTH * thresholds.validator_count());
+        let page_length = PAGE_LENGTH.min(2 * MAX_BATCH_LENGTH * thresholds.validator_count());
         let page = self
             .run_on_store(JobClass::Read, move |store| {
                 store.list_missing(cursor.as_ref(), page_length)
@@ -153,7 +185,10 @@ impl Validator {
         }
         candidates.extend(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
 
-        let (now, latest_due) = (Instant::now(), self.environment.now() - UPLOAD_GRACE_PERIOD);
+        // Until the inventory is restored, a missing blob may be one that this validator signed for.
+        let extension = self.repair.write_lag.compute_grace_extension() * u32::from(is_restored);
+        let latest_due = self.environment.now() - (UPLOAD_GRACE_PERIOD + extension);
+        let now = Instant::now();
         candidates.retain(|(blob_id, timestamp)| {
             *timestamp <= latest_due
                 && !schedule.scheduled.contains(blob_id)
@@ -175,76 +210,129 @@ impl Validator {
         Ok(page.last().copied().filter(|_| page.len() == page_length))
     }
 
+    /// If the queues of all its repairers are full, the blob is left to the next sweep.
     fn enqueue_blob(&self, schedule: &mut Schedule, blob_id: BlobId) {
-        let failure_count = schedule
-            .failures
-            .get(&blob_id)
-            .map_or(0, |failure| failure.count);
-        let repairer = if self.limits.plain_repair {
-            self.index
+        let failure = schedule.failures.get(&blob_id);
+        let (repairers, max_length) = if self.limits.plain_repair {
+            (vec![self.index], 2 * PAGE_LENGTH)
         } else {
-            schedule.selection.select_repairer(blob_id, failure_count)
+            let mut candidates = list_candidates(&self.network, blob_id);
+            candidates.retain(|candidate| {
+                (schedule.queues.get(candidate)).is_none_or(|queue| queue.stalled_count == 0)
+            });
+            let failure_count = failure.map_or(0, |failure| failure.count);
+            let repairers = schedule
+                .selection
+                .order_candidates(candidates, failure_count);
+            (repairers, MAX_QUEUE_LENGTH)
         };
-        let queue = schedule.queues.entry(repairer).or_default();
-        let max_length = if self.limits.plain_repair {
-            usize::MAX
-        } else {
-            MAX_QUEUE_LENGTH
-        };
-        if queue.blob_ids.len() < max_length && schedule.scheduled.insert(blob_id) {
-            queue.blob_ids.push_back(blob_id);
+        for repairer in repairers {
+            let queue = schedule.queues.entry(repairer).or_default();
+            if queue.blob_ids.len() < max_length {
+                queue
+                    .blob_ids
+                    .extend(schedule.scheduled.insert(blob_id).then_some(blob_id));
+                return;
+            }
         }
     }
 
-    async fn request_batch(&self, repairer: ValidatorIndex, blob_ids: Vec<BlobId>) -> BatchResult {
+    async fn run_batch(
+        &self,
+        repairer: ValidatorIndex,
+        blob_ids: Vec<BlobId>,
+        stall_duration: Duration,
+    ) -> BatchResult<'_> {
         let started_at = Instant::now();
-        let request = Request::RepairBlobs {
-            blob_ids: List(blob_ids.clone()),
-        };
-        let outcomes = match self
-            .call_peer_within(BATCH_TIMEOUT, repairer, &request)
-            .await
-        {
-            Ok(Response::Repaired { attempted_count }) => {
-                let attempted = &blob_ids[..usize::from(attempted_count).clamp(1, blob_ids.len())];
-                let needs = self.find_needs(attempted).await.ok();
-                needs.map(|needs| needs.iter().map(Option::is_none).collect())
-            }
-            response => {
-                tracing::debug!(%repairer, ?response, "repair request failed");
-                None
-            }
+        let mut request = self.request_batch(repairer, blob_ids.clone()).boxed();
+        // This validator is the last resort, so nothing takes over from it.
+        let outcome = if repairer == self.index {
+            request.await
+        } else {
+            let outcome = timeout(stall_duration, &mut request).await;
+            outcome.unwrap_or(BatchOutcome::Stalled(request))
         };
         BatchResult {
             repairer,
             blob_ids,
-            outcomes,
-            duration: started_at.elapsed(),
+            outcome,
+            started_at,
         }
     }
 
-    fn finish_batch(&self, schedule: &mut Schedule, result: BatchResult) {
-        let BatchResult {
-            repairer,
-            blob_ids,
-            outcomes,
-            duration,
-        } = result;
-        let is_success = outcomes.as_ref().is_some_and(|outcomes| {
-            2 * outcomes.iter().filter(|is_restored| **is_restored).count() > outcomes.len()
-        });
-        schedule
-            .selection
-            .record_batch(repairer, is_success, duration);
-        if is_success {
-            schedule.window.record_batch(repairer, duration);
-        }
+    async fn request_batch(
+        &self,
+        repairer: ValidatorIndex,
+        blob_ids: Vec<BlobId>,
+    ) -> BatchOutcome<'_> {
+        let attempt = async {
+            let needs = self.find_needs(&blob_ids).await?;
+            let needed_indexes: Vec<_> = (0..needs.len())
+                .filter(|index| needs[*index].is_some())
+                .collect();
+            if needed_indexes.is_empty() {
+                return Ok(BatchOutcome::Unneeded);
+            }
+            let request = Request::RepairBlobs {
+                blob_ids: List(
+                    needed_indexes
+                        .iter()
+                        .map(|index| blob_ids[*index])
+                        .collect(),
+                ),
+            };
+            let response = self.call_peer_within(BATCH_TIMEOUT, repairer, &request);
+            let Response::Repaired { attempted_count } = response.await? else {
+                return Err(PeerError::UnexpectedResponse);
+            };
+            let first_remaining = needed_indexes.get(usize::from(attempted_count.max(1)));
+            let attempted = &blob_ids[..*first_remaining.unwrap_or(&blob_ids.len())];
+            let needs = self.find_needs(attempted).await?;
+            Ok(BatchOutcome::Attempted(
+                needs.iter().map(Option::is_none).collect(),
+            ))
+        };
+        attempt.await.unwrap_or_else(|error| {
+            tracing::debug!(%repairer, %error, "repair request failed");
+            BatchOutcome::Failed
+        })
+    }
+
+    /// Returns the request if it has stalled.
+    fn finish_batch<'a>(
+        &self,
+        schedule: &mut Schedule,
+        result: BatchResult<'a>,
+    ) -> Option<BoxFuture<'a, BatchOutcome<'a>>> {
+        let (repairer, duration) = (result.repairer, result.started_at.elapsed());
+        let (is_success, outcomes, stalled_request) = match result.outcome {
+            BatchOutcome::Unneeded => (true, vec![true; result.blob_ids.len()], None),
+            BatchOutcome::Attempted(outcomes) => {
+                let restored_count = outcomes.iter().filter(|is_restored| **is_restored).count();
+                let is_success = 2 * restored_count > outcomes.len();
+                if is_success {
+                    schedule.selection.record_success(repairer);
+                    schedule.selection.record_duration(repairer, duration);
+                    schedule.window.record_batch(repairer, duration);
+                }
+                (is_success, outcomes, None)
+            }
+            BatchOutcome::Failed => (false, Vec::new(), None),
+            BatchOutcome::Stalled(request) => {
+                self.metrics.stalled_repairs.inc();
+                schedule.window.record_stall();
+                // Counted against the blobs too, or repairers could take turns stalling them.
+                (false, vec![false; result.blob_ids.len()], Some(request))
+            }
+        };
         let queue = schedule.queues.entry(repairer).or_default();
         queue.batch_count -= 1;
+        queue.stalled_count += usize::from(stalled_request.is_some());
 
-        let (attempted, remaining) = blob_ids.split_at(outcomes.as_ref().map_or(0, Vec::len));
+        let (attempted, remaining) = result.blob_ids.split_at(outcomes.len());
         let mut reassigned: Vec<_> = remaining.to_vec();
         if !is_success {
+            schedule.selection.suspend_repairer(repairer);
             reassigned.extend(queue.blob_ids.drain(..));
         }
         for blob_id in reassigned {
@@ -254,7 +342,7 @@ impl Validator {
                 self.enqueue_blob(schedule, blob_id);
             }
         }
-        for (blob_id, is_restored) in attempted.iter().zip(outcomes.unwrap_or_default()) {
+        for (blob_id, is_restored) in attempted.iter().zip(outcomes) {
             schedule.scheduled.remove(blob_id);
             if is_restored {
                 schedule.failures.remove(blob_id);
@@ -262,6 +350,7 @@ impl Validator {
                 self.record_failure(schedule, *blob_id, repairer);
             }
         }
+        stalled_request
     }
 
     /// Backs the blob off, so that blobs that cannot be repaired do not starve the others.

@@ -3,31 +3,31 @@
 //! Rebuilding one fragment takes `k`, so a validator that did it alone would download `k` times
 //! what it lost. A repairer decodes a blob once, and sends each recovering validator its fragment.
 
+use super::deliveries::{Deliveries, Delivery};
 use super::recovery::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
+use super::repairer_selection::list_candidates;
 use crate::admission::{RateLimiter, wait_out};
 use crate::config::Limits;
 use crate::validator::Validator;
 use bytes::Bytes;
 use certda_client::FetchOutcome;
 use certda_core::{
-    BlobId, Codec, FRAGMENT_LIST_BYTES, Fragment, InvalidEncodingProof, List, Reconstruction,
-    Refusal, Request, Response, ValidatorIndex, Verified, VerifiedFragment,
+    BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
+    ValidatorIndex, Verified, VerifiedFragment,
 };
 use certda_net::JobClass;
+use certda_store::BlobStatus;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const BATCH_BYTES: usize = 5 << 20;
 /// A validator that asked within this time is offered every blob that is decoded here.
 const RECOVERING_DURATION: Duration = Duration::from_secs(10);
-/// How long a batch waits to hear from the validators that did not ask for it.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// A validator with more to repair declines, so that it downloads only what it lost.
 const MAX_OWN_BACKLOG: u64 = 256;
 /// In each period a requester may have this multiple of its fair share of the whole history decoded
@@ -36,15 +36,14 @@ const ALLOWANCE_PERIOD: Duration = Duration::from_secs(3600);
 const ALLOWANCE_SHARE_FACTOR: u64 = 4;
 /// Small, because every repairer grants it to every requester: a liar can spend it `n` times.
 const MIN_ALLOWANCE_BYTES: u64 = 64 << 20;
-/// What a blob costs at least, whether it is empty or does not exist.
+/// What a blob costs at least, whether it is empty or unavailable.
 const MIN_BLOB_COST_BYTES: u64 = 64 << 10;
 
 pub(super) struct Repairer {
     batches: Semaphore,
     rate: Mutex<RateLimiter>,
     requesters: Mutex<BTreeMap<ValidatorIndex, Requester>>,
-    in_progress: Mutex<BTreeSet<BlobId>>,
-    has_finished_batch: Notify,
+    pub deliveries: Deliveries,
 }
 
 struct Requester {
@@ -54,51 +53,16 @@ struct Requester {
     period_bytes: u64,
 }
 
-/// Keeps other batches off these blobs until it is dropped.
-struct BlobClaim<'a> {
-    repairer: &'a Repairer,
-    blob_ids: &'a [BlobId],
-}
-
-impl Drop for BlobClaim<'_> {
-    fn drop(&mut self) {
-        self.repairer
-            .in_progress
-            .lock()
-            .retain(|blob_id| !self.blob_ids.contains(blob_id));
-        self.repairer.has_finished_batch.notify_waiters();
-    }
-}
-
 impl Repairer {
     pub fn new(limits: &Limits) -> Self {
         Self {
             batches: Semaphore::new(CONCURRENT_BATCH_COUNT),
             rate: Mutex::new(RateLimiter::new(
                 limits.repair_bytes_per_second.as_u64(),
-                Duration::from_millis(250),
+                Duration::from_millis(50),
             )),
             requesters: Mutex::default(),
-            in_progress: Mutex::default(),
-            has_finished_batch: Notify::new(),
-        }
-    }
-
-    /// Waits until no other batch has any of `blob_ids`. By then most need no decoding.
-    async fn claim_blobs<'a>(&'a self, blob_ids: &'a [BlobId]) -> BlobClaim<'a> {
-        loop {
-            let finished = self.has_finished_batch.notified();
-            {
-                let mut in_progress = self.in_progress.lock();
-                if !blob_ids.iter().any(|blob_id| in_progress.contains(blob_id)) {
-                    in_progress.extend(blob_ids);
-                    return BlobClaim {
-                        repairer: self,
-                        blob_ids,
-                    };
-                }
-            }
-            finished.await;
+            deliveries: Deliveries::default(),
         }
     }
 
@@ -145,38 +109,56 @@ fn decode_for_recipients(
 
 impl Validator {
     pub(crate) async fn repair_blobs(
-        &self,
+        self: &Arc<Self>,
         requester: ValidatorIndex,
         mut blob_ids: Vec<BlobId>,
     ) -> Result<Response, Refusal> {
-        let repairer = &self.repair.repairer;
-        let _requester_permit = self.admit_requester(requester)?;
         blob_ids.truncate(MAX_BATCH_LENGTH);
-        let claim = repairer.claim_blobs(&blob_ids).await;
-        let is_needed = self
-            .ask_needs(requester, &blob_ids, 4 * OFFER_TIMEOUT)
-            .await
-            .ok_or(Refusal::Overloaded)?;
-        let needed_ids: Vec<_> = blob_ids
-            .iter()
-            .zip(is_needed)
-            .filter_map(|(blob_id, is_needed)| is_needed.then_some(*blob_id))
-            .collect();
-        let mut attempted_count = blob_ids.len();
-        if !needed_ids.is_empty() {
-            let (decoded_count, deliveries) = self.decode_and_send(requester, &needed_ids).await;
-            drop(claim);
-            futures::future::join_all(deliveries).await;
-            if let Some(first_remaining) = needed_ids.get(decoded_count) {
-                attempted_count = blob_ids
-                    .iter()
-                    .take_while(|blob_id| *blob_id != first_remaining)
-                    .count();
-            }
+        self.check_candidacy(requester, &blob_ids)?;
+        let _requester_permit = self.admit_requester(requester)?;
+        let deliveries = &self.repair.repairer.deliveries;
+        deliveries.wait_for_pending(requester, &blob_ids).await;
+        let mut needed_ids = blob_ids.clone();
+        if requester != self.index {
+            deliveries.remove_covered(requester, &mut needed_ids);
+            self.remove_unknown_blobs(&mut needed_ids).await?;
         }
+        let first_remaining = self.decode_and_send(requester, needed_ids).await;
+        deliveries.wait_for_pending(requester, &blob_ids).await;
+        let attempted = (blob_ids.iter()).take_while(|blob_id| Some(**blob_id) != first_remaining);
         Ok(Response::Repaired {
-            attempted_count: u16::try_from(attempted_count).unwrap_or(u16::MAX),
+            attempted_count: u16::try_from(attempted.count()).unwrap_or(u16::MAX),
         })
+    }
+
+    /// Keeps a peer from having one blob decoded by every validator.
+    fn check_candidacy(
+        &self,
+        requester: ValidatorIndex,
+        blob_ids: &[BlobId],
+    ) -> Result<(), Refusal> {
+        let is_foreign = |blob_id: &&BlobId| {
+            requester != self.index
+                && !list_candidates(&self.network, **blob_id).contains(&self.index)
+        };
+        blob_ids.iter().find(is_foreign).map_or(Ok(()), |blob_id| {
+            Err(Refusal::MalformedRequest {
+                cause: format!(
+                    "validator {} is not a repairer of blob {blob_id}",
+                    self.index
+                ),
+            })
+        })
+    }
+
+    /// Looking for a blob that does not exist takes a request to every validator, and a wait for the
+    /// silent ones. If it does exist, another repairer or the requester itself finds it.
+    async fn remove_unknown_blobs(&self, blob_ids: &mut Vec<BlobId>) -> Result<(), Refusal> {
+        if !blob_ids.is_empty() {
+            let mut statuses = self.read_blob_statuses(blob_ids.clone()).await?.into_iter();
+            blob_ids.retain(|_| statuses.next() != Some(BlobStatus::default()));
+        }
+        Ok(())
     }
 
     fn admit_requester(
@@ -219,55 +201,44 @@ impl Validator {
             .map_err(|_| Refusal::Overloaded)
     }
 
-    /// Sends the question now.
-    fn ask_needs(
-        &self,
-        peer: ValidatorIndex,
-        blob_ids: &[BlobId],
-        timeout: Duration,
-    ) -> impl Future<Output = Option<Vec<bool>>> + use<> {
-        let response = self.call_peer_within(
-            timeout,
-            peer,
-            &Request::GetNeeds {
-                blob_ids: List(blob_ids.to_vec()),
-            },
-        );
-        let blob_count = blob_ids.len();
-        async move {
-            match response.await {
-                Ok(Response::Needs(List(needs))) if needs.len() == blob_count => Some(needs),
-                _ => None,
-            }
-        }
-    }
-
-    /// Handles a prefix of `blob_ids`. Returns its length, and the requester's acknowledgements.
+    /// Handles a prefix of `blob_ids`, and returns the first blob after it.
     async fn decode_and_send(
-        &self,
+        self: &Arc<Self>,
         requester: ValidatorIndex,
-        blob_ids: &[BlobId],
-    ) -> (usize, Vec<impl Future<Output: Send> + use<>>) {
+        mut blob_ids: Vec<BlobId>,
+    ) -> Option<BlobId> {
         let repairer = &self.repair.repairer;
-        let permit = repairer.batches.acquire().await;
+        // Batches ahead of this one may have brought the requester its fragments.
+        let has_work = |blob_ids: &mut Vec<BlobId>| {
+            if requester != self.index {
+                repairer.deliveries.remove_covered(requester, blob_ids);
+            }
+            (!blob_ids.is_empty()).then_some(())
+        };
+        has_work(&mut blob_ids)?;
+        let _permit = repairer.batches.acquire().await;
+        has_work(&mut blob_ids)?;
         let delay = repairer.rate.lock().get_delay(Instant::now());
         wait_out(delay.max(self.admission.overload.compute_batch_pause())).await;
+        has_work(&mut blob_ids)?;
 
-        let mut recipients = repairer.list_recovering();
-        recipients.retain(|recipient| *recipient != requester);
-        let offers: Vec<_> = recipients
-            .iter()
-            .map(|recipient| self.ask_needs(*recipient, blob_ids, OFFER_TIMEOUT))
+        let mut recovering = repairer.list_recovering();
+        recovering.retain(|recipient| *recipient != requester);
+        recovering.push(requester);
+        let deliveries: Vec<_> = (recovering.iter())
+            .filter_map(|recipient| {
+                self.begin_delivery(*recipient, &blob_ids, *recipient == requester)
+            })
             .collect();
-        recipients.push(requester);
-        let outcomes = self
-            .reader
-            .fetch_fragments(blob_ids, BATCH_BYTES, &recipients)
+        let recipients: Vec<_> = deliveries.iter().map(Delivery::recipient).collect();
+        let outcomes = (self.reader)
+            .fetch_fragments(&blob_ids, BATCH_BYTES, &recovering)
             .await;
-        let attempted_count = outcomes.len();
-        let mut valid_blobs = Vec::new();
+        self.metrics.decoded_batches.inc();
+        let first_remaining = blob_ids.get(outcomes.len()).copied();
+        let mut fragment_lists = vec![Vec::new(); recipients.len()];
         let mut invalid_blobs = Vec::new();
-        for (blob_index, outcome) in outcomes.into_iter().enumerate() {
+        for (blob_id, outcome) in blob_ids.into_iter().zip(outcomes) {
             let mut size = 0;
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
@@ -277,7 +248,11 @@ impl Validator {
                     let (codec, recipients) = (self.network.codec(), recipients.clone());
                     let decode = move || decode_for_recipients(codec, fragments, &recipients);
                     match self.environment.run_job(JobClass::Background, decode).await {
-                        Some(Ok(fragments)) => valid_blobs.push((blob_index, fragments)),
+                        Some(Ok(fragments)) => {
+                            for (list, fragment) in fragment_lists.iter_mut().zip(fragments) {
+                                list.push((blob_id, fragment));
+                            }
+                        }
                         Some(Err(proof)) => invalid_blobs.push(Err(proof)),
                         None => {}
                     }
@@ -288,56 +263,15 @@ impl Validator {
             }
             repairer.charge_bytes(requester, size.max(MIN_BLOB_COST_BYTES));
         }
-
-        let select_fragments = |recipient_index: usize, needs: &[bool]| {
-            let needed = valid_blobs
-                .iter()
-                .filter(|(blob_index, _)| needs[*blob_index]);
-            create_store_requests(needed.map(|(_, fragments)| fragments[recipient_index].clone()))
-        };
-        let requests = select_fragments(recipients.len() - 1, &vec![true; blob_ids.len()]);
-        let deliveries = requests
-            .iter()
-            .map(|request| self.call_peer_within(DELIVERY_TIMEOUT, requester, request))
-            .collect();
+        for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
+            self.environment.spawn(delivery.send_fragments(fragments));
+        }
         for invalid_blob in invalid_blobs {
             match invalid_blob {
                 Ok(certificate) => self.forward_invalid_encoding(requester, certificate).await,
                 Err(proof) => self.certify_invalid_encoding(requester, proof).await,
             }
         }
-        drop(permit);
-        for (recipient_index, offer) in offers.into_iter().enumerate() {
-            for request in offer
-                .await
-                .map(|needs| select_fragments(recipient_index, &needs))
-                .unwrap_or_default()
-            {
-                self.transport.notify(recipients[recipient_index], &request);
-            }
-        }
-        (attempted_count, deliveries)
+        first_remaining
     }
-}
-
-fn create_store_requests(fragments: impl Iterator<Item = Fragment>) -> Vec<Request> {
-    let mut lists: Vec<(usize, Vec<Fragment>)> = Vec::new();
-    for fragment in fragments {
-        match lists
-            .last_mut()
-            .filter(|(byte_count, _)| *byte_count <= FRAGMENT_LIST_BYTES)
-        {
-            Some((byte_count, list)) => {
-                *byte_count += fragment.data.len();
-                list.push(fragment);
-            }
-            None => lists.push((fragment.data.len(), vec![fragment])),
-        }
-    }
-    lists
-        .into_iter()
-        .map(|(_, list)| Request::StoreFragments {
-            fragments: List(list),
-        })
-        .collect()
 }

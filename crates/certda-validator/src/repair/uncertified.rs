@@ -16,7 +16,7 @@ use certda_store::BlobStatus;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// While this many are expected, scans pause.
 const MAX_EXPECTED_COUNT: usize = 16_384;
@@ -25,6 +25,8 @@ const MAX_EXPECTED_COUNT: usize = 16_384;
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
 /// All holders list the same blob; one poll serves those that are scanned within this time.
 const POLL_RESULT_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a scan waits for the polls of others, which a peer can prolong with invented blobs.
+const POLL_ORDER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A peer's next periodic scan is put off by this much for each listed blob that few others claim.
 const FALSE_REPORT_PENALTY: Duration = Duration::from_millis(100);
 /// Blobs that could be neither repaired nor ruled out are found again by a scan from the start.
@@ -34,8 +36,10 @@ const MAX_RESCAN_DELAY: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 pub(crate) struct UncertifiedBlobs {
     state: Mutex<State>,
-    /// The blobs and timestamps that too few validators claimed. Held during a poll.
-    polled: tokio::sync::Mutex<BTreeMap<(BlobId, Timestamp), RecentPoll>>,
+    /// The blobs and timestamps that too few validators claimed.
+    polled: Mutex<BTreeMap<(BlobId, Timestamp), RecentPoll>>,
+    /// Held during a poll, whose results the next scan probably needs too.
+    poll_order: tokio::sync::Mutex<()>,
 }
 
 struct RecentPoll {
@@ -222,15 +226,16 @@ impl Validator {
             return Ok(findings);
         }
         let uncertified = &self.repair.uncertified;
-        let mut polled = uncertified.polled.lock().await;
+        let _turn = timeout(POLL_ORDER_TIMEOUT, uncertified.poll_order.lock()).await;
         // Validators may have voted after a poll that preceded the full comparison.
         let comparison_started_at = uncertified.state.lock().comparison_started_at;
-        polled.retain(|_, poll| {
+        uncertified.polled.lock().retain(|_, poll| {
             poll.ended_at.elapsed() < POLL_RESULT_LIFETIME
                 && Some(poll.ended_at) > comparison_started_at
         });
         let unknown_count = unknown.len();
         unknown.retain(|key| {
+            let polled = uncertified.polled.lock();
             let poll = polled.get(key);
             findings.has_undecided |= poll.is_some_and(|poll| poll.is_undecided);
             poll.is_none()
@@ -247,7 +252,7 @@ impl Validator {
                     ended_at: Instant::now(),
                     is_undecided: result.is_undecided,
                 };
-                polled.insert((blob_id, listed), poll);
+                uncertified.polled.lock().insert((blob_id, listed), poll);
                 findings.unclaimed_count += 1;
                 findings.has_undecided |= result.is_undecided;
             }

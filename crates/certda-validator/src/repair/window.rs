@@ -3,15 +3,15 @@
 //! A batch that takes much longer than its repairer's best has waited in a queue: at the repairer,
 //! at the holders, or here. Writes wait in the same queues, and a validator that cannot keep up
 //! misses the fragments that others' requests would have brought it, so that they are decoded
-//! again. The window therefore shrinks with each late batch and grows with each prompt one.
+//! again. The window therefore shrinks with each late batch and grows with each prompt one, by the
+//! same step, so that it follows the median and a slow minority of repairers cannot close it.
 
 use certda_core::ValidatorIndex;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const INITIAL_BATCH_COUNT: f64 = 8.0;
-const INCREASE: f64 = 0.5;
-const DECREASE_FACTOR: f64 = 0.95;
+const STEP: f64 = 0.5;
 /// A batch is late if it takes this much more than twice its repairer's best.
 const DELAY_MARGIN: Duration = Duration::from_millis(150);
 
@@ -41,12 +41,15 @@ impl Window {
         let is_late = duration > 2 * *best + DELAY_MARGIN;
         // The best drifts upward, because a later stretch of history may have larger blobs.
         *best = duration.min(*best + *best / 32);
-        let next_count = if is_late {
-            self.batch_count * DECREASE_FACTOR
-        } else {
-            self.batch_count + INCREASE
-        };
-        self.batch_count = next_count.clamp(1.0, self.max_batch_count);
+        self.resize_by(if is_late { -STEP } else { STEP });
+    }
+
+    pub fn record_stall(&mut self) {
+        self.resize_by(-STEP);
+    }
+
+    fn resize_by(&mut self, step: f64) {
+        self.batch_count = (self.batch_count + step).clamp(1.0, self.max_batch_count);
     }
 }
 
@@ -62,7 +65,18 @@ mod tests {
             window.record_batch(ValidatorIndex(1), Duration::from_millis(900));
         }
         assert!(window.has_room(99) && !window.has_room(100));
-        (0..60).for_each(|_| window.record_batch(ValidatorIndex(0), Duration::from_millis(900)));
+        (0..200).for_each(|_| window.record_batch(ValidatorIndex(0), Duration::from_millis(900)));
         assert!(window.has_room(0) && !window.has_room(5));
+    }
+
+    #[test]
+    fn a_late_third_of_the_batches_does_not_limit_the_window() {
+        let mut window = Window::new(100);
+        for _ in 0..100 {
+            for duration_ms in [10, 10, 900, 10, 10, 900] {
+                window.record_batch(ValidatorIndex(0), Duration::from_millis(duration_ms));
+            }
+        }
+        assert!(window.has_room(98));
     }
 }

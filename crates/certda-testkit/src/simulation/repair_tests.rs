@@ -1,0 +1,135 @@
+//! Repair in fixed scenarios. All durations are simulated, so they do not depend on the machine.
+
+use super::cluster::{Loss, supervise_validator};
+use super::process::Process;
+use super::random::Random;
+use super::scenario::Scenario;
+use super::world::World;
+use crate::validators::ValidatorBehavior;
+use certda_client::{MemoryLog, Writer};
+use certda_core::{Parameters, Thresholds, ValidatorIndex, ValidatorState, ValidatorStatus};
+use futures::future::join_all;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const VALIDATOR_COUNT: u16 = 13;
+/// With the validator under test, these are the `f` faulty ones.
+const FAULTY_PEERS: [u16; 3] = [3, 7, 11];
+const TARGET: ValidatorIndex = ValidatorIndex(0);
+const BLOB_COUNT: u64 = 200;
+/// What faulty peers may add to a recovery. One request's timeout is 5 s, and one batch's 20 s.
+const MAX_ADDED_DURATION: Duration = Duration::from_secs(4);
+
+async fn start_network(behavior: Option<ValidatorBehavior>) -> Arc<World> {
+    let random = Random::new(0);
+    let byzantine = (FAULTY_PEERS.into_iter())
+        .filter_map(|index| Some((ValidatorIndex(index), vec![behavior?])));
+    let scenario = Scenario {
+        thresholds: Thresholds::new(VALIDATOR_COUNT.into()).unwrap(),
+        parameters: Parameters {
+            max_blob_bytes: 64 << 10,
+            vote_window: Duration::from_secs(1),
+            clock_allowance: Duration::ZERO,
+            retention: None,
+        },
+        byzantine: byzantine.collect(),
+        is_over_budget: false,
+        fault_duration: Duration::ZERO,
+        max_latency_ms: 5,
+        max_commit_delay_ms: 2,
+        ..Scenario::draw(&random)
+    };
+    let world = World::from_scenario(scenario, random);
+    for index in world.scenario.thresholds.validator_indexes() {
+        tokio::spawn(supervise_validator(world.clone(), index));
+    }
+    sleep(Duration::from_secs(20)).await;
+    world
+}
+
+async fn post_blobs(world: &Arc<World>, count: u64, reachable: Option<BTreeSet<ValidatorIndex>>) {
+    let process = Process::start(world, world.add_host());
+    let (key, grant) = world.admit_app("honest");
+    let client = world.create_client(&process, reachable);
+    let writer = &Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    let posts = (0..count).map(|index| async move {
+        sleep(Duration::from_millis(20 * index)).await;
+        let blob = index.to_le_bytes().to_vec();
+        writer.post_blob(blob.into()).await.unwrap();
+    });
+    join_all(posts).await;
+    writer.flush().await;
+}
+
+fn get_status(world: &World) -> Option<ValidatorStatus> {
+    world.cluster.lock().get_node(TARGET).get_status()
+}
+
+/// The time from the wipe of `TARGET` until it is ready.
+async fn measure_recovery(behavior: Option<ValidatorBehavior>, is_partitioned: bool) -> Duration {
+    let world = start_network(behavior).await;
+    post_blobs(&world, BLOB_COUNT, None).await;
+    sleep(Duration::from_secs(10)).await;
+    if is_partitioned {
+        let hosts: Vec<_> = (0..world.count_hosts()).collect();
+        let peers = FAULTY_PEERS.map(usize::from);
+        world.block_links(&peers, &hosts, Duration::from_secs(3600));
+    }
+    {
+        let mut cluster = world.cluster.lock();
+        cluster.reserve_loss(TARGET, Loss::Detected, 1);
+        let node = cluster.get_node(TARGET);
+        node.stop_for(Duration::ZERO);
+        node.disk.wipe();
+    }
+    let wiped_at = Instant::now();
+    let is_ready =
+        || get_status(&world).is_some_and(|status| status.state == ValidatorState::Ready);
+    assert!(world.wait_until(Duration::from_secs(200), is_ready).await);
+    assert_eq!(
+        get_status(&world).unwrap().repaired_fragment_count,
+        BLOB_COUNT
+    );
+    world.cluster.lock().stop_all();
+    assert_eq!(world.take_results().0, None);
+    wiped_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn faulty_peers_add_little_to_a_recovery() {
+    use ValidatorBehavior::{FalseInventories, LyingRepairer, RepairFlood, Silent, Slow};
+    let baseline = measure_recovery(None, false).await;
+    let mut durations = vec![("partitioned".to_owned(), measure_recovery(None, true).await)];
+    for behavior in [FalseInventories, LyingRepairer, RepairFlood, Silent, Slow] {
+        durations.push((
+            behavior.to_string(),
+            measure_recovery(Some(behavior), false).await,
+        ));
+    }
+    println!("without faults {baseline:?}, with faults {durations:?}");
+    assert!((durations.iter()).all(|(_, duration)| *duration <= baseline + MAX_ADDED_DURATION));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_stays_ready_while_it_repairs_writes_that_it_missed() {
+    let world = start_network(None).await;
+    post_blobs(
+        &world,
+        20,
+        Some((1..VALIDATOR_COUNT).map(ValidatorIndex).collect()),
+    )
+    .await;
+    let has_repaired_all = || {
+        let status = get_status(&world).unwrap();
+        assert_eq!(status.state, ValidatorState::Ready);
+        status.repaired_fragment_count == 20
+    };
+    assert!(
+        world
+            .wait_until(Duration::from_secs(60), has_repaired_all)
+            .await
+    );
+    world.cluster.lock().stop_all();
+}

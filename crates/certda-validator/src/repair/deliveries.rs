@@ -1,0 +1,158 @@
+//! Offers decoded fragments to the recovering validators, and sends those that they need.
+//!
+//! Each recipient has its own task and its own record, so one that answers slowly or never delays
+//! only its own requests.
+
+use crate::peers::PeerError;
+use crate::validator::Validator;
+use certda_core::{BlobId, FRAGMENT_LIST_BYTES, Fragment, List, Request, Response, ValidatorIndex};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A recipient with this many unfinished deliveries gets only those that it requested.
+const MAX_PENDING_COUNT: usize = 8;
+/// A request for a blob that was delivered within this time crossed the delivery, or is a flood.
+const DELIVERY_MEMORY: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Deliveries {
+    recipients: Mutex<BTreeMap<ValidatorIndex, Recipient>>,
+}
+
+#[derive(Default)]
+struct Recipient {
+    /// The blobs of each unfinished delivery.
+    pending: Vec<Vec<BlobId>>,
+    delivered_at: BTreeMap<BlobId, Instant>,
+    has_finished: Arc<Notify>,
+}
+
+impl Recipient {
+    fn is_pending(&self, blob_id: &BlobId) -> bool {
+        self.pending
+            .iter()
+            .any(|blob_ids| blob_ids.contains(blob_id))
+    }
+}
+
+impl Deliveries {
+    /// Removes the blobs that `recipient` is being offered, or has just stored.
+    pub fn remove_covered(&self, recipient: ValidatorIndex, blob_ids: &mut Vec<BlobId>) {
+        if let Some(state) = self.recipients.lock().get(&recipient) {
+            blob_ids.retain(|blob_id| {
+                let delivered_at = state.delivered_at.get(blob_id);
+                !state.is_pending(blob_id)
+                    && delivered_at.is_none_or(|instant| instant.elapsed() >= DELIVERY_MEMORY)
+            });
+        }
+    }
+
+    pub async fn wait_for_pending(&self, recipient: ValidatorIndex, blob_ids: &[BlobId]) {
+        let find_pending = || {
+            let recipients = self.recipients.lock();
+            let state = recipients.get(&recipient)?;
+            let is_pending = blob_ids.iter().any(|blob_id| state.is_pending(blob_id));
+            is_pending.then(|| state.has_finished.clone().notified_owned())
+        };
+        while let Some(finished) = find_pending() {
+            finished.await;
+        }
+    }
+}
+
+/// Pending until it is dropped.
+pub(super) struct Delivery {
+    validator: Arc<Validator>,
+    recipient: ValidatorIndex,
+    blob_ids: Vec<BlobId>,
+    needs: BoxFuture<'static, Result<Response, PeerError>>,
+    delivered_ids: Vec<BlobId>,
+}
+
+impl Validator {
+    /// Asks `recipient` now which of `blob_ids` it needs, so that it answers during the decoding.
+    pub(super) fn begin_delivery(
+        self: &Arc<Self>,
+        recipient: ValidatorIndex,
+        blob_ids: &[BlobId],
+        is_requested: bool,
+    ) -> Option<Delivery> {
+        {
+            let mut recipients = self.repair.repairer.deliveries.recipients.lock();
+            let pending = &mut recipients.entry(recipient).or_default().pending;
+            if !is_requested && pending.len() >= MAX_PENDING_COUNT {
+                return None;
+            }
+            pending.push(blob_ids.to_vec());
+        }
+        let request = Request::GetNeeds {
+            blob_ids: List(blob_ids.to_vec()),
+        };
+        Some(Delivery {
+            validator: self.clone(),
+            recipient,
+            blob_ids: blob_ids.to_vec(),
+            needs: self
+                .call_peer_within(OFFER_TIMEOUT, recipient, &request)
+                .boxed(),
+            delivered_ids: Vec::new(),
+        })
+    }
+}
+
+impl Delivery {
+    pub fn recipient(&self) -> ValidatorIndex {
+        self.recipient
+    }
+
+    /// The recipient asks again for what this fails to deliver.
+    pub async fn send_fragments(mut self, mut fragments: Vec<(BlobId, Fragment)>) {
+        let Ok(Response::Needs(List(needs))) = (&mut self.needs).await else {
+            return;
+        };
+        fragments.retain(|(blob_id, _)| {
+            (self.blob_ids.iter().zip(&needs)).any(|offer| offer == (blob_id, &true))
+        });
+        while !fragments.is_empty() {
+            let mut byte_count = 0;
+            let fitting = fragments.iter().take_while(|(_, fragment)| {
+                byte_count += fragment.data.len();
+                byte_count - fragment.data.len() <= FRAGMENT_LIST_BYTES
+            });
+            let (blob_ids, list): (Vec<_>, _) = fragments.drain(..fitting.count()).unzip();
+            let request = Request::StoreFragments {
+                fragments: List(list),
+            };
+            let response =
+                (self.validator).call_peer_within(DELIVERY_TIMEOUT, self.recipient, &request);
+            if response.await.is_err() {
+                return;
+            }
+            self.delivered_ids.extend(blob_ids);
+        }
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        let mut recipients = self.validator.repair.repairer.deliveries.recipients.lock();
+        let (state, now) = (
+            recipients.entry(self.recipient).or_default(),
+            Instant::now(),
+        );
+        if let Some(index) = state.pending.iter().position(|ids| *ids == self.blob_ids) {
+            state.pending.swap_remove(index);
+        }
+        (state.delivered_at).retain(|_, instant| now - *instant < DELIVERY_MEMORY);
+        (state.delivered_at).extend(self.delivered_ids.iter().map(|blob_id| (*blob_id, now)));
+        state.has_finished.notify_waiters();
+    }
+}

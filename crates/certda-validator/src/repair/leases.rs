@@ -1,0 +1,60 @@
+//! Keeps concurrent turns of a comparison from downloading and verifying the same certificates.
+//!
+//! A lease covers single keys, so a peer that invents keys holds up nothing. It is advisory: a turn
+//! respects others' leases for a bounded time, so peers that take them in turn gain nothing either.
+
+use certda_core::CertificateKey;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The time that a peer has to deliver the certificates.
+const DOWNLOAD_DURATION: Duration = Duration::from_secs(1);
+/// The time that this validator then has to verify and store them.
+const IMPORT_DURATION: Duration = Duration::from_secs(10);
+
+/// When the lease on each key ends.
+#[derive(Default)]
+pub(super) struct KeyLeases(Mutex<BTreeMap<CertificateKey, Instant>>);
+
+/// Ends when it is dropped, at the latest.
+pub(super) struct Lease<'a> {
+    leases: &'a KeyLeases,
+    pub keys: Vec<CertificateKey>,
+    end: Instant,
+}
+
+impl KeyLeases {
+    /// Moves the keys without a lease, or all with `is_forced`, from `keys` into a new lease.
+    pub fn acquire_lease(&self, keys: &mut Vec<CertificateKey>, is_forced: bool) -> Lease<'_> {
+        let (mut ends, now) = (self.0.lock(), Instant::now());
+        let is_free = |key: &mut _| is_forced || ends.get(key).is_none_or(|end| *end <= now);
+        let lease = Lease {
+            leases: self,
+            keys: keys.extract_if(.., is_free).collect(),
+            end: now + DOWNLOAD_DURATION,
+        };
+        ends.extend(lease.keys.iter().map(|key| (*key, lease.end)));
+        lease
+    }
+}
+
+impl Lease<'_> {
+    pub fn extend_for_import(&mut self) {
+        self.end = Instant::now() + IMPORT_DURATION;
+        (self.leases.0.lock()).extend(self.keys.iter().map(|key| (*key, self.end)));
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        let mut ends = self.leases.0.lock();
+        for key in &self.keys {
+            // Another end means that another turn has taken the key over.
+            if ends.get(key) == Some(&self.end) {
+                ends.remove(key);
+            }
+        }
+    }
+}
