@@ -22,8 +22,16 @@ const MAX_DEFERRED_COUNT: usize = 16 * MAX_LIST_LENGTH;
 /// After this wait a turn fetches the keys regardless of leases.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An import this long is part of a history, and the next one follows within the interval.
+const MIN_HISTORY_IMPORT_LENGTH: usize = MAX_LIST_LENGTH / 2;
+const MAX_HISTORY_IMPORT_INTERVAL: Duration = Duration::from_millis(1500);
 
 impl Validator {
+    pub(super) fn is_importing_history(&self) -> bool {
+        let imported_at = *self.repair.history_imported_at.lock();
+        imported_at.is_some_and(|instant| instant.elapsed() < MAX_HISTORY_IMPORT_INTERVAL)
+    }
+
     /// Returns whether it reached the end, rather than leaving buckets to a later turn.
     pub(super) async fn fetch_missing_certificates(
         &self,
@@ -188,6 +196,9 @@ impl Validator {
         self.import_certificates(JobClass::Background, missing.collect())
             .await?;
         drop(permit);
+        if missing_keys.len() >= MIN_HISTORY_IMPORT_LENGTH {
+            *self.repair.history_imported_at.lock() = Some(Instant::now());
+        }
         self.log.write(&[]).await?;
         self.metrics
             .repaired_certificates

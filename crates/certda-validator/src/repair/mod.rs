@@ -25,6 +25,7 @@ use leases::KeyLeases;
 use parking_lot::Mutex;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use uncertified::UncertifiedBlobs;
 use write_lag::WriteLag;
 
@@ -38,6 +39,7 @@ pub(crate) struct Repair {
     restored_comparison: Mutex<Option<Comparison>>,
     leases: KeyLeases,
     imports: Semaphore,
+    history_imported_at: Mutex<Option<Instant>>,
     pub uncertified: UncertifiedBlobs,
     repairer: Repairer,
     pub write_lag: WriteLag,
@@ -50,6 +52,7 @@ impl Repair {
             restored_comparison: Mutex::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
+            history_imported_at: Mutex::default(),
             uncertified: UncertifiedBlobs::default(),
             repairer: Repairer::new(limits),
             write_lag: WriteLag::default(),

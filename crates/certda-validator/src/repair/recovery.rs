@@ -9,7 +9,7 @@ use super::window::Window;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
-use certda_net::JobClass;
+use certda_net::{CallError, JobClass};
 use certda_store::MissingBlob;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,6 +27,9 @@ pub(super) const MAX_BATCH_LENGTH: usize = 8;
 pub(super) const MAX_BATCHES_PER_REPAIRER: usize = 2;
 /// A blob whose repairer has this many waiting goes to its next candidate.
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH;
+/// With this many peers recovering, a validator fetches the certificates before most fragments. A
+/// decoded blob serves only those that have its certificate, and is decoded again for the others.
+const MIN_SHARING_PEER_COUNT: usize = 4;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FAILURE_COUNT: usize = 65_536;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
@@ -40,6 +43,8 @@ struct RepairerQueue {
     batch_count: usize,
     /// A repairer gets no blobs while it has a stalled batch.
     stalled_count: usize,
+    /// It refused its latest batch because it lacks fragments itself.
+    is_recovering: bool,
 }
 
 struct Failure {
@@ -68,6 +73,11 @@ impl Schedule {
         Some((*repairer, queue.blob_ids.drain(..length).collect()))
     }
 
+    fn has_recovering_peers(&self) -> bool {
+        let recovering = self.queues.values().filter(|queue| queue.is_recovering);
+        recovering.count() >= MIN_SHARING_PEER_COUNT
+    }
+
     /// Whether the sweep should go on: at most half of the queues in use hold a whole batch. Their
     /// total length would let a few slow repairers stop the sweep for all others.
     fn needs_more_blobs(&self) -> bool {
@@ -92,7 +102,7 @@ enum BatchOutcome<'a> {
     Unneeded,
     /// Whether each blob of the attempted prefix is restored.
     Attempted(Vec<bool>),
-    Failed,
+    Failed(PeerError),
     /// Holds the request, which is still in progress.
     Stalled(BoxFuture<'a, BatchOutcome<'a>>),
 }
@@ -134,7 +144,9 @@ impl Validator {
                     next_page_at = Instant::now() + cursor.map_or(SWEEP_INTERVAL, |_| Duration::ZERO);
                 }
             }
+            let is_deferring = self.is_importing_history() && schedule.has_recovering_peers();
             while schedule.window.has_room(batches.len())
+                && (batches.is_empty() || !is_deferring)
                 && let Some((repairer, blob_ids)) = schedule.take_batch()
             {
                 let stall_duration = schedule.selection.compute_stall_duration();
@@ -294,7 +306,7 @@ impl Validator {
         };
         attempt.await.unwrap_or_else(|error| {
             tracing::debug!(%repairer, %error, "repair request failed");
-            BatchOutcome::Failed
+            BatchOutcome::Failed(error)
         })
     }
 
@@ -305,6 +317,10 @@ impl Validator {
         result: BatchResult<'a>,
     ) -> Option<BoxFuture<'a, BatchOutcome<'a>>> {
         let (repairer, duration) = (result.repairer, result.started_at.elapsed());
+        let is_recovering = matches!(
+            result.outcome,
+            BatchOutcome::Failed(PeerError::Call(CallError::Refused(Refusal::CatchingUp)))
+        );
         let (is_success, outcomes, stalled_request) = match result.outcome {
             BatchOutcome::Unneeded => (true, vec![true; result.blob_ids.len()], None),
             BatchOutcome::Attempted(outcomes) => {
@@ -317,7 +333,7 @@ impl Validator {
                 }
                 (is_success, outcomes, None)
             }
-            BatchOutcome::Failed => (false, Vec::new(), None),
+            BatchOutcome::Failed(_) => (false, Vec::new(), None),
             BatchOutcome::Stalled(request) => {
                 self.metrics.stalled_repairs.inc();
                 schedule.window.record_stall();
@@ -327,6 +343,7 @@ impl Validator {
         };
         let queue = schedule.queues.entry(repairer).or_default();
         queue.batch_count -= 1;
+        queue.is_recovering = is_recovering;
         queue.stalled_count += usize::from(stalled_request.is_some());
 
         let (attempted, remaining) = result.blob_ids.split_at(outcomes.len());
