@@ -1,6 +1,6 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
-use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames};
+use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames, wait_out};
 use crate::validator::Validator;
 use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
@@ -237,6 +237,9 @@ impl ValidatorSession {
                 let is_bulk = matches!(request, Request::GetFragments { .. });
                 let read = |list_bytes| self.dispatch_read(request.clone(), list_bytes);
                 let admission = &validator.admission;
+                if is_bulk && peer.is_some() {
+                    wait_out(admission.overload.compute_read_pause()).await;
+                }
                 admission
                     .run_read(peer, &self.connection, is_bulk, reservation, read)
                     .await

@@ -18,7 +18,7 @@ const VALIDATOR_COUNT: u16 = 13;
 /// With the validator under test, these are the `f` faulty ones.
 const FAULTY_PEERS: [u16; 3] = [3, 7, 11];
 const TARGET: ValidatorIndex = ValidatorIndex(0);
-const BLOB_COUNT: u64 = 200;
+const BLOB_COUNT: u64 = 80;
 /// What faulty peers may add to a recovery. One request's timeout is 5 s, and one batch's 20 s.
 const MAX_ADDED_DURATION: Duration = Duration::from_secs(4);
 

@@ -39,8 +39,10 @@ const WRITE_MEMORY: Duration = Duration::from_secs(2);
 /// Repair waits at most this long for an overload to end, so that it never starves.
 const MAX_REPAIR_PAUSE: Duration = Duration::from_secs(5);
 /// While signing and syncing take longer than this, a repairer pauses between batches.
-const SLOW_VOTE_DELAY: Duration = Duration::from_millis(15);
-const BATCH_PAUSE_FACTOR: u32 = 25;
+const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
+const BATCH_PAUSE_FACTOR: u32 = 50;
+/// A repairer's read waits this fraction of the batch pause.
+const READ_PAUSE_DIVISOR: u32 = 4;
 /// Also how long a vote's delay counts, so that an idle validator repairs at full speed.
 const MAX_BATCH_PAUSE: Duration = Duration::from_secs(1);
 
@@ -156,6 +158,12 @@ impl OverloadControl {
             average.saturating_sub(SLOW_VOTE_DELAY)
         });
         MAX_BATCH_PAUSE.min(BATCH_PAUSE_FACTOR * excess)
+    }
+
+    /// How long a repairer's read waits here. Repairers then turn to holders whose votes are
+    /// prompt, and slow down if there are none.
+    pub fn compute_read_pause(&self) -> Duration {
+        self.compute_batch_pause() / READ_PAUSE_DIVISOR
     }
 
     /// Lets writes go first during an overload.

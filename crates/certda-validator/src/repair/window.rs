@@ -65,7 +65,12 @@ mod tests {
             window.record_batch(ValidatorIndex(1), Duration::from_millis(900));
         }
         assert!(window.has_room(99) && !window.has_room(100));
-        (0..200).for_each(|_| window.record_batch(ValidatorIndex(0), Duration::from_millis(900)));
+        (2..4).for_each(|index| {
+            window.record_batch(ValidatorIndex(index), Duration::from_millis(10))
+        });
+        for index in [2, 3].repeat(100) {
+            window.record_batch(ValidatorIndex(index), Duration::from_millis(900));
+        }
         assert!(window.has_room(0) && !window.has_room(5));
     }
 
