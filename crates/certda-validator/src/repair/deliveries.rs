@@ -137,6 +137,7 @@ impl Delivery {
                 return;
             }
             self.delivered_ids.extend(blob_ids);
+            (self.validator.repair.repairer).record_delivery(self.recipient);
         }
     }
 }

@@ -26,8 +26,9 @@ use tokio::time::Instant;
 
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const BATCH_BYTES: usize = 5 << 20;
-/// A validator that asked within this time is offered every blob that is decoded here.
-const RECOVERING_DURATION: Duration = Duration::from_secs(10);
+/// A validator that asked for fragments or accepted some within this time is offered every blob that
+/// is decoded here. One that others' requests keep supplied has no reason to ask.
+const RECOVERING_DURATION: Duration = Duration::from_secs(30);
 /// A validator with more to repair declines, so that it downloads only what it lost.
 const MAX_OWN_BACKLOG: u64 = 256;
 /// In each period a requester may have this multiple of its fair share of the whole history decoded
@@ -48,7 +49,7 @@ pub(super) struct Repairer {
 
 struct Requester {
     batches: Arc<Semaphore>,
-    last_request_at: Instant,
+    last_active_at: Instant,
     period_started_at: Instant,
     period_bytes: u64,
 }
@@ -70,8 +71,14 @@ impl Repairer {
         let requesters = self.requesters.lock();
         let recent = requesters
             .iter()
-            .filter(|(_, requester)| requester.last_request_at.elapsed() < RECOVERING_DURATION);
+            .filter(|(_, requester)| requester.last_active_at.elapsed() < RECOVERING_DURATION);
         recent.map(|(index, _)| *index).collect()
+    }
+
+    pub fn record_delivery(&self, recipient: ValidatorIndex) {
+        if let Some(requester) = self.requesters.lock().get_mut(&recipient) {
+            requester.last_active_at = Instant::now();
+        }
     }
 
     fn charge_bytes(&self, requester: ValidatorIndex, byte_count: u64) {
@@ -183,7 +190,7 @@ impl Validator {
         let (mut requesters, now) = (self.repair.repairer.requesters.lock(), Instant::now());
         let requester = requesters.entry(index).or_insert_with(|| Requester {
             batches: Arc::new(Semaphore::new(MAX_BATCHES_PER_REPAIRER)),
-            last_request_at: now,
+            last_active_at: now,
             period_started_at: now,
             period_bytes: 0,
         });
@@ -193,7 +200,7 @@ impl Validator {
         if !is_own && requester.period_bytes > allowance {
             return Err(Refusal::Overloaded);
         }
-        requester.last_request_at = now;
+        requester.last_active_at = now;
         requester
             .batches
             .clone()
