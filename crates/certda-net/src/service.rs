@@ -39,7 +39,7 @@ pub trait Session: Send + Sync + 'static {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
 
-    /// Whether an app or a validator has proved its key. Only other connections make room for new ones.
+    /// Whether an app or a validator has proved its key. Only other connections are evicted for new ones.
     fn is_authenticated(&self) -> bool;
 
     /// Called whenever the connection has been polled. Ready if it must close to free its buffers.

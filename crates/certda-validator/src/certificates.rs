@@ -4,7 +4,7 @@
 //! a background batch. One that a request is waiting for joins an urgent batch, which starts as
 //! soon as `batch_pacing` allows. Nothing unverified is stored, served or used for a vote (S6).
 
-use crate::admission::{AppAccount, wait_out};
+use crate::admission::AppAccount;
 use crate::batch_pacing::BatchPacing;
 use crate::submission_queue::{Submission, SubmissionQueue};
 use crate::validator::Validator;
@@ -12,7 +12,7 @@ use certda_core::{
     AppId, BatchItem, Certificate, CertificateError, CertificateKey, Record, Refusal, StateHeader,
     Verified, verify_all_certificates, verify_certificates,
 };
-use certda_net::JobClass;
+use certda_net::{JobClass, sleep_unless_zero};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +65,7 @@ impl Validator {
         certificate: Certificate,
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
-        account.remember_submitted_state(&certificate);
+        account.record_submitted_state(&certificate);
         let age_ms = (self.environment.now().0).saturating_sub(certificate.timestamp.0);
         (self.repair.write_lag).record_submission(Duration::from_millis(age_ms));
         (self.certificates.submitted).push_certificate(account, certificate)
@@ -108,7 +108,7 @@ impl Validator {
     }
 
     /// Makes the predecessor of `header` the app's head, if it is not yet and the app has sent it.
-    pub(crate) async fn learn_predecessor(
+    pub(crate) async fn import_predecessor(
         &self,
         account: &AppAccount,
         header: &StateHeader,
@@ -204,7 +204,7 @@ impl Validator {
                 .await;
             let duration = started_at.elapsed();
             let interval = (self.certificates.pacing.lock()).compute_interval(app_ids, duration);
-            wait_out(interval.saturating_sub(duration)).await;
+            sleep_unless_zero(interval.saturating_sub(duration)).await;
         }
     }
 

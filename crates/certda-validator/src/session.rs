@@ -1,12 +1,12 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
-use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames, wait_out};
+use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames};
 use crate::validator::Validator;
 use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
     ValidatorIndex,
 };
-use certda_net::{ClientProgress, Permit, Service, Session};
+use certda_net::{ClientProgress, Permit, Service, Session, sleep_unless_zero};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -238,7 +238,7 @@ impl ValidatorSession {
                 let read = |list_bytes| self.dispatch_read(request.clone(), list_bytes);
                 let admission = &validator.admission;
                 if is_bulk && peer.is_some() {
-                    wait_out(admission.overload.compute_read_pause()).await;
+                    sleep_unless_zero(admission.overload.compute_read_pause()).await;
                 }
                 admission
                     .run_read(peer, &self.connection, is_bulk, reservation, read)

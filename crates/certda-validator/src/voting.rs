@@ -58,7 +58,7 @@ impl Validator {
             predecessor,
         } = body
         {
-            self.learn_predecessor(account, &signed_header.header, predecessor)
+            self.import_predecessor(account, &signed_header.header, predecessor)
                 .await?;
         }
         let position =
@@ -87,7 +87,7 @@ impl Validator {
         let message = VoteMessage::new(self.network.id(), subject, timestamp);
         let vote = message.sign(&self.keys.vote_key);
         if let Some(account) = account {
-            account.remember_message(*subject, timestamp, message);
+            account.cache_message(*subject, timestamp, message);
         }
         synced.await?;
         let delay = started_at

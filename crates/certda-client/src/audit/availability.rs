@@ -161,7 +161,7 @@ impl Auditor {
             };
             let (latency, fragment_bytes) = (sent_at.elapsed(), count_fragment_bytes(&answers));
             let results = self.classify_answers(validator, blob_ids, answers).await;
-            // Invalid bytes earn no time, or a liar could take one timeout for each blob.
+            // Invalid bytes earn no time, or a faulty validator could take one timeout for each blob.
             let is_progress = is_full_response(fragment_bytes) && results.iter().all(Result::is_ok);
             remaining_time = match is_progress {
                 true => response_timeout,

@@ -37,7 +37,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             tokio::time::sleep(STALL_DURATION * u32::from(adversary.select_variant(2))).await;
         }
         (Request::ListUncertified { after_position }, Response::Uncertified { blobs, .. }) => {
-            // The ids depend on the position alone, so all liars vouch for the same blobs.
+            // The ids depend on the position alone, so all faulty validators claim the same blobs.
             let create_blob = |offset| {
                 let position = after_position.saturating_add(offset);
                 UncertifiedBlob {

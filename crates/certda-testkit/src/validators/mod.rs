@@ -98,7 +98,7 @@ impl ByzantineValidator {
         self.generate_seed()[0] % count
     }
 
-    fn remember_blob(&self, blob_id: BlobId) {
+    fn record_blob(&self, blob_id: BlobId) {
         let mut blob_ids = self.recent_blob_ids.lock();
         blob_ids.truncate(RECENT_BLOB_COUNT - 1);
         blob_ids.push_front(blob_id);
@@ -166,7 +166,7 @@ impl Session for ByzantineSession {
     ) -> BoxFuture<'static, Response> {
         let (adversary, session) = (self.adversary.clone(), self.honest_session.clone());
         if let Request::Propose(proposal) = &request {
-            adversary.remember_blob(proposal.body.subject().blob_id());
+            adversary.record_blob(proposal.body.subject().blob_id());
         }
         let behavior = *adversary.behavior.borrow();
         // A true status lets a test observe the process, and no protocol rule depends on it.

@@ -1,11 +1,12 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
-use super::{ByteBudget, PROTECTED_CONNECTION_COUNT, RateLimiter};
+use super::{ByteBudget, PROTECTED_CONNECTION_COUNT};
 use crate::batch_pacing::ProposalTiming;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, SignatureHint, Subject, Timestamp,
     VoteMessage, to_milliseconds,
 };
+use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ const INVALID_CERTIFICATE_COST: u64 = 20;
 const WASTED_REQUESTS_PER_SECOND: u64 = 100;
 const WASTED_BYTES_PER_REQUEST: usize = 32 << 10;
 /// Enough for the votes whose certificates are on their way.
-const REMEMBERED_MESSAGE_COUNT: usize = 8;
+const CACHED_MESSAGE_COUNT: usize = 8;
 
 pub(crate) struct AppAccount {
     pub app_id: AppId,
@@ -177,9 +178,9 @@ impl AppAccount {
         self.state.lock().wasted_requests.get_delay(Instant::now())
     }
 
-    pub fn remember_message(&self, subject: Subject, timestamp: Timestamp, message: VoteMessage) {
+    pub fn cache_message(&self, subject: Subject, timestamp: Timestamp, message: VoteMessage) {
         let messages = &mut self.state.lock().messages;
-        if messages.len() == REMEMBERED_MESSAGE_COUNT {
+        if messages.len() == CACHED_MESSAGE_COUNT {
             messages.pop_front();
         }
         messages.push_back(RecentVote {
@@ -213,7 +214,7 @@ impl AppAccount {
         }
     }
 
-    pub fn remember_submitted_state(&self, certificate: &Certificate) {
+    pub fn record_submitted_state(&self, certificate: &Certificate) {
         if certificate.subject.state_header().is_some() {
             self.state.lock().submitted_state = Some(certificate.clone());
         }

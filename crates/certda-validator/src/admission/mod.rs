@@ -10,14 +10,12 @@ mod budget;
 mod buffer_pool;
 mod connection;
 mod overload;
-mod rate_limiter;
 mod read_lanes;
 
 pub(crate) use account::AppAccount;
 pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
-pub(crate) use rate_limiter::{RateLimiter, wait_out};
 
 use crate::config::Limits;
 use budget::{ByteBudget, acquire_permits};
@@ -26,6 +24,7 @@ use certda_core::{
     AppGrant, AppId, FRAGMENT_LIST_BYTES, MAX_METADATA_BYTES, Network, Quota, Refusal,
     ValidatorIndex, compute_max_response_bytes,
 };
+use certda_net::{RateLimiter, sleep_unless_zero};
 use overload::OverloadControl;
 use parking_lot::Mutex;
 use read_lanes::{ClientLanes, Lane, PeerResponses, Rates};
@@ -198,7 +197,7 @@ impl Admission {
         reservation: &Reservation,
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_app_frame_bytes)?;
-        wait_out(payer.get_frame_delay()).await;
+        sleep_unless_zero(payer.get_frame_delay()).await;
         reserve_sender_memory(&payer.frame_budget, reservation).await;
         if reservation.frame_bytes > SMALL_FRAME_BYTES {
             reservation.hold(tokio::select! {
@@ -218,7 +217,7 @@ impl Admission {
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_peer_frame_bytes)?;
         let (account, frame_bytes) = (self.get_peer_account(peer)?, reservation.frame_bytes);
-        wait_out(account.lane.rates.charge(1, frame_bytes)).await;
+        sleep_unless_zero(account.lane.rates.charge(1, frame_bytes)).await;
         reserve_sender_memory(&account.frame_budget, reservation).await;
         if frame_bytes > self.max_fragment_list_bytes {
             // A wait that times out costs the peer nothing, so that it can try again at once.

@@ -6,10 +6,10 @@
 
 use super::budget::{ByteBudget, Reservation, acquire_permits};
 use super::connection::{ConnectionAccount, LARGE_RESPONSE_BUDGET_BYTES};
-use super::rate_limiter::{RateLimiter, wait_out};
 use super::{Admission, PENALTY_COST};
 use crate::config::Limits;
 use certda_core::{FRAGMENT_LIST_BYTES, Refusal, Response, ValidatorIndex, hash_with_domain};
+use certda_net::{RateLimiter, sleep_unless_zero};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::net::IpAddr;
@@ -162,7 +162,7 @@ fn measure_response(response: &Response) -> usize {
 }
 
 impl Admission {
-    /// Runs `read`, possibly twice, when its lane has room, and charges the lane for the response.
+    /// Runs `read`, possibly twice, when its lane has capacity, and charges the lane for the response.
     /// A bulk read is one that returns fragments, and `read` takes the size at which its list ends.
     pub async fn run_read<F: Future<Output = Result<Response, Refusal>>>(
         &self,
@@ -212,7 +212,7 @@ impl Admission {
         let read = &read;
         let read_in_turn = move |max_list_bytes: usize| async move {
             let wait_for_turn = async {
-                wait_out(lane.rates.charge(request_count, 0)).await;
+                sleep_unless_zero(lane.rates.charge(request_count, 0)).await;
                 if is_bulk {
                     self.clients.start_bulk_read(lane, connection).await
                 } else {
@@ -224,7 +224,7 @@ impl Admission {
                 .await?;
             // The permits bound the debt that one lane can put ahead of the others.
             let delay = self.charge_all_lanes(request_count, 0);
-            wait_out(delay).await;
+            sleep_unless_zero(delay).await;
             // A head must not wait for metadata reads that the disk has stalled.
             let _bulk_permits = is_bulk.then_some(permits);
             let list_bytes = if delay.is_zero() {
@@ -329,9 +329,9 @@ impl Admission {
     pub async fn wait_for_penalty(&self, connection: &ConnectionAccount) {
         let (lane, _) = &self.clients.lanes[self.clients.get_lane_index(connection.source)];
         let wait_for_rates = async {
-            wait_out(lane.rates.charge(PENALTY_COST, 0)).await;
+            sleep_unless_zero(lane.rates.charge(PENALTY_COST, 0)).await;
             let delay = self.clients.penalties.lock().charge(1, Instant::now());
-            wait_out(delay).await;
+            sleep_unless_zero(delay).await;
         };
         let _ = connection
             .wait_in_queue(Duration::MAX, wait_for_rates)

@@ -23,7 +23,7 @@ const SUBMISSION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 pub(super) const TURN_DURATION: Duration = Duration::from_secs(5);
 /// Enough to keep the imports busy if the peers answer at once.
 const CONCURRENT_TURN_COUNT: usize = 6;
-/// One more turn starts this often while the imports have room, so slow peers occupy no slot.
+/// One more turn starts this often while the imports have capacity, so slow peers occupy no slot.
 const EXTRA_TURN_INTERVAL: Duration = Duration::from_millis(50);
 /// Periodic turns that may be waiting for slow peers.
 const CONCURRENT_PERIODIC_TURN_COUNT: usize = 4;

@@ -62,7 +62,7 @@ struct Schedule {
 }
 
 impl Schedule {
-    /// Takes the next batch from the longest queue whose repairer has room for one.
+    /// Takes the next batch from the longest queue whose repairer has capacity for one.
     fn take_batch(&mut self) -> Option<(ValidatorIndex, Vec<BlobId>)> {
         let open = (self.queues.iter_mut()).filter(|(_, queue)| {
             queue.batch_count < MAX_BATCHES_PER_REPAIRER && !queue.blob_ids.is_empty()

@@ -6,7 +6,6 @@
 use super::deliveries::{Deliveries, Delivery};
 use super::recovery::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
 use super::repairer_selection::list_candidates;
-use crate::admission::{RateLimiter, wait_out};
 use crate::config::Limits;
 use crate::validator::Validator;
 use bytes::Bytes;
@@ -15,7 +14,7 @@ use certda_core::{
     BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
     ValidatorIndex, Verified, VerifiedFragment,
 };
-use certda_net::JobClass;
+use certda_net::{JobClass, RateLimiter, sleep_unless_zero};
 use certda_store::BlobStatus;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -35,7 +34,7 @@ const MAX_OWN_BACKLOG: u64 = 256;
 /// here, or the minimum. An honest one needs its share once for each lost disk.
 const ALLOWANCE_PERIOD: Duration = Duration::from_secs(3600);
 const ALLOWANCE_SHARE_FACTOR: u64 = 4;
-/// Small, because every repairer grants it to every requester: a liar can spend it `n` times.
+/// Small, because every repairer grants it to every requester: a faulty one can spend it `n` times.
 const MIN_ALLOWANCE_BYTES: u64 = 64 << 20;
 /// What a blob costs at least, whether it is empty or unavailable.
 const MIN_BLOB_COST_BYTES: u64 = 64 << 10;
@@ -226,7 +225,7 @@ impl Validator {
         let _permit = repairer.batches.acquire().await;
         has_work(&mut blob_ids)?;
         let delay = repairer.rate.lock().get_delay(Instant::now());
-        wait_out(delay.max(self.admission.overload.compute_batch_pause())).await;
+        sleep_unless_zero(delay.max(self.admission.overload.compute_batch_pause())).await;
         has_work(&mut blob_ids)?;
 
         let mut recovering = repairer.list_recovering();

@@ -18,7 +18,7 @@ const DELAY_MARGIN: Duration = Duration::from_millis(150);
 pub(super) struct Window {
     batch_count: f64,
     max_batch_count: f64,
-    /// For each repairer, so that neither distance nor a liar's short answers count as delay.
+    /// For each repairer, so that neither distance nor a faulty validator's short answers count as delay.
     best_durations: BTreeMap<ValidatorIndex, Duration>,
 }
 
