@@ -103,17 +103,18 @@ def check_retrieval(history: History) -> Iterator[Violation]:
 
 
 def check_read_availability(history: History) -> Iterator[Violation]:
-    """While at most f validators are faulty, no read of retained data is unavailable."""
-    for read in history.get_calls(*BLOB_READS, "get_head", "replay", "availability"):
+    """While at most f validators are faulty, no read is unavailable, except of an expired id."""
+    for read in history.get_calls(*BLOB_READS, "get_head", "get_state", "replay", "availability"):
         is_unavailable = read.outcome in ("unavailable", "connection_error")
         if any(
             outage.overlaps_range(read.start_ms, read.end_ms) for outage in history.read_outages
         ):
             continue
-        if read.operation in BLOB_READS:
+        if read.operation == "get_blob":
+            # An id has no timestamp, so after expiry it needs a quorum's denials.
             expiry_ms = history.blob_expiry_ms.get(history.find_blob_id(read), 0)
             is_unavailable &= read.end_ms < expiry_ms
-        elif read.operation != "availability":
+        elif read.operation in ("get_head", "get_state", "replay"):
             # The command line reports a pending state, which a dishonest app can cause, likewise.
             is_unavailable &= read.app_id in history.honest_apps
         if is_unavailable:

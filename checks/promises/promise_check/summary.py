@@ -53,11 +53,12 @@ def summarize_history(history: History) -> dict[str, object]:
             invalid_ids.add(history.find_blob_id(read))
     measurements = list(measure_writes(history))
     times = [write.scheduled_ms for write in history.writes] or [0]
+    last_ms = max(times)
     seconds_by_count: dict[int, float] = defaultdict(float)
     for (start_ms, count), (end_ms, _) in pairwise(history.unready_counts):
-        seconds_by_count[count] += max(0, min(end_ms, max(times)) - start_ms) / 1000
+        seconds_by_count[count] += max(0, min(end_ms, last_ms) - start_ms) / 1000
     return {
-        "load_seconds": round((max(times) - min(times)) / 1000),
+        "load_seconds": round((last_ms - min(times)) / 1000),
         "honest_app_count": len(history.honest_apps),
         "certified_block_count": len(history.writes),
         "certificate_count": len(history.certificate_calls),

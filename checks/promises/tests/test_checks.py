@@ -38,6 +38,7 @@ def count_violations(check: Check, changes: dict[str, Call], faults: list[Fault]
 OUTAGE = build_fault("partition", [0, 1], WRITE.start_ms - 1000, WRITE.start_ms + 20_000)
 WRONG_SIGNATURE = WRITE.artifact[:-96] + CALLS["write_1"].artifact[-96:]
 HEAD = Call("get_head", app_id=APP_ID, start_ms=READ.start_ms, end_ms=READ.end_ms)
+LATE_READ = replace(FAILED_READ, outcome="unavailable", end_ms=EXPIRY_MS + 1)
 INVALID_REQUEST = Call("invalid_request", detail='{"accepted_by": [1]}')
 
 # A check, the calls that replace or extend the correct record, and the fault log.
@@ -85,6 +86,8 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_retrieval, {"read_2": replace(FAILED_READ, outcome="unavailable")}, []),
     (liveness.check_retrieval, {}, OUTAGE),
     (liveness.check_read_availability, {"new": replace(FAILED_READ, outcome="unavailable")}, []),
+    (liveness.check_read_availability, {"new": LATE_READ}, []),
+    (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_state")}, []),
     (liveness.check_replays, {"new": Call("replay", app_id=APP_ID, outcome="not_found")}, []),
     (liveness.check_recovery, {"status": replace(CALLS["status"], detail="RRrR")}, []),
     (liveness.check_recovery, {}, build_fault("wiped_disk", [0], 0, 0)),
@@ -101,6 +104,7 @@ PERMITTED_CASES: list[Case] = [
     (safety.check_abstentions, {}, build_fault("wiped_disk", [3], START_MS, START_MS)),
     (safety.check_invalid_requests, {"new": INVALID_REQUEST}, build_fault("byzantine", [1], 0, 0)),
     (liveness.check_progress, {"new": FAILED_WRITE}, OUTAGE),
+    (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_blob")}, []),
     (
         liveness.check_resumption,
         {"write_2": replace(WRITE, end_ms=OUTAGE[0].end_ms + 5000)},
