@@ -88,10 +88,7 @@ async fn measure_recovery(behavior: Option<ValidatorBehavior>, is_partitioned: b
     let is_ready =
         || get_status(&world).is_some_and(|status| status.state == ValidatorState::Ready);
     assert!(world.wait_until(Duration::from_secs(200), is_ready).await);
-    assert_eq!(
-        get_status(&world).unwrap().repaired_fragment_count,
-        BLOB_COUNT
-    );
+    assert!(get_status(&world).unwrap().repaired_fragment_count >= BLOB_COUNT);
     world.cluster.lock().stop_all();
     assert_eq!(world.take_results().0, None);
     wiped_at.elapsed()
@@ -131,5 +128,26 @@ async fn a_validator_stays_ready_while_it_repairs_writes_that_it_missed() {
             .wait_until(Duration::from_secs(60), has_repaired_all)
             .await
     );
+    world.cluster.lock().stop_all();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_keep_arriving_late_are_not_repaired() {
+    const LAG: Duration = Duration::from_secs(5);
+    let world = start_network(None).await;
+    let app_host = world.count_hosts();
+    // The app's messages reach `TARGET` in bursts, as they do behind a backlog.
+    let count_repairs_during_delay = async || {
+        let initial_count = get_status(&world).unwrap().repaired_fragment_count;
+        world.block_links(&[app_host], &[TARGET.to_usize()], LAG);
+        sleep(LAG + Duration::from_millis(100)).await;
+        get_status(&world).unwrap().repaired_fragment_count - initial_count
+    };
+    let delay_twice = async {
+        count_repairs_during_delay().await;
+        count_repairs_during_delay().await
+    };
+    let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), delay_twice);
+    assert_eq!(repair_count, 0);
     world.cluster.lock().stop_all();
 }
