@@ -58,3 +58,42 @@ impl Drop for Lease<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::{SubjectHash, Timestamp};
+
+    fn create_keys(timestamps: &[u64]) -> Vec<CertificateKey> {
+        let create_key = |timestamp: &u64| CertificateKey {
+            timestamp: Timestamp(*timestamp),
+            subject_hash: SubjectHash::ZERO,
+        };
+        timestamps.iter().map(create_key).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_defers_only_its_own_keys_and_can_be_taken_over() {
+        let leases = KeyLeases::default();
+        let stalled = leases.acquire_lease(&mut create_keys(&[1, 5, 9]), false);
+        let mut keys = create_keys(&[4, 5, 6]);
+        assert_eq!(
+            leases.acquire_lease(&mut keys, false).keys,
+            create_keys(&[4, 6])
+        );
+        assert_eq!(keys, create_keys(&[5]));
+        assert_eq!(
+            leases.acquire_lease(&mut keys, true).keys,
+            create_keys(&[5])
+        );
+
+        tokio::time::advance(DOWNLOAD_DURATION).await;
+        let successor = leases.acquire_lease(&mut create_keys(&[1]), false);
+        drop(stalled);
+        assert_eq!(successor.keys, create_keys(&[1]));
+        assert_eq!(
+            leases.acquire_lease(&mut create_keys(&[1, 9]), false).keys,
+            create_keys(&[9])
+        );
+    }
+}
