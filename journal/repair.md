@@ -81,6 +81,97 @@ byte restored. The least possible is 35 for one validator, 4.4 for 10 and 2.0 fo
   but needs a digest of certificate bytes, which differ between validators, and a change to S6. With 8 cores
   the window limits the rate, which keeps writes within T4; without it the rate was 5,300 and they were not.
 
+## Faulty peers
+
+The promise check saw 11 wiped validators take 200 to 254 s beside 11 Byzantine and 11 cut-off peers. In
+the simulation (13 validators, 3 faulty peers, 80 blobs, `simulation/repair_tests.rs`) the time to `ready` was:
+
+| Faulty peers | None | Partitioned | `lying-repairer` | `repair-flood` | `false-inventories`, `silent`, `slow` |
+|---|---|---|---|---|---|
+| Before | 2.9 s | 41.7 s | 21.7 s | 2.9 s | 2.9 s |
+| After | 2.75 s | 3.15 s | 3.6 s | 2.75 s | 2.7 to 2.75 s |
+
+A batch held its blobs and its window slot for the whole 20 s timeout. The other causes need scale, and come
+from reading the code. They were fixed together, so none has a figure of its own.
+
+| Cause | Fix |
+|---|---|
+| Stalled batches filled the window, and the scheduler preferred the longest queues, which were theirs | A batch leaves the window after 5 times the median, taken over repairers so that each has one vote |
+| 13 stalled queues of 64 blobs reached the total at which the sweep paused | The sweep follows the median queue, and a full queue overflows to the next candidate |
+| One late batch in three held the window at about 20 (x0.95 against +0.5) | Equal steps, so the window follows the median |
+| A repairer awaited every recipient's `GetNeeds`, up to 1 s, before it answered the requester | A task and a record for each recipient |
+| A flood's invented blob held one of two decoding slots while the fetch waited for 67 denials | A repairer skips blobs that it does not know |
+| Silent peers occupied the 16 turns of a comparison, and a liar's poll held the lock that all polls took | Turns start while verification has room; a scan waits at most 250 ms for that lock |
+
+## Leases
+
+Leases on time ranges made other turns fail, so peers could take them in turn for ever.
+
+| Option | Outcome |
+|---|---|
+| No leases | Rejected on paper: each concurrent turn downloads and verifies the same certificates |
+| Bar a peer that overruns its lease | Rejected on paper: one real certificate for each lease keeps a whole range blocked |
+| **Advisory leases on single keys** | Chosen. Invented keys block nothing, and a turn takes the keys over after 3 s. Each turn now lists the range, at 40 B a key |
+
+The simulation did not reproduce the delay with the old leases, even with liars that stall for 4.8 s. The bound rests on
+the design and a unit test.
+
+## Roofline, and the second round of measurements
+
+100 validator VMs, 99 of 2 cores and one of 8, with 10 load hosts; 5 min retention; one run each. CPU is in
+busy cores of the whole VM, of which the tunnel and the kernel take about half.
+
+| Cost | Measured | Limit that follows |
+|---|---|---|
+| Nominal writes | 0.8 of 2 cores | 1.2 cores are left for repair |
+| One decoded blob, summed over the repairer and 34 holders | 16 ms (1.73 cores each at 5,540 a second) | 7,400 a second with 99 donors at 100% CPU |
+| The same with 33 lost, pushes included | 22 ms (1.8 cores each at 2,940 a second) | 3,600 a second with 67 donors at 100% |
+| Importing a certificate on 2 cores | About 0.45 ms | 4,400 a second |
+| Receiving a fragment on 2 cores | About 0.35 ms | With the import and its own votes, about 1,500 a second |
+
+So on these VMs 6,000 a second needs donors at 90% CPU, which T4 does not allow, and 2,400 a second exceeds the two cores of a
+recovering validator. The certificate check is no longer the limit for one validator: 8 cores import over 10,000 a second.
+We therefore did not weaken S6 to skip hash-linked predecessors.
+
+Rates are the median validator's, from the wipe until it had 90% of what it restored in the run.
+
+| Version | Lost | Faulty peers | Blobs | Rate | Download | `ready` after | Write p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| A: the fixes above; repairer by fragment 0 | 1, 8 cores | | 39,000 | 4,320; 5,500 in the best 4 s | 1.13x | | p99 68 to 78 in each second |
+| A | 33 | | about 85,000 | 920 | 1.17x | over 63 s | 100 / 423 |
+| A, faster batch verification | 11 | 11 Byzantine, 11 paused for 35 s | 77,000 | 980 | 1.2x to 1.9x at the end, with later work as a repairer | 46 to 93 s | 37 / 101 |
+| B: certificates first; yield from 6 ms, holders too | 1, 8 cores | | 102,000 | 4,430; 5,500 in the best 4 s | 1.15x | | 24 / 74 |
+| B | 33 | | about 73,000 | 820 | 1.14x | 64 s and more | 38 / 154 |
+| B | 11 | 22 Byzantine | 70,000 | 1,330 | 1.13x | 52 to 74 s | 23 / 64 |
+| C: offers continue while they are accepted | 10 | | 75,000 | 1,740 | 1.11x | 46 to 53 s; two had not after 54 s | 21 / 52 |
+| C | 33 | | 75,000 | 1,360 | 1.13x | 55 to 71 s | 30 / 144 |
+
+The Byzantine peers ran `repair-flood`, `lying-repairer`, `false-inventories`, `silent`, `slow` and `corrupt-fragments` in equal shares.
+No write failed. A wiped validator votes after about 42 s, so `ready` cannot come before 45 s.
+
+- **Wrong guess: import skew causes the repeated decodes.** With 33 lost, each blob was decoded three to four times. Importing certificates
+  first (B) left that unchanged. The cause was that a validator which others' requests kept supplied made no requests, dropped off the
+  repairer's list after 10 s, and fell behind. Fixing that (C) raised the rate from 820 to 1,360. C also had other changes to the
+  write path and the store. The gain of "certificates first" alone was not measured.
+- **With 33 wiped, p99 is mostly not repair's.** Until they vote, a write needs all other 67. A run with nothing to repair had a p99 of 89 to 360 ms in each
+  of those seconds. Once they voted, version C had 33 to 52 ms while it was still repairing.
+- **The yield threshold was too lax.** Healthy votes take 1.5 ms beyond the commit interval, and 3 to 4 ms on the slowest tenth of the VMs. At 15 ms the donors
+  were saturated before they paused.
+- **Floods.** With B, three `repair-flood` validators caused 310 decodes a second and 0.04 cores on each validator. Write p99 in each second was 44 to 99 ms, and 64 over the
+  run; it was 42 to 83 in the seconds before the flood.
+
+## Late writes
+
+Fixed grace periods of 2 and 3 s made a validator that lags behind its apps fetch certificates and request fragments that were already
+queued for it, at 35 times the bytes. In the simulation, with an app's messages held for 5 s at a time, 130 blobs were repaired needlessly
+in one such period, and none with grace periods that follow the lag. The effect on a one-machine backlog was not measured here.
+
+## `ready`
+
+`ready` meant an empty backlog at that instant, so any missed write ended it for a second. It now holds from the first empty backlog after a
+full comparison. We rejected "no missing blob is older than the comparison": an app that posts a lost blob again moves its timestamp
+past that bound, although the validator had signed for it.
+
 ## A comparison's time bound
 
 A full comparison first fetched certificates only up to its own start. The simulation found, in 4 of

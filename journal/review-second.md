@@ -47,7 +47,7 @@ to its end when its future is dropped, which the write-ahead log and `report_loc
 6. An anonymous reader that takes its responses slowly holds its lane's 32 MiB and four bulk reads, which
    delays the other sources of that lane, a sixteenth of all addresses.
 7. A dishonest peer can keep renewing a lease on a range of certificates. That delays a full comparison,
-   during which the validator answers `CatchingUp`.
+   during which the validator answers `CatchingUp`. Fixed: see [repair.md](repair.md#leases).
 8. A state below the head reads as `NotFound`, not `Expired`, if none of the first q answers has an expired
    certificate at or after it. `last_expired` is not repaired, so this needs q recently replaced or lying validators.
    Fixed: see [review-auditor.md](review-auditor.md).

@@ -28,7 +28,7 @@ the test had not forced.
 - Slow anonymous readers with addresses in all 16 lanes can stall fragment reads for other clients. A
   lane's response budget is held for as long as 16 KiB move every 20 s. Writes and repair use other lanes.
 - A peer that lists invented certificate keys holds the lease on that time range for 5 s. Colluding peers
-  can delay a full comparison by taking it in turn.
+  can delay a full comparison by taking it in turn. Fixed since: see [repair.md](repair.md#leases).
 
 ## Checked and found sound
 
