@@ -67,10 +67,87 @@ A profile of an earlier 743-block replay on the same loaded machine, in microsec
 without the main thread's start-up: kernel 835, certificates 719, BLAKE3 354, copies 349, other
 Rust code 259, allocator 120, Reed-Solomon 99, TLS 82.
 
+## Second round: what limited the replay
+
+On an idle machine it reached 226 MB/s on one core and 613 on four, and no more on eight. We suspected a
+serial stage in the auditor, or a validator's read limits. **It was neither: validators read with `O_DIRECT`,
+and all 100 shared one virtual disk.** A block takes 34 reads, so 613 MB/s are 40,000 reads a second. With
+the validators' directories on tmpfs, which stands in for a disk each, the same machine passes 1,600 MB/s.
+
+The disk also exposed a fault. Each certificate is a read of its own, a range outlasted the hedge delay, and
+all validators then repeated it. For 3,200 blocks, which need 115,000 reads, the device counted 492,000,
+413,000 and 160,000 before the fix, and 121,000, 123,000 and 116,000 after it.
+
+The roofline for a block of 512 KiB, in us on one core with AVX-512, and a profile of the final code on the
+busy machine, with ranges of 100 certificates:
+
+| | Floor | Profile |
+|---|---|---|
+| BLAKE3 of 100 fragments, 34 paths and the tree (S1) | 330 | 377 |
+| Certificate, in a batch of 512 | 190 | 259 |
+| Reed-Solomon encoding (S1) | 124 | 145 |
+| AES-GCM | 40 | 74 |
+| Copies and comparisons outside the kernel | 25, one copy | 406 |
+| Kernel: receiving, three requests over loopback, wake-ups, page faults | 25, one copy | 394 |
+| Allocator, other code, start-up | | about 330 |
+| Total | 730, or 715 MB/s | 1,980 |
+
+In the quietest runs a block took 1,140 us. What changed:
+
+- Ranges of 512 certificates, read one step ahead of the blobs, and one concurrent range for every three cores.
+- Fragment data is a slice of the response, and the response's buffer is allocated once.
+- A block goes to the consumer as soon as it is decoded. Before, a batch held 32 decoded blocks, more than the
+  codec's pool of buffers.
+
+They were timed only together: on one core, alternately, 336, 348 and 317 MB/s before, and 439, 426 and 399
+after, both with the faster batch check. Kernel time halved, from 2.5 to 1.2 s for 6,600 blocks.
+
+| Tried, one core, three alternating runs | MB/s |
+|---|---|
+| Nothing | 407, 425, 429 |
+| Comparing the data fragments with the blob while both are in the cache | 411, 398, 411 |
+| ... and batches of 32 MiB, for half the requests and twice the memory | 425, 445, 420 |
+| ... and no trimming in glibc's allocator, instead | 380, 427, 421 |
+
+None was kept. Merging the certificate batches of several apps was rejected by argument: it helps only chains
+of under 200 states, and would put single reads behind a batch.
+
+### Results
+
+`taskset -c CORES certda audit replay ...`, in MB/s, start-up included. 100 validators on tmpfs, pinned to the
+other 24 cores; blocks of 512 KiB, posted as a backlog. **Builds and tests shared the machine throughout.**
+
+| History | 1 core | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 33 apps of 200 blocks, `--all --to 199` | 447, 478, 356 | 606, 776, 776 | 987, 1,032, 1,153 | 1,176, 1,641, 1,744 |
+| One app of 4,000 blocks, `--app-id` | 401, 470, 417 | 609, 705, 742 | 771, 944, 981 | 1,313, 1,532, 1,538 |
+| Both, 10,402 blocks, `--all` | 378, 427, 376 | 656, 696, 714 | 910, 1,079, 1,064 | 1,616, 1,625, 1,913 |
+| The same, in an earlier and busier period | 320, 370, 386 | 380, 608, 500 | 287, 804, 904 | 362, 1,054, 1,204 |
+| On the one disk, 3,200 blocks, all cores busy with other work | 202, 334, 268 | 379, 467, 446 | 428, 493, 447 | 408, 502, 417 |
+
+While other work saturated the machine, eight cores gave 188 to 981 MB/s on tmpfs, and the old code 186 to 955.
+Eight cores give four times one core, not eight. They are about 6.4 busy, and a block's CPU time rises from 1.2
+to 2.0 ms. `verify-export`, which has no network, also takes 10 to 35% more CPU time on eight cores, so shared
+caches explain a part. We did not isolate the rest.
+
+### The other commands
+
+3,300 blocks on eight cores, alternately; the export goes to the disk.
+
+| | Before | After | Change |
+|---|---|---|---|
+| `audit replay --output-dir` | 311, 445, 393 MB/s | 690, 607, 532 MB/s | Up to 128 files are written and synced at a time. Kernel time rose from 6-7 s to 11-17 s |
+| `audit verify-export` | 0.90, 1.13, 0.87 s | 0.51, 0.56, 0.47 s | Certificates in batches of 512, apps in parallel |
+
+`certda get` takes 0.07 to 0.09 s for 1,000 bytes, mostly for the network file's proofs of possession and the
+seeding of the random number generator. 64 MiB take 0.36 to 0.56 s, and in a profile 59% of the CPU time was the
+kernel zeroing fresh pages. Neither was changed.
+
 ## Headroom that is not taken
 
 - Each header is hash-linked to the next, so one signature check would authenticate a whole range.
   Every certificate is checked because exports contain them, and because expiry relies on their
   timestamps, which no link covers.
-- A fragment is copied from the frame into its own allocation, and again into the blob. Decoding
-  responses as slices of the frame would remove one copy and 34 allocations a block.
+- A fragment is read from memory three times after its arrival: to hash, to copy and to compare it. One job
+  that did all three for a blob would find it in the cache, but would learn of a corrupt fragment later.
+- A validator makes one disk read for each fragment and certificate, with no cache.

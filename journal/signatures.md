@@ -61,7 +61,7 @@ two multi-scalar multiplications and 13 us of the shared pairing. That adds up t
 figure that we started from: the hope of getting well under it at that size was wrong. Only larger batches
 are cheaper (94 us at 256). Signing is one hash and one constant-time multiplication, and did not improve.
 
-The subgroup check is the largest part, and we kept it:
+The subgroup check is the largest part, and at first we kept it (the second round, below, batches it):
 
 - One check of the weighted sum is unsound. The cofactor is divisible by 3, so a bad point would pass one
   time in three.
@@ -88,6 +88,43 @@ instead of 112. An app should therefore wait for late votes before it submits it
 Byzantine validators can make every bitmap differ, but only among their own 33 bits. Regrouping by
 non-signer then needs at most 34 loops for keys, whatever the batch size. An app can choose any 67 signers;
 the worst case is then one loop a certificate, about 400 us, until the batch exceeds 101.
+
+## Second round: batches whose bitmaps differ
+
+Replay and repair paid about 720 us a certificate, since a history that was posted as a backlog has a
+different bitmap on nearly every certificate, and their batches were small. Three changes:
+
+1. **Cached lines for each validator's key, with shared squarings.** This reverses the decision above. With
+   100 fixed keys the gain is about a third of 100 loops, not a tenth of two. The loop is 15 lines that call
+   blst's squaring and sparse multiplication in blst's own order. It depends on the layout of blst's lines,
+   so the version is pinned and a test compares it with blst's loop. Lines take 19 KiB a key, on first use.
+   The plan is now chosen by cost: 3 for a cached key, 5 for a sum of keys.
+2. **Weights split by the endomorphism.** Each distinct bitmap needs a scalar multiplication of its own, and
+   two 64-bit halves take half the doublings.
+3. **One subgroup check for the batch**, by 81 ternary sums. It costs about 4 ms plus 15 us a point against
+   48 us a point, so it starts at 144 certificates. That threshold is calculated; the times at 128 and 160
+   show no step.
+
+Old and new ran alternately three times on a machine with a load average of 20 to 100. Medians varied by up to
+7x, so these are the minimum times, in us a certificate with a cached hash (add about 57 us without).
+
+| Batch | 1 | 4 | 16 | 64 | 128 | 256 | 512 | 2,048 |
+|---|---|---|---|---|---|---|---|---|
+| All signed, before | 776 | 286 | 141 | 94 | | 79 | | 71 |
+| after | 664 | 258 | 149 | 89 | | 66 | | 47 |
+| Lacks 16 of the same 33, before | | 467 | 371 | 242 | 191 | 161 | 146 | 139 |
+| after | | 440 | 353 | 193 | 158 | 129 | 109 | 93 |
+| Lacks 33 of 100, before | | 614 | 485 | 452 | 380 | 276 | 223 | 163 |
+| after | | 450 | 366 | 310 | 218 | 164 | 131 | 103 |
+
+The changes were not switched off one at a time. Two cells isolate one: a batch of 1 has no weight, so its
+112 us are the shared squarings, and 2,048 equal bitmaps have one loop, so their 24 us are nearly all the
+subgroup check. The "before" of the last scenario comes from slower moments than its "after": at 4 and 16,
+where the last two scenarios do the same work, the second one's gain of 5% is the credible figure.
+
+Below about 60 unrelated bitmaps, each still needs its own Miller loop, so the caller's batch size decides.
+Not built: tables of subset sums for the additions (about 5 us by calculation), and hashing without clearing
+the cofactor, which blst does not expose.
 
 ## Invalid votes
 
