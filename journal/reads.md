@@ -124,6 +124,7 @@ other 24 cores; blocks of 512 KiB, posted as a backlog. **Builds and tests share
 | Both, 10,402 blocks, `--all` | 378, 427, 376 | 656, 696, 714 | 910, 1,079, 1,064 | 1,616, 1,625, 1,913 |
 | The same, in an earlier and busier period | 320, 370, 386 | 380, 608, 500 | 287, 804, 904 | 362, 1,054, 1,204 |
 | On the one disk, 3,200 blocks, all cores busy with other work | 202, 334, 268 | 379, 467, 446 | 428, 493, 447 | 408, 502, 417 |
+| On the one disk, 4,800 blocks, cores mostly idle, disk shared | 375, 290, 393 | 305, 483, 580 | 278, 295, 569 | 523, 504, 555 |
 
 While other work saturated the machine, eight cores gave 188 to 981 MB/s on tmpfs, and the old code 186 to 955.
 Eight cores give four times one core, not eight. They are about 6.4 busy, and a block's CPU time rises from 1.2
