@@ -1,6 +1,6 @@
 # Past capacity: pacing, shedding, and what still limits the rate
 
-All runs: 100 validators on separate 2-core VMs, 30 load hosts of 4 cores, 512 KiB blocks, one run each.
+The runs up to "The commit interval": 100 validators on separate 2-core VMs, 30 load hosts of 4 cores, 512 KiB blocks, one run each.
 The VMs share hosts: about a third of them had 10 to 16% steal time and a cryptography floor of about
 490 us, against 270 to 300 us on the others. Their network tunnel runs on the same two cores.
 
@@ -49,12 +49,84 @@ its socket buffer, and sending certificates to a few validators that relay them 
 With syncs 8 ms apart, p50 on separate machines was 25 ms and p99 about 38 ms; without pacing, 18 and 30.
 The default is therefore 2 ms.
 
+## Shedding on queueing delay
+
+Shedding needed 400 proposals a second, so a slower validator never shed. These runs: 16 validators on 4
+cores, which certify 300 to 350 blocks/s of 90 KiB, with a 10 s timeout. The machine was shared and its load
+average reached 300. Each is one run, and **two runs that hardly shed differed by 25%**.
+
+The delay is the time that a probe takes through tokio's queues, plus the age of the 16th-oldest undecided
+proposal. Waits for quota and for the sync are left out, since shedding does not shorten them. A late timer,
+the old signal, shows little: the wait was mostly for certificate batches, and from reading tokio's scheduler
+we expect a timer's task to skip the run queue.
+
+| Offered | Shedding | Writes that succeeded | Votes / certificates on one validator | Peak memory |
+|---|---|---|---|---|
+| 600 for 20 s | None | 9,367 | 12,298 / 9,821 | 79 MiB |
+| | Above 400 ms, unsmoothed | 4,914 | 6,555 / 6,592 | 67 MiB |
+| | Above 1 s, unsmoothed; only 381 refusals | 7,317 | 11,807 / 7,794 | 72 MiB |
+| 1,500 for 25 s | None | 3,666 | 16,099 / 3,683 | 268 MiB |
+| | Above 1.5 s, unsmoothed | 3,759 | 15,797 / 3,813 | 211 MiB |
+| 1,200 for 25 s, queued calls fail early | None | 4,605 | 12,907 / 8,483 | 135 MiB |
+| | **Above 1 s on average** | 7,402 | 10,223 / 10,463 | 105 MiB |
+| 1,200 for 20 s, final code | The same | 6,616 | 13,059 / 8,610 | 109 MiB |
+| 1,500 for 20 s, final code, only a quorum up | The same | 7,523 | 18,932 / 11,176 | 105 MiB |
+
+- **Wrong guess: a short queue is best.** A target of 400 ms halved the goodput of a mild overload. An app has
+  one block in flight, so the queue is bounded anyway, and a long one makes batches cheap. Refusals and small
+  batches took the CPU instead. So the target is as high as the writer's 3 s repeat timeout allows.
+- **Shedding alone did not stop the collapse at 1,500.** Each queued call got its turn just before its
+  deadline and abandoned a proposal, so there were four votes for each certificate. The writer now fails such a
+  call without proposing. With a 10 s timeout, a third of the votes are still wasted.
+- The delay is a sawtooth, since a batch releases hundreds of proposals at once. The controller averages it.
+- One probe took 20 s, during which nothing was shed. Proposals now run the control step if the probe is late.
+- A refusal names the next period in which the app's rank passes. With the writer's changes of the same
+  time, that lowered refusals from 2.3 to 1.4 for each vote, at the 400 ms target.
+
+**End to end the gain is small.** With 150 steady apps and 1,050 more for 15 s, the code before and after
+all these changes certified 13,368 and 12,703 writes, in 20,689 and 15,407 votes. Neither failed a write of a
+steady app, and both were back below 20 ms within 22 s of the overload's end.
+
 ## Floods
 
-Fifteen hosts flooded with one app's key, 60 connections to each validator, 3,000 requests a second to each.
-Small proposals, forged certificates, anonymous reads, connections and half-sent frames left p99 at 25 to
-37 ms. The flood of 512 KiB blobs took p99 to 2 s in the first run, with no failed write, although the
-validators read only about 12 MB of it each. A second run, on a fresh network and a later commit, stayed at
-51 ms or less. There, socket buffers held 17 MB of the flood on one validator. **We do not know the cause of
-the first result.** The guess, that autotuned receive buffers let the flood saturate the tunnels, is not
-confirmed.
+On 100 machines, a flood of 512 KiB blobs seemed to take p99 to 2 s once, and to 51 ms in a second run, while
+five other kinds seemed harmless. **The first run was misread.** Five of its floods' output files were written
+in the same second, and the sixth within 7 s: all six kinds ran at once, and nothing ran in the seconds that
+were credited to the other five. The second run was the only one of the byte flood alone.
+
+We did not reproduce 2 s on loopback, with 4 validators, 300 blocks/s of 30 KiB, and 3,000 requests a second
+on 60 connections. The worst second's p99 on the old code, against 7 to 13 ms without a flood:
+
+| Validator | `bytes` | `reads` | `slow-reads` | Six kinds at once |
+|---|---|---|---|---|
+| 2 cores | | 25 ms | 1,270 ms | 19 ms |
+| 1 core | 73 ms, in its first second | 63 ms | | 65 ms |
+
+`reads` was by far the dearest: readers could take 2 GiB/s, and took about a core. On those machines every byte also
+crosses a tunnel on the same cores, so reads are the likely cause, but that is an inference. The guesses about
+the byte flood were wrong: it is pushed back through TCP, and only its first 160 proposals, the full bucket, show.
+
+- While apps write, readers share 24 MiB/s, with short lists, in turn. A controller on the measured delay was
+  rejected without a trial: a queue in the uplink or the tunnel is invisible to the validator.
+- A full bucket drains at 1,000 proposals a second.
+
+Three runs of the new code on 2 cores, each flood for 9 s. Cells are the median and the worst of the p99 of each
+second, in ms. No write or read-back failed, and memory peaked at 147 to 154 MiB. Builds shared the cores.
+
+| `--kind` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No flood | 6, 7 | 18, 104 | 12, 13 |
+| `bytes` | 8, 11 | 7, 13 | 15, 23 |
+| `requests` | 9, 13 | 7, 8 | 23, 45 |
+| `certificates` | 8, 13 | 8, 20 | 11, 469 |
+| `reads` | 8, 26 | 10, 21 | 12, 24 |
+| `slow-reads`, 256 connections from 64 addresses | 9, 13 | 8, 32 | 11, 79 |
+| `connections`, 1,000 a second | 9, 10 | 9, 14 | 7, 9 |
+| `half-frames`, 1,000 connections | 9, 15 | 13, 51 | 10, 12 |
+| Six kinds at once | 13, 20 | 9, 17 | 10, 15 |
+
+The 469 ms lasted 4 s. In five more floods of certificates, the worst seconds were 12, 13, 175, 9 and 10 ms. Run 2
+also had 172 ms between two floods, so other work on the machine may be the cause, but **we have not shown that**.
+
+The byte flood also causes repair, because validators admit different blobs of it and S11 repairs each that `k`
+hold. On 100 machines that was 3.4 GB, with no visible effect on latency.

@@ -40,12 +40,13 @@ to its end when its future is dropped, which the write-ahead log and `report_loc
 3. A store that sees no certificate for a whole retention period still trusts its first fragment's
    timestamp. A store with lost locks that starts on a completely full disk still needs its operator. Fixed.
 4. Eight dishonest validators can still keep proofs above about 4 MiB from being certified, and each such
-   proof stalls its sender's connection for 10 s.
+   proof stalls its sender's connection for 10 s. Unfinished frames no longer do that; silent voters still
+   can, for the largest proofs. See [slow-clients.md](slow-clients.md).
 5. A dishonest validator can fill a peer's disk slowly. `SubmitCertificate` appends a known certificate
    again, and `ProposeInvalidEncoding` appends its fragment again while it withholds the certificate. Only
    the peer's request and byte rates bound this. Fixed.
 6. An anonymous reader that takes its responses slowly holds its lane's 32 MiB and four bulk reads, which
-   delays the other sources of that lane, a sixteenth of all addresses.
+   delays the other sources of that lane, a sixteenth of all addresses. Fixed: see [slow-clients.md](slow-clients.md).
 7. A dishonest peer can keep renewing a lease on a range of certificates. That delays a full comparison,
    during which the validator answers `CatchingUp`. Fixed: see [repair.md](repair.md#leases).
 8. A state below the head reads as `NotFound`, not `Expired`, if none of the first q answers has an expired

@@ -25,8 +25,8 @@ the test had not forced.
 
 ## Open, not reproduced
 
-- Slow anonymous readers with addresses in all 16 lanes can stall fragment reads for other clients. A
-  lane's response budget is held for as long as 16 KiB move every 20 s. Writes and repair use other lanes.
+- Slow anonymous readers with addresses in all 16 lanes can stall fragment reads for other clients.
+  Reproduced and fixed since: see [slow-clients.md](slow-clients.md).
 - A peer that lists invented certificate keys holds the lease on that time range for 5 s. Colluding peers
   can delay a full comparison by taking it in turn. Fixed since: see [repair.md](repair.md#leases).
 

@@ -5,7 +5,7 @@ use certda::bench::Payload;
 use certda::localnet::{LaunchCommand, Localnet, LocalnetSpec};
 use certda_client::{Client, KeyRole, Reader, Writer, read_key_file};
 use certda_core::{
-    Credential, Principal, Refusal, Request, Timestamp, ValidatorIndex, ValidatorKeys,
+    Credential, Principal, Refusal, Request, Response, Timestamp, ValidatorIndex, ValidatorKeys,
 };
 use certda_net::{CallError, FrameHeader, encode_frame, open_raw_stream};
 use certda_testkit::flood::{Flood, FloodKind, run_flood};
@@ -20,7 +20,7 @@ fn create_localnet(directory: &Path, validator_count: usize) -> Localnet {
         executable: EXECUTABLE.into(),
         arguments: vec!["validator".into(), "--exit-with-parent".into()],
     };
-    Localnet::create(directory, &LocalnetSpec::new(validator_count, 2), command).unwrap()
+    Localnet::create(directory, &LocalnetSpec::new(validator_count, 1), command).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,9 +30,10 @@ async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
     localnet.start_all_validators().await.unwrap();
     let create_client = || Client::new(localnet.network().clone());
     let mut blobs = Vec::new();
-    for (app_index, size) in [30 << 10, 2 << 20].into_iter().enumerate() {
-        let app_directory = localnet.layout().app_directory(app_index);
-        let writer = Writer::open(create_client(), &app_directory).await.unwrap();
+    let app_directory = localnet.layout().app_directory(0);
+    let writer = Writer::open(create_client(), &app_directory).await.unwrap();
+    // The flood reads the last block, and takes two minutes for one of its fragments.
+    for size in [30 << 10, 16 << 20] {
         let payload = Payload {
             seed: [7; 32],
             size,
@@ -45,19 +46,37 @@ async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
         writer.flush().await;
     }
 
+    // Beside writes, the rate limit would keep the flood from filling the buffers.
+    sleep(Duration::from_secs(3)).await;
     let flood = Flood {
         kind: FloodKind::SlowReads,
         duration: Duration::from_secs(300),
-        connection_count: 96,
+        connection_count: 32,
         interval: Duration::from_millis(100),
         blob_size: 0,
-        source_addresses: (1..=96)
+        source_addresses: (1..=32)
             .map(|host| IpAddr::from([127, 0, 1, host]))
             .collect(),
     };
+    let transport = create_client().transport;
+    let count_received_bytes = async || {
+        let mut byte_count = 0;
+        for validator in localnet.list_validators() {
+            match transport.call(validator, &Request::GetStatus).await {
+                Ok(Response::Status(status)) => byte_count += status.client_bytes_received,
+                response => panic!("expected a status, found {response:?}"),
+            }
+        }
+        byte_count
+    };
+    let initial_bytes = count_received_bytes().await;
     let read_blobs = async {
-        for (blob_id, bytes) in blobs.iter().cycle().take(4) {
-            sleep(Duration::from_secs(1)).await;
+        // Each of the 128 slow connections starts with 32 KiB of requests.
+        while count_received_bytes().await < initial_bytes + (3 << 20) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        for (blob_id, bytes) in &blobs {
             let reader = Reader::new(create_client().with_timeout(Duration::from_secs(60)));
             assert!(reader.get_blob(*blob_id).await.unwrap() == bytes);
         }
