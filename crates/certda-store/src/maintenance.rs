@@ -173,11 +173,16 @@ impl Store {
         let Some(retention) = &self.retention else {
             return Ok(());
         };
-        let target = self.update_index(|index| {
-            Ok(index.progress.clock.advance_time(retention, now, interval))
-        })?;
+        // The target is computed and first applied under one lock, since the first certificate voids
+        // a provisional one. Only a store with certificates needs a second page.
+        let mut target = None;
         for _ in 0..CHECKPOINT_CHANGE_COUNT / PAGE_LENGTH {
-            if self.update_index(|index| index.advance_horizon(target))? {
+            let has_arrived = self.update_index(|index| {
+                let advance_time = || index.progress.clock.advance_time(retention, now, interval);
+                let target = *target.get_or_insert_with(advance_time);
+                index.advance_horizon(target)
+            })?;
+            if has_arrived {
                 break;
             }
         }

@@ -232,7 +232,7 @@ impl Validator {
             ),
             (
                 "ready",
-                "1 if it votes and lacks nothing",
+                "1 if it votes and has finished its recovery",
                 f64::from(status.state == ValidatorState::Ready),
             ),
             (

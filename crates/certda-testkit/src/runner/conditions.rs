@@ -59,7 +59,11 @@ impl Run {
         let status = self.cluster.get_status(validator).await;
         status.is_some_and(|status| match condition {
             Condition::Voting => status.state != ValidatorState::CatchingUp,
-            Condition::Ready => status.state == ValidatorState::Ready && status.problem.is_none(),
+            Condition::Ready => {
+                status.state == ValidatorState::Ready
+                    && status.problem.is_none()
+                    && status.repair_backlog == 0
+            }
             Condition::Problem => status.problem.is_some(),
             Condition::Scrubbed => {
                 status.repaired_fragment_count

@@ -57,7 +57,9 @@ fn check_readiness(world: &World) -> Result<(), String> {
         .try_for_each(
             |index| match world.cluster.lock().get_node(index).get_status() {
                 Some(status)
-                    if status.state == ValidatorState::Ready && status.problem.is_none() =>
+                    if status.state == ValidatorState::Ready
+                        && status.problem.is_none()
+                        && status.repair_backlog == 0 =>
                 {
                     Ok(())
                 }
