@@ -9,6 +9,7 @@ from .records import Call
 
 DISK_LOSS_KINDS = frozenset({"replaced_machine", "wiped_disk", "restored_backup"})
 BYZANTINE_KIND = "byzantine"
+RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss"}
 UNBOUNDED_MS = 2**62
 
 

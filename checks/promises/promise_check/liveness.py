@@ -3,8 +3,9 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
-from .faults import Fault, Interval, find_state_time
+from .faults import RESTART_KINDS, Fault, Interval, find_state_time
 from .history import BLOB_READS, POSTS, History, Violation
 from .records import RETRYABLE_OUTCOMES, Call
 
@@ -129,25 +130,49 @@ def check_replays(history: History) -> Iterator[Violation]:
 
 
 def measure_recoveries(history: History) -> Iterator[tuple[Fault, int, int]]:
-    """Yields each fault, honest validator and time from the fault's end to `ready`."""
+    """Yields each fault, honest validator and time from the fault's end to its recovery.
+
+    A validator stays `ready` while it misses writes, so its repair backlog must be empty too.
+    """
+    backlogs = history.get_calls("backlog")
     for fault in history.faults:
         for index in set(fault.validators) - history.byzantine_validators:
             ready_ms = find_state_time(history.statuses, index, fault.end_ms, "R")
+            if backlogs and backlogs[0].start_ms < fault.end_ms:
+                ready_ms = max(ready_ms, find_state_time(backlogs, index, fault.end_ms, "R"))
             yield fault, index, ready_ms - fault.end_ms
+
+
+def check_readiness(history: History) -> Iterator[Violation]:
+    """An honest validator that was `ready` reports another state only after a restart."""
+    restarts = [fault for fault in history.faults if fault.kind in RESTART_KINDS]
+    for index in set(range(history.network.validator_count)) - history.byzantine_validators:
+        intervals = [
+            Interval(fault.start_ms, fault.end_ms)
+            for fault in restarts
+            if index in fault.validators
+        ]
+        answers = [status for status in history.statuses if status.detail[index] != "-"]
+        for earlier, later in pairwise(answers):
+            if earlier.detail[index] != "R" or later.detail[index] == "R":
+                continue
+            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in intervals):
+                yield Violation(f"validator {index} left `ready` without a restart", later)
 
 
 def check_recovery(history: History) -> Iterator[Violation]:
     """Honest validators return to `ready`, and in the end all of them hold every blob (S11)."""
     for fault, index, delay_ms in measure_recoveries(history):
         if delay_ms > RECOVERY_LIMIT_MS:
-            yield Violation(f"validator {index} was ready {delay_ms} ms after {fault}")
+            yield Violation(f"validator {index} recovered {delay_ms} ms after {fault}")
     audits = history.get_calls("final_availability")
     if not history.statuses or not audits:
         yield Violation("the record lacks a status or final_availability call")
         return
-    for index, letter in enumerate(history.statuses[-1].detail):
-        if letter != "R" and index not in history.byzantine_validators:
-            yield Violation(f"validator {index} is not ready at the end", history.statuses[-1])
+    for poll in history.statuses[-1], *history.get_calls("backlog")[-1:]:
+        for index, letter in enumerate(poll.detail):
+            if letter != "R" and index not in history.byzantine_validators:
+                yield Violation(f"validator {index} has not recovered at the end", poll)
     honest_count = history.network.validator_count - len(history.byzantine_validators)
     for audit in audits:
         if audit.outcome != "ok" or (json.loads(audit.detail)["min_holder_count"] < honest_count):

@@ -5,7 +5,7 @@ import random
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .records import Call, CallLog, get_time_ms, hash_content
@@ -34,12 +34,20 @@ class Observer:
         return result.stdout
 
     def poll_states(self, end_ms: int) -> None:
-        """Logs one letter for each validator, with `-` for an unreachable one."""
+        """Logs one letter for each validator, with `-` for an unreachable one.
+
+        The `backlog` call has `R` only for a validator that is ready and has nothing to repair.
+        """
         while get_time_ms() < end_ms:
             call = Call("status")
             reports = json.loads(self.run_command(call, "status", "--timeout", "2s") or "[]")
             call.detail = "".join(STATE_LETTERS.get(report["state"], "-") for report in reports)
             self.log.append_call(call)
+            letters = "".join(
+                "R" if report["state"] == "ready" and not report["repair_backlog"] else "-"
+                for report in reports
+            )
+            self.log.append_call(replace(call, operation="backlog", detail=letters))
             time.sleep(1)
 
     def audit_availability(self, operation: str, sample_count: int) -> None:

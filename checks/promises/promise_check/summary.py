@@ -35,7 +35,7 @@ def summarize_faults(history: History) -> dict[str, dict[str, object]]:
         summaries[kind] = {
             "validator_count": sum(len(fault.validators) for fault in faults),
             "vote_share": round(vote_count / possible_count, 3) if possible_count else None,
-            "time_to_ready_ms": compute_percentiles(recoveries[kind]),
+            "recovery_ms": compute_percentiles(recoveries[kind]),
         }
     return summaries
 

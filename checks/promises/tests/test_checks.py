@@ -39,6 +39,10 @@ OUTAGE = build_fault("partition", [0, 1], WRITE.start_ms - 1000, WRITE.start_ms 
 WRONG_SIGNATURE = WRITE.artifact[:-96] + CALLS["write_1"].artifact[-96:]
 HEAD = Call("get_head", app_id=APP_ID, start_ms=READ.start_ms, end_ms=READ.end_ms)
 LATE_READ = replace(FAILED_READ, outcome="unavailable", end_ms=EXPIRY_MS + 1)
+STATUS = CALLS["status"]
+UNREADY = replace(STATUS, end_ms=STATUS.end_ms + 1000, detail="rRRR")
+BACKLOG = Call("backlog", detail="-RRR")
+LATE_BACKLOG = Call("backlog", start_ms=EXPIRY_MS, end_ms=EXPIRY_MS, detail="RRRR")
 INVALID_REQUEST = Call("invalid_request", detail='{"accepted_by": [1]}')
 
 # A check, the calls that replace or extend the correct record, and the fault log.
@@ -89,7 +93,10 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_read_availability, {"new": LATE_READ}, []),
     (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_state")}, []),
     (liveness.check_replays, {"new": Call("replay", app_id=APP_ID, outcome="not_found")}, []),
-    (liveness.check_recovery, {"status": replace(CALLS["status"], detail="RRrR")}, []),
+    (liveness.check_readiness, {"new": UNREADY}, build_fault("pause", [0], 0, UNREADY.end_ms)),
+    (liveness.check_recovery, {"status": replace(STATUS, detail="RRrR")}, []),
+    (liveness.check_recovery, {"new": BACKLOG}, []),
+    (liveness.check_recovery, {"new": BACKLOG, "last": LATE_BACKLOG}, OUTAGE),
     (liveness.check_recovery, {}, build_fault("wiped_disk", [0], 0, 0)),
     (
         liveness.check_recovery,
@@ -104,6 +111,12 @@ PERMITTED_CASES: list[Case] = [
     (safety.check_abstentions, {}, build_fault("wiped_disk", [3], START_MS, START_MS)),
     (safety.check_invalid_requests, {"new": INVALID_REQUEST}, build_fault("byzantine", [1], 0, 0)),
     (liveness.check_progress, {"new": FAILED_WRITE}, OUTAGE),
+    (liveness.check_readiness, {"new": UNREADY}, build_fault("crash", [0], 0, UNREADY.end_ms)),
+    (
+        liveness.check_recovery,
+        {"new": BACKLOG, "last": replace(STATUS, operation="backlog")},
+        OUTAGE,
+    ),
     (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_blob")}, []),
     (
         liveness.check_resumption,
