@@ -29,7 +29,7 @@ The fuller certificate costs the app a second aggregate check, in a background j
 
 If the next proposal is ready first, it carries the quorum certificate and the submission is cancelled.
 Building the fuller one there would put a second aggregate check on the next block's critical path, so an
-app that drains a backlog sends unequal bitmaps. Otherwise a proposal carries its predecessor only to the
+app that drains a backlog sends unequal bitmaps, unless the validators report congestion (write-path.md). Otherwise a proposal carries its predecessor only to the
 validators that did not sign it, and to those that ask.
 
 A blob certificate waits one second, and is dropped if a state certificate for the blob exists by then. The

@@ -57,3 +57,9 @@ It found no defect that breaks P1 to P4 with at most f faulty validators, and no
 
 All 16 mutation patches still apply. Whether each is still caught needs a run. The simulation catches
 `fragment-count-minus-one` and `uncertified-in-missing-list` through `healing_not_ready`.
+
+## Outcome
+
+Finding 1 is fixed in `6f9fc02`, by one lock for both steps. It has no regression test, because the store has no hook between two
+locks of one call. Finding 2 is corrected in the runbook and the metric's text. The simulation and the scenarios require an empty repair
+backlog again. Findings 3 and 4, and the two weakened unit tests, stay open.

@@ -19,7 +19,7 @@ virtual machines with 32 AMD EPYC cores without AVX-512. **Most variants ran onc
 
 Validators' cryptography alone is 11 to 17 cores at nominal load. Two-step adds a second vote, 6 to 11 cores.
 
-## Profile of the final design
+## Profile after the first round
 
 `perf record -a`, as a share of the 32 cores: idle 25%, the runtime threads of validators and clients 49%,
 background threads (certificate batches, maintenance) 18%, encoding and aggregation 3%, commits 2%, reads 2%.
@@ -71,3 +71,79 @@ The p99 of a short run is mostly its first second. Later seconds have 50 to 75 m
 
 Not tried: fat LTO, `O_DSYNC` or io_uring, fewer TCP acknowledgements, and tables for app keys. Signing eight votes
 at once with AVX-512 IFMA would attack the largest item, but needs our own field arithmetic and other hardware.
+
+## Second round: why the backlog never drained
+
+Two causes started a backlog, and three kept it.
+
+| | Finding | How we knew |
+|---|---|---|
+| Start | The background full pass, on all validators at once ([background-work.md](background-work.md)) | Latency rose 40 s after the validators' start in each of three runs, with no I/O wait visible. It stopped once the pass was cheap |
+| Start | On one kind of host, the disk | See below |
+| Persistence | Apps that were behind sent the quorum's bitmap, unless the quorum had taken 300 ms. The network settled near that threshold | In a backlog, certificate checks took about 320 us a block, against 137 us without one |
+| Persistence | A validator that had not signed was sent the quorum's certificate, although the fuller one had been submitted. So the slowest validators got the dearest work | Reading |
+| Persistence | A certificate in a running background batch was checked again when its successor arrived | Reading |
+
+### What each change gains by itself
+
+Each against its parent, alternately, three runs of 20 s at nominal load on an idle 32-core machine without AVX-512.
+"Liars" is `FAULT=invalid-votes FAULT_DELAY=2`, which starts a backlog of about a second.
+
+| Change | Load | Figure | Parent | With it |
+|---|---|---|---|---|
+| Votes report congestion, and the fuller certificate is attached (`229bebb`) | Liars | p50, ms | 1,059, 1,003, 971 | 657, 739, 664 |
+| | | Client, ms a block | 22.4, 21.9, 22.4 | 19.5, 19.0, 19.0 |
+| A background batch waits for its apps' next proposal (`4d712e3`) | Healthy | Validator, us a block | 707, 682, 675 | 660, 655, 641 |
+| | | p99, ms | 136, 65, 66 | 80, 72, 85 |
+| No second check, shared batches in congestion, random batch starts (`78be3d4`) | Liars | p50, ms | 1,067, 1,370, 1,417 | 676, 1,045, 835 |
+| | | Validator, us a block | 788, 816, 814 | 767, 788, 764 |
+| A submission carries the signature's `y` (`37acfe9`) | Healthy | Validator, us a block | 654, 641, 638 | 660, 591, 600 |
+
+The host took CPU time from the first run of the second row's parent, from two of the parent's runs and one of the change's in
+the third, and from the first run of the fourth change. The third gain may thus be overstated.
+
+Longer batches made the p99 worse at first: all validators receive the same certificates, so they all started a batch of 200 at the
+same moment. That is why a batch now starts up to a fifth of its wait early, at random.
+
+Two changes were not timed by themselves:
+
+- **The send order** serves the quorum's most distant member first. It changes nothing on one machine or a LAN.
+- **A queued post gives up with a fifth of its timeout left.** With a 10 s timeout, a long backlog had halved the goodput: every call
+  started just before its deadline, and validators received 4.7 times the certified payload. In virtual time, at twice an app's
+  capacity, 18 of 100 posts were certified without the rule, and at least 49 with it.
+
+### The disk that stalls
+
+On the idle machines without AVX-512, every run of 70 s or more had stalls of 5 to 10 s, about 30 s apart, whatever the commit.
+**Wrong guess: index merges**, which come every 27 s and discard files. Some stalls had no discard. `experiments/disk-write DIRECTORY 70
+preallocated+direct`, which has no certda in it, stalled in six of six runs: the disk takes about 650 MB/s at 1 ms for 25 to 50 s, and then
+350 to 450 MB/s at 100 to 170 ms, for a p99 of 1.6 to 6.0 s. Nominal load needs 643 MB/s, so no code can hold T1 there. After such a stall,
+the backlog now falls by about 0.2 s each second. The machine of docs/performance-one-machine.md has no such limit.
+
+### Tried, and not kept
+
+One run of 15 s each on a busy machine, so gains of this size are near the noise.
+
+| Variant | Result | Why not |
+|---|---|---|
+| mimalloc or jemalloc | About 20 us a block, 3% | A C dependency for a gain that we could not separate from noise |
+| Fat LTO with one code generation unit | About 6 us a block outside cryptography | The build took 5 minutes |
+
+Rejected by calculation:
+
+- **A cofactor witness**: the app sends the signature divided by the cofactor, so that the validator's product is in the subgroup
+  by construction. It saves about as much as the `y` coordinate, and needs a new argument for S6.
+- **Relaying certificates** in batches through a few validators would save about 70 us a block, and put faulty relays on the write path.
+- **Asking only a quorum to sign** saves about 55 us, but the slowest of those then sets the latency, and bitmaps differ.
+- **Ed25519 with AVX-512** exists only in a crate that its authors mark as alpha.
+
+### What remains
+
+A validator's block, in us, from a profile of a late build on the busy machine: vote 223, certificate about 100 (before the `y`
+coordinate), app signature 53, kernel about 100, allocator 35, and about 135 in TLS, framing, hashing, the runtime and the index. The same
+cryptography takes 270 to 350 us on an idle machine. So the load itself raises the cryptography to about 1.3 times the idle floor, and
+T6's 1.5 would leave under 80 us for everything else.
+
+The two-call flow adds a vote, a commit and a round of messages. At 300 apps it needs more than this machine's 32 cores.
+
+Each app still pays about 60 pairing checks, once, to find 33 invalid votes. On one machine that is a backlog of about 5 s.
