@@ -20,12 +20,21 @@ second check had to come from the documents alone, and had to run where disks lo
 The verifier and the codec passed the published vectors at the first attempt, so protocol.md and
 encoding.md are sufficient for a second implementation.
 
-## What went wrong
+## The first run, on `6a6e0ce`
+
+All 549,000 blocks were certified and read back, with no conflict and no wrong answer. Writes took p50 28 ms, p99 114 ms
+and at most 4.3 s, and resumed within 2.3, 2.1, 0.9 and 4.5 s. It failed on two liveness promises:
+
+1. While 33 wiped validators caught up, 34 reads of heads and states were `unavailable` after 30 s. They lacked one or
+   two answers from slow but healthy validators. `aacf22d` fixed it.
+2. One of 11 wiped validators was `ready` after 254 s, with 11 Byzantine peers.
+
+### What went wrong
 
 - The first local run failed the 5 s limit: writes resumed 8.7 s after all 7 validators were restarted.
   All 7 logged `listening` 6.4 s after their launch, within 0.1 s of each other, on a shared machine with a
   load average of 350. I took that for a stall of the shared disk, and did not prove it. The limit stayed.
-  With the data in memory the figure was 1.0 s; on separate machines it is in docs/promise-check.md.
+  With the data in memory the figure was 1.0 s; on separate machines 2.3 s.
 - The 150 s rehearsal on 100 machines reported 45,000 blocks as "not read after the last fault", and two
   validators as never ready. Replacing a machine took 33 s, which moved the last fault past the end of the
   load. The real schedule ends its faults more than 100 s before the load.
@@ -48,8 +57,60 @@ encoding.md are sufficient for a second implementation.
   Its memory use was at most 12% of 8 GiB 35 s earlier.
 - Checking the whole record took 19 CPU minutes.
 
-## Observations that are not violations
+### Observations that were not violations
 
 - Under load, `ready` drops to `repairing` for about a second on a few healthy validators at almost every poll.
   The recovery check therefore takes the first `ready`. A probe on `/ready` would flap.
 - A read of an expired blob by its id takes the whole timeout while 33 validators are catching up.
+
+## The second run, on `971ac04`, aborted
+
+It was stopped after 925 s, because a review found a data-loss race in expiry and the code changed. The check had
+not seen that race: in 277,636 blocks and 462,481 verified certificates, it found no violation. The checker's only
+reports follow from the abort: 11 validators restored 5 s before it, and the blocks whose reads were not yet due.
+So a clean run does not show that a rare race is absent. One validator that drops a fragment is invisible to a reader who needs 34 of 100.
+
+## The third run, on `6f9fc02`
+
+docs/promise-check.md has its results. The limits and the workload were those of the first run.
+
+| Change | Why |
+|---|---|
+| An `unavailable` state read counts, and so does one of an expired block by sequence or certificate | The first run's checker missed two of the state reads in its first violation, and sdk.md now promises `Expired` at once |
+| Recovery also needs an empty `repair_backlog`, at the end too | `ready` no longer flaps: it stays until the next start. That made "ready within 240 s" vacuous after a pause or a partition: the aborted run measured 1 to 3 s for those, and the backlog 9 to 14 s |
+| `check_readiness` | That `ready` stays is itself a new promise |
+| One more gateway crash, during the power loss on all validators | gateway.md now promises to finish a pending proposal as soon as a quorum is reachable |
+| The restart script waits for every thread of a killed process | The last thread releases the directory's lock. No restart failed |
+| The summary computes the end of the load once | It scanned all writes for each change of the faulty count. That step went from 105 s to 15 s, on a shared machine, and the checker takes 148 s |
+
+| | First run | Third run |
+|---|--:|--:|
+| Head and state reads `unavailable` within the bound | 34 | 0 |
+| 33 wiped at once, to `ready` | 126 s | 101 s |
+| 11 wiped, with 11 Byzantine peers | 254 s | 102 s |
+| Slowest write outside outages | 4.3 s | 1.0 s |
+| Slowest blob read | 26.9 s | 27.3 s |
+
+### What went wrong
+
+- The platform lost two machines. Validator 36 was down for 7.5 minutes: I did not poll the machines, and then a planned
+  replacement took 93 s instead of 33 s. Three overlaps that were planned with exactly 33 faulty therefore had 34. I
+  left the loss out of the fault log, as before. Logging it gives the same two reports, and excuses 110 s that needed no
+  excuse, since most Byzantine behaviors vote. I did not change the checker to remove the reports.
+- Logging 97's replacement too adds 5,283 reports of votes before a full pass. It ran `sign-and-discard`, so S10 does not bind it.
+- The slow replacement delayed the last third of the schedule by 59 s. I moved the second power loss on all validators
+  24 s closer to the preceding wipe than in the first run. The 33 Byzantine validators then ran for 233 s instead of 266 s, and their last mix of
+  behaviors for 90 s instead of 123 s.
+- Three machines were lost in two full runs, and none in the aborted one. Nothing points at the product: no process was
+  ever seen above 320 MiB. But the memory samples were on the lost disks. They belong on the auditor, which gets
+  `resident_bytes` with every status.
+
+### Observations that are not violations
+
+- When 33 wiped validators began to refill, about 670 blob reads took over 5 s, and the slowest 26.7 s of the 30 s
+  timeout. The median validator was at 98% CPU, and writes stayed under 0.7 s. This is the smallest margin of the run.
+- Resumption after the 47 s partition took 3.9 s from the end of the heal, and 5.4 s from its start. The first run had
+  4.5 and 5.2 s. After 31 s it is under 1 s, which suggests TCP's retransmission backoff; that was not isolated.
+- A read of an expired blob by its id still takes up to the whole timeout while validators catch up or lie. sdk.md says so.
+- The first poll with an empty backlog could precede the validator's discovery of what it missed. As a cross-check, the
+  longest time that any honest validator went without an empty backlog, its fault included, was 107 s, or 198 s with a planned replacement.
