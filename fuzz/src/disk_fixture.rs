@@ -23,7 +23,7 @@ static DISK: LazyLock<(MemoryDisk, DiskSnapshot)> = LazyLock::new(|| {
             store.commit().unwrap();
         }
     }
-    let snapshot = disk.snapshot();
+    let snapshot = disk.take_snapshot();
     (disk, snapshot)
 });
 
