@@ -18,7 +18,9 @@ pub fn check_input(input: &[u8]) {
             }
         }
         Some(Request::Propose(proposal)) => check_proposal(proposal),
-        Some(Request::SubmitCertificate { certificate, .. }) => FIXTURE.check_certificate(&certificate),
+        Some(Request::SubmitCertificate { certificate, .. }) => {
+            FIXTURE.check_certificate(&certificate)
+        }
         Some(Request::GetSummaries { parent }) => {
             STORE.read_summaries(parent).unwrap();
         }
