@@ -91,3 +91,26 @@ failed write.
   host does not fail a test unless it is overloaded for 30 s.
 - `lost-lock` waits until the full pass after the start is over. That pass adopts peers' locks, so an
   earlier attack would meet validators that abstain, and the rival would not come within one vote.
+
+## The same tests on commit `6f9fc02`
+
+The scenarios and their limits are unchanged. Each ran once, one after another, with the command at the top of
+this file. Compilers, simulations and at times other work shared the machine (load average 74 to 602).
+
+| Command or scenario | Commit | Result |
+|---|---|---|
+| `byzantine`, 100 apps, 30 s | `6f9fc02` | Passed: 2,262 certified, 0 failed; p50 39 ms, p99 360 ms. 148 reads of invalid blobs gave 142 different proofs |
+| `wipe-all`, 20 apps, 3 s | `6f9fc02` | Passed: 894 certified, 0 failed; p50 17 ms, p99 432 ms. Batches of 33 were ready after about 10 s |
+| `wipe-all-byzantine`, 10 apps, 3 s | `6f9fc02` | Passed: 678 certified, 0 failed; p50 16 ms, p99 249 ms. Batches were ready after 7 to 10 s |
+| `lost-lock`, 10 apps, 1 s | `6f9fc02` | Passed: 2,425 certified, 0 failed; p50 21 ms, p99 309 ms. Both hidden states had 67 signers |
+| `bit-flips`, 2 apps, 30 s | `6f9fc02` | Passed: 26 certified, 0 failed. Repaired in 6.0 s through the scrubber, and in 0.5 s through reads |
+| `full-disk`, 8 apps, 30 s | `6f9fc02` | Passed: 38 certified, and 2 failed as intended, with "the validator's disk is full" |
+| `certda-testkit simulate`, seeds 0 to 19,999 | `6f9fc02` | No failure |
+| `scripts/mutations/run` | `72f4394`, whose crates are those of `6f9fc02` | All 16 mutations were caught |
+| `fuzz/run 60` | `6c8bd42`, with the same crates | All 15 targets clean, with 4,805 to 1,487,322 executions each, on 8 shared cores |
+
+At `6f9fc02` the fuzz package did not compile: it is outside the workspace, and a rename had missed one call.
+`6c8bd42` fixes that.
+
+Not repeated on this commit: `adversaries` and `app-crashes` at 100 validators, the model check's slow scenarios,
+and `scripts/bench-history`.
