@@ -130,3 +130,12 @@ also had 172 ms between two floods, so other work on the machine may be the caus
 
 The byte flood also causes repair, because validators admit different blobs of it and S11 repairs each that `k`
 hold. On 100 machines that was 3.4 GB, with no visible effect on latency.
+
+## The final code on separate machines
+
+One run each; docs/performance.md has the tables. The p99 at 900 blocks a second fell from 107 to 43 ms, but the break stayed below 1,500.
+With a 5 s timeout, 850, 730 and 420 blocks a second were certified of 1,500, 2,100 and 3,000 offered. Validators received 4.7 to 5.2 times the
+certified payload, in place of 3.1, so over a third of their work was for calls that timed out. Shedding at 1 s of delay is too late for such a timeout.
+
+Run one at a time, only the read flood passed T13's limit, with a p99 of 73 to 231 ms. Validators refused nearly all of its requests, so the limit on
+read bytes is not what is missing. We did not profile it; the cost of reading and refusing 3,000 requests a second is the next thing to measure.

@@ -152,3 +152,8 @@ kernel zeroing fresh pages. Neither was changed.
 - A fragment is read from memory three times after its arrival: to hash, to copy and to compare it. One job
   that did all three for a blob would find it in the cache, but would learn of a corrupt fragment later.
 - A validator makes one disk read for each fragment and certificate, with no cache.
+
+## Single reads, against `70f9705`
+
+`cargo bench -p certda --bench gateway`, alternately, three runs each, SDK p50 in ms. Reads of 64 MiB fell from 265, 245 and 264 to 177, 210 and 178.
+**Reads of 512 KiB rose** from 8.9, 7.1 and 8.3 to 9.9, 10.0 and 10.2, and those of 1 KiB by about 2 ms too. We did not look for the cause.

@@ -144,6 +144,14 @@ coordinate), app signature 53, kernel about 100, allocator 35, and about 135 in 
 cryptography takes 270 to 350 us on an idle machine. So the load itself raises the cryptography to about 1.3 times the idle floor, and
 T6's 1.5 would leave under 80 us for everything else.
 
-The two-call flow adds a vote, a commit and a round of messages. At 300 apps it needs more than this machine's 32 cores.
+The two-call flow adds a vote, a commit and a round of messages. At 300 apps it takes all 32 cores: one run of 15 s had a p99 of 197 ms,
+and one of 180 s had a backlog from its first second and certified half of its blocks. In that backlog the client's CPU rose from 19 to 35 ms a
+certified block. We suspect that blobs leave the writer's cache before their state is posted, and did not confirm it.
+
+On separate machines a validator takes 1.1 ms a block at nominal load and 0.74 ms at 900 blocks a second. With a commit interval of 2 ms, nearly every
+block has its own wake-ups and sync. We kept that, because 8 ms costs 7 ms of latency (overload.md).
+
+With 33 validators out, the slowest of the other 67 sets the latency, and T4 was missed on separate machines by up to 15%. In five regions the p99 with 33
+killed was 306 to 520 ms, against 222 to 288 ms on other machines and older code. We did not find out whether the machines or the code cause that.
 
 Each app still pays about 60 pairing checks, once, to find 33 invalid votes. On one machine that is a backlog of about 5 s.

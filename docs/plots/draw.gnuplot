@@ -6,7 +6,7 @@ set grid
 set ylabel "Latency (ms)"
 
 set output "../images/latency-against-load.svg"
-set xlabel "Offered 512 KiB blocks a second"
+set xlabel "Offered 512 KiB blocks a second (timeout 5 s)"
 set logscale y
 plot "load.csv" using 1:3 skip 1 with linespoints linewidth 2 pointtype 7 title "p99", \
      "load.csv" using 1:2 skip 1 with linespoints linewidth 2 pointtype 7 title "p50"
@@ -16,9 +16,9 @@ set xlabel "Seconds at nominal load"
 unset logscale y
 set yrange [0:*]
 set style rectangle back fillcolor "#e8e8e8" fillstyle solid noborder
-set object rectangle from 50, graph 0 to 65, graph 1
-set object rectangle from 95, graph 0 to 110, graph 1
-set label "33 killed" at 57.5, graph 0.05 center
-set label "33 paused" at 102.5, graph 0.05 center
+set object rectangle from 20, graph 0 to 40, graph 1
+set object rectangle from 70, graph 0 to 90, graph 1
+set label "33 killed" at 30, graph 0.05 center
+set label "33 paused" at 80, graph 0.05 center
 plot "failure.csv" using 1:3 skip 1 with lines linewidth 2 title "p99 of each second", \
      "failure.csv" using 1:2 skip 1 with lines linewidth 2 title "p50"
