@@ -78,7 +78,7 @@ Two causes started a backlog, and three kept it.
 
 | | Finding | How we knew |
 |---|---|---|
-| Start | The background full pass, on all validators at once ([background-work.md](background-work.md)) | Latency rose 40 s after the validators' start in each of three runs, with no I/O wait visible. It stopped once the pass was cheap |
+| Start | The background full pass, on all validators at once ([background-work.md](background-work.md)) | Latency rose 40 s after the validators' start in two runs, on a machine whose disk does not stall. It stopped once the pass was cheap |
 | Start | On one kind of host, the disk | See below |
 | Persistence | Apps that were behind sent the quorum's bitmap, unless the quorum had taken 300 ms. The network settled near that threshold | In a backlog, certificate checks took about 320 us a block, against 137 us without one |
 | Persistence | A validator that had not signed was sent the quorum's certificate, although the fuller one had been submitted. So the slowest validators got the dearest work | Reading |
