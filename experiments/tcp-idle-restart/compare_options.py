@@ -18,7 +18,16 @@ NOTIFICATION_BYTES = 230
 WARM_UP_REQUEST_COUNT = 4
 REQUEST_COUNT = 30
 CLIENTS_PER_OPTION = 6
-OPTIONS = ["cubic", "cubic+keep-warm", "cubic+split", "bbr", "bbr+padding", "bbr+restart"]
+OPTIONS = [
+    "cubic",
+    "cubic+keep-warm",
+    "cubic+split",
+    "bbr",
+    "bbr+padding",
+    "bbr+restart",
+    "bbr+unpaced",
+    "bbr+stages",
+]
 
 
 def answer_requests(connection):
@@ -53,9 +62,18 @@ def connect(algorithm):
     return connection
 
 
-def call(connections, length):
+def send_without_pacing(connection):
+    """Sends what BBR's pacing holds back, as far as the window allows."""
+    set_algorithm(connection, "reno")
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    set_algorithm(connection, "bbr")
+
+
+def call(connections, length, is_paced=True):
     for connection in connections:
         send_frame(connection, length // len(connections), True)
+        if not is_paced:
+            send_without_pacing(connection)
     for connection in connections:
         connection.recv(RESPONSE_BYTES, socket.MSG_WAITALL)
 
@@ -75,11 +93,16 @@ def run_client(option, first_latencies, latencies):
     connections = [connect(algorithm) for _ in range(2 if technique == "split" else 1)]
     if technique == "padding":
         call(connections, 128 << 10)
+    if technique == "stages":
+        for length_kib in (12, 24, 48, 48):
+            restart_bbr(connections[0])
+            send_frame(connections[0], length_kib << 10, False)
+            time.sleep(1)
     for index in range(WARM_UP_REQUEST_COUNT + REQUEST_COUNT):
         start = time.monotonic()
-        if technique == "restart":
+        if technique in ("restart", "stages"):
             restart_bbr(connections[0])
-        call(connections, REQUEST_BYTES)
+        call(connections, REQUEST_BYTES, is_paced=technique != "unpaced")
         samples = first_latencies[index] if index < WARM_UP_REQUEST_COUNT else latencies
         samples.append((time.monotonic() - start) * 1000)
         send_frame(connections[0], NOTIFICATION_BYTES, False)

@@ -1,20 +1,17 @@
 //! The client's end of one connection: authentication, and matching responses to calls.
 
 use crate::channel::{Channel, SendQueue};
-use crate::congestion::{LARGE_WRITE_BYTES, WindowStrategy};
 use crate::link::PoolContext;
+use crate::window_warmer::WindowWarmer;
 use crate::{CallError, FrameDecoder, FrameEvent, encode_frame};
 use certda_core::{
     AppId, ChannelBinding, Credential, Principal, Refusal, Request, Response, decode,
 };
 use std::collections::BTreeMap;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
-use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Sleep, sleep};
 
 /// Bounds the headers and TLS records that one wake-up handles.
 const MAX_STEPS_PER_POLL: usize = 64;
@@ -26,10 +23,6 @@ const MAX_REFUSAL_BYTES: usize = 4096;
 const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Holds a replay's fragment list, and bounds what a validator's header alone can make us allocate.
 const MAX_RESERVED_PAYLOAD_BYTES: usize = 512 << 10;
-/// Nearly fills the initial window, which doubles BBR's window before the first fragment.
-const WARM_UP_PADDING: [u8; 12 << 10] = [u8::MAX; _];
-/// The window is kept warm for this long after a large write.
-const KEEP_WARM_TIME: Duration = Duration::from_secs(10);
 
 /// Where the response payloads go, by request id.
 pub(crate) type PendingCalls = BTreeMap<u64, oneshot::Sender<Result<Vec<u8>, CallError>>>;
@@ -51,19 +44,13 @@ pub(crate) struct ClientConnection {
     pending_authentications: BTreeMap<u64, Arc<Credential>>,
     refused_authentications: BTreeMap<Option<AppId>, (Arc<Credential>, Refusal)>,
     is_authenticated: bool,
-    keep_warm: Option<KeepWarm>,
-    /// The written bytes when `keep_warm` was last examined.
-    observed_written_bytes: u64,
-}
-
-struct KeepWarm {
-    timer: Pin<Box<Sleep>>,
-    until: tokio::time::Instant,
+    window_warmer: WindowWarmer,
 }
 
 impl ClientConnection {
     pub fn new(context: Arc<PoolContext>, channel: Channel, binding: ChannelBinding) -> Self {
         Self {
+            window_warmer: WindowWarmer::new(channel.window_strategy()),
             channel,
             context,
             decoder: FrameDecoder::default(),
@@ -72,8 +59,6 @@ impl ClientConnection {
             pending_authentications: BTreeMap::new(),
             refused_authentications: BTreeMap::new(),
             is_authenticated: false,
-            keep_warm: None,
-            observed_written_bytes: 0,
         }
     }
 
@@ -119,28 +104,9 @@ impl ClientConnection {
         Ok(())
     }
 
-    /// Queues an empty frame whenever one is due under [`WindowStrategy::KeepWarm`].
     pub fn keep_window_warm(&mut self, context: &mut Context<'_>, queue: &mut SendQueue) {
-        let WindowStrategy::KeepWarm { interval } = self.channel.window_strategy() else {
-            return;
-        };
-        let now = tokio::time::Instant::now();
         let written_bytes = self.channel.written_bytes();
-        let new_bytes =
-            written_bytes - std::mem::replace(&mut self.observed_written_bytes, written_bytes);
-        if new_bytes >= LARGE_WRITE_BYTES as u64 {
-            let (timer, until) = (Box::pin(sleep(interval)), now + KEEP_WARM_TIME);
-            self.keep_warm = Some(KeepWarm { timer, until });
-        }
-        self.keep_warm.take_if(|keep_warm| keep_warm.until < now);
-        while let Some(KeepWarm { timer, .. }) = &mut self.keep_warm
-            && timer.as_mut().poll(context).is_ready()
-        {
-            timer.as_mut().reset(now + interval);
-            if queue.frame_count() == 0 {
-                queue.push_frame(encode_frame(0, true, &()), None);
-            }
-        }
+        (self.window_warmer).queue_due_frames(context, written_bytes, queue);
     }
 
     fn check_header(
@@ -193,13 +159,9 @@ impl ClientConnection {
                     .insert(key, (credential, refusal));
             } else {
                 self.refused_authentications.remove(&key);
-                // Only apps send fragments. One that is already under way does the same job.
-                if !self.is_authenticated
-                    && key.is_some()
-                    && self.channel.written_bytes() < LARGE_WRITE_BYTES as u64
-                    && self.channel.window_strategy() == WindowStrategy::RestartBbr
-                {
-                    queue.push_frame(encode_frame(0, true, &WARM_UP_PADDING), None);
+                if !self.is_authenticated && key.is_some() {
+                    let written_bytes = self.channel.written_bytes();
+                    self.window_warmer.start_padding(written_bytes, queue);
                 }
                 self.is_authenticated = true;
             }

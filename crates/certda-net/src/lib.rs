@@ -22,6 +22,7 @@ mod system_environment;
 mod thread_pool;
 mod tls;
 mod transport;
+mod window_warmer;
 
 pub use deferred_polling::wait_before_polling;
 pub use environment::*;
