@@ -134,8 +134,11 @@ impl Writer {
             return Err(WriteError::WrongBlobCertificate { app_id, subject });
         }
         let deadline = self.context.compute_deadline();
+        // Taken before the wait for earlier states. In a backlog the entry would expire meanwhile,
+        // and retrieving each blob again would keep the backlog from draining.
+        let blob = self.context.blob_cache.take_blob(subject.blob_id());
         let mut chain = self.lock_chain(deadline).await?;
-        let source = BlobSource::Certified(blob_certificate);
+        let source = BlobSource::Certified(blob_certificate, blob.as_ref());
         chain
             .post_state(source, state_root, sequence, deadline)
             .await

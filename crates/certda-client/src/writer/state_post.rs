@@ -16,7 +16,8 @@ use tokio::time::Instant;
 #[derive(Clone, Copy)]
 pub(super) enum BlobSource<'a> {
     New(&'a EncodedBlob),
-    Certified(&'a Verified<Certificate>),
+    /// With the blob, if the writer still had it.
+    Certified(&'a Verified<Certificate>, Option<&'a EncodedBlob>),
 }
 
 pub(super) struct StateChain {
@@ -74,7 +75,7 @@ impl StateChain {
     ) -> Result<Verified<Certificate>, WriteError> {
         let (blob_id, new_blob) = match source {
             BlobSource::New(blob) => (blob.blob_id(), Some(blob)),
-            BlobSource::Certified(certificate) => (certificate.subject.blob_id(), None),
+            BlobSource::Certified(certificate, _) => (certificate.subject.blob_id(), None),
         };
         // Another copy of the app may have filled the apparent gap.
         if sequence > Some(self.next_sequence() + u64::from(self.pending.is_some())) {
@@ -132,8 +133,9 @@ impl StateChain {
     ) -> Result<bool, WriteError> {
         let (blob, upload) = match source {
             BlobSource::New(blob) => (blob.clone(), Upload::Eager),
-            BlobSource::Certified(certificate) => {
-                let blob = self.get_certified_blob(certificate, deadline).await?;
+            BlobSource::Certified(_, Some(blob)) => (blob.clone(), Upload::OnRequest),
+            BlobSource::Certified(certificate, None) => {
+                let blob = self.retrieve_blob(certificate, deadline).await?;
                 (blob, Upload::OnRequest)
             }
         };
@@ -201,15 +203,11 @@ impl StateChain {
     }
 
     /// A header is signed only with its blob at hand, so that it can always be finished.
-    async fn get_certified_blob(
+    async fn retrieve_blob(
         &self,
         certificate: &Verified<Certificate>,
         deadline: Instant,
     ) -> Result<EncodedBlob, WriteError> {
-        let blob_id = certificate.subject.blob_id();
-        if let Some(blob) = self.context.blob_cache.take_blob(blob_id) {
-            return Ok(blob);
-        }
         let reader = self.context.create_reader(deadline);
         let bytes = reader.get_certified_blob(certificate).await?;
         self.context.start_encoding(bytes)?.await

@@ -138,6 +138,24 @@ async fn post_state_sends_missing_fragments_from_the_cache_or_a_retrieval() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn post_state_retrieves_nothing_after_waiting_for_earlier_states() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let blob = writer.post_blob(create_block(0)).await.unwrap();
+    cluster.set_fault(ALL, Fault::Unreachable);
+    let end_outage = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.clear_faults();
+    };
+    let (earlier, later) = (post_block(&writer, 1), writer.post_state(&blob, ROOT, None));
+    let (earlier, later, ()) = futures::future::join3(earlier, later, end_outage).await;
+    assert!(get_header(later).is_successor_of(Some(&get_header(earlier))));
+    let is_read = |request: &Request| matches!(request, Request::GetFragments { .. });
+    let reads = cluster.map_validators(ALL, |validator| validator.requests.iter().any(is_read));
+    assert!(!reads.contains(&true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_grant_of_another_app_or_admin_is_refused() {
     let cluster = Cluster::new();
     let mut altered_grant = cluster.grant.clone();
