@@ -114,7 +114,6 @@ impl Validator {
         header: &StateHeader,
         attached: Option<Certificate>,
     ) -> Result<(), Refusal> {
-        account.record_state_proposal();
         if header.sequence
             <= self
                 .log
@@ -157,12 +156,21 @@ impl Validator {
         certificate: Certificate,
     ) -> Result<(), Refusal> {
         let submitted = &self.certificates.submitted;
-        submitted.withdraw_certificate(&certificate);
-        let _ = timeout(
-            RUNNING_BATCH_TIMEOUT,
-            submitted.wait_for_certificate(&certificate),
-        )
-        .await;
+        let batch = submitted.take_certificate(&certificate);
+        if batch.is_empty() {
+            let verified = submitted.wait_for_certificate(&certificate);
+            let _ = timeout(RUNNING_BATCH_TIMEOUT, verified).await;
+        }
+        let result = self.join_urgent_batch(account, certificate).await;
+        submitted.finish_batch(&batch);
+        result
+    }
+
+    async fn join_urgent_batch(
+        &self,
+        account: &AppAccount,
+        certificate: Certificate,
+    ) -> Result<(), Refusal> {
         if self.log.lock_apps().get_state(account.app_id).head.as_ref() == Some(&certificate) {
             return Ok(());
         }
@@ -192,8 +200,11 @@ impl Validator {
                 .map(|item| item.certificate.subject.app_id())
                 .collect();
             // During congestion the submitted certificates share this batch's fixed cost.
-            let max_count = usize::from(self.certificates.is_congested()) * MAX_BATCH_LENGTH;
-            let submissions = self.certificates.submitted.take_shared_batch(max_count);
+            let submissions = if self.certificates.is_congested() {
+                (self.certificates.submitted).take_shared_batch(MAX_BATCH_LENGTH)
+            } else {
+                Vec::new()
+            };
             items.extend(create_batch_items(&submissions));
             let mut results = self.verify_batch(JobClass::Compute, items).await;
             let submission_results = results.split_off(senders.len());

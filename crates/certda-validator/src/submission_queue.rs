@@ -54,12 +54,16 @@ impl SubmissionQueue {
         Ok(())
     }
 
-    /// Removes `certificate`, unless a batch has taken it.
-    pub fn withdraw_certificate(&self, certificate: &Certificate) {
-        let app_id = certificate.subject.app_id();
-        if let Some(submissions) = self.state.lock().queued.get_mut(&app_id) {
-            submissions.retain(|(_, queued)| queued != certificate);
+    /// Takes `certificate` as a batch of its own, which is empty unless it was queued.
+    pub fn take_certificate(&self, certificate: &Certificate) -> Vec<Submission> {
+        let (mut state, key) = (self.state.lock(), get_key(certificate));
+        let batch: Vec<_> = (state.queued.get_mut(&key.0).into_iter())
+            .flat_map(|submissions| submissions.extract_if(.., |(_, queued)| queued == certificate))
+            .collect();
+        if !batch.is_empty() {
+            state.running.insert(key);
         }
+        batch
     }
 
     /// Takes the submissions of whole apps, up to `max_count`, that may share a batch. An app that

@@ -58,6 +58,7 @@ impl Validator {
             predecessor,
         } = body
         {
+            account.record_state_proposal();
             self.import_predecessor(account, &signed_header.header, predecessor)
                 .await?;
         }

@@ -55,6 +55,32 @@ async fn a_proposal_waits_for_a_running_batch_but_not_for_a_stalled_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_waits_for_a_submitted_state_in_an_urgent_batch() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(9).await;
+    fixture.host.hold_jobs(JobClass::Compute);
+    let header = submit_first_state(&fixture, &app).await;
+    let _vote = propose_successor(&fixture, &app, &header).await;
+    sleep(Duration::from_millis(10)).await;
+
+    let request = Request::GetStates {
+        app_id: header.app_id,
+        from: 0,
+        count: 1,
+    };
+    let read = send_request(&fixture.open_anonymous_session(), request).await;
+    sleep(Duration::from_millis(10)).await;
+    assert!(!read.is_finished());
+    fixture.host.release_jobs();
+    sleep(Duration::from_millis(10)).await;
+    assert!(read.is_finished());
+    let Response::States(answer) = read.await.unwrap() else {
+        panic!("the response to GetStates is not States");
+    };
+    assert_eq!(answer.certificates.0[0].subject, Subject::State(header));
+}
+
+#[tokio::test(start_paused = true)]
 async fn votes_report_congestion_only_while_many_apps_wait_for_checks() {
     for (app_count, expected) in [(2, false), (20, true)] {
         let fixture = Fixture::start(Parameters::default()).await;
