@@ -59,6 +59,8 @@ pub(super) struct Round {
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
     clock_reports: BTreeMap<ValidatorIndex, ClockOffset>,
     congested_validators: BTreeSet<ValidatorIndex>,
+    /// In the order of their votes.
+    voters: Vec<ValidatorIndex>,
 }
 
 impl Round {
@@ -90,6 +92,7 @@ impl Round {
             answers: FuturesUnordered::new(),
             clock_reports: BTreeMap::new(),
             congested_validators: BTreeSet::new(),
+            voters: Vec::new(),
         }
     }
 }
@@ -137,6 +140,15 @@ impl Dispersal {
             let quorum_latency = self.round.started_at.elapsed();
             if let Some(certificate) = self.check_quorum(deadline).await {
                 let is_congested = self.is_congested(quorum_latency);
+                tracing::debug!(
+                    app_id = %self.context.app_id,
+                    latency_ms = quorum_latency.as_millis(),
+                    last_signer = (self.round.voters.iter())
+                        .rfind(|voter| certificate.signers.contains(**voter))
+                        .map(|voter| voter.0),
+                    is_congested,
+                    "reached a quorum"
+                );
                 {
                     let mut observations = self.context.observations.lock();
                     observations.quorum_latency = quorum_latency;
@@ -234,6 +246,7 @@ impl Dispersal {
                     return request.handle_invalid_vote();
                 }
                 drop(aggregator);
+                self.round.voters.push(validator);
                 let response_times = &mut self.context.observations.lock().response_times;
                 response_times.record_vote(validator, now - request.sent_at());
                 return request.handle_vote();
@@ -251,8 +264,10 @@ impl Dispersal {
                 self.round.ends_at = self.round.ends_at.min(now + self.clock_report_timeout);
             }
         }
-        (self.context.observations.lock().response_times).record_failure(validator);
         request.handle_error(attempt, error, now);
+        if request.has_failed() {
+            (self.context.observations.lock().response_times).record_failure(validator);
+        }
     }
 
     /// Verifies the votes once they may be a quorum. Suspects' votes take a bisection, so they are

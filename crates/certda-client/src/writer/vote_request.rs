@@ -73,9 +73,13 @@ impl VoteRequest {
         self.sent_at
     }
 
-    /// Whether the validator has voted, or failed for another reason than an omitted attachment.
+    /// Whether the validator has failed for another reason than an omitted attachment.
+    pub fn has_failed(&self) -> bool {
+        self.error.is_some()
+    }
+
     pub fn has_answered(&self) -> bool {
-        self.phase == Phase::Voted || self.error.is_some()
+        self.phase == Phase::Voted || self.has_failed()
     }
 
     /// Whether a retry after an error is scheduled or in flight.
