@@ -114,3 +114,57 @@ docs/promise-check.md has its results. The limits and the workload were those of
 - A read of an expired blob by its id still takes up to the whole timeout while validators catch up or lie. sdk.md says so.
 - The first poll with an empty backlog could precede the validator's discovery of what it missed. As a cross-check, the
   longest time that any honest validator went without an empty backlog, its fault included, was 107 s, or 198 s with a planned replacement.
+
+## Preparing the fourth run
+
+This section was committed before the run.
+
+### What the lost machines had in common
+
+Nothing that the records show. The times are those of the first unanswered status poll.
+
+| Run | Validator | Lost after | It was |
+|---|---|--:|---|
+| First | 18, honest | 1,762 s | Healthy, 245 s after its last fault. It never had a full disk |
+| Third | 36, honest | 857 s | 12 s into a 50/50 partition. Its disk was full 637 s earlier |
+| Third | 97, Byzantine | 1,277 s | 20 s into `sign-and-discard`. It never had a full disk |
+
+So neither the filler file, a partition's buffers nor a recovery explains all three, and each had 10 peers with the same
+faults that survived. The segments use `O_DIRECT`, and no process was seen above 320 MiB of 8 GiB. Three losses in about 160
+machine-hours, at unrelated times, fit a platform that reclaims machines at random. That is a guess: the last memory samples
+were 35 to 200 s old. Now the auditor records each validator's `resident_bytes` with every status. Every machine also
+sends its available, cached, dirty, anonymous, slab and TCP memory to two other hosts each second, from a process of its own.
+
+### The rule for a lost machine
+
+1. **Evidence.** A machine is lost only if the platform lists it as down outside a planned replacement. An unanswered
+   status, a missing vote or a missing memory sample is no evidence. The platform is polled about every 30 s.
+2. **Attribution.** If a sample of its last 60 s shows the validator above 1 GiB, or less than a quarter of the memory
+   available, the product may be the cause. The loss is then not logged, and the checker's reports stand as violations.
+3. **Response.** The machine is replaced at once, and its validator starts on an empty disk, with the same behavior if it was
+   Byzantine. The schedule goes on unchanged, except that the wipe of 33 disks waits until no other validator lacks
+   its locks: 34 lost disks halt writes by design.
+4. **Log.** The fault has the kind `lost_machine`. It starts at the machine's last memory sample, but at most 60 s before the
+   last poll that listed it as up. It is active from the first poll that lists it as down, and ends at the new process's launch.
+5. **Effect.** It counts toward the bound like a replaced machine, must not vote before its full pass, and has 240 s from its
+   launch to recover. Its recovery from another fault is dropped only if that was unfinished and still within its 240 s
+   when the machine was lost. It changes nothing for other validators, and no safety check of an honest one.
+6. **End of the run.** If it has not recovered by the final audit, that audit may lack this one holder, and the polls and the
+   audit are repeated afterwards with no exception. The final reads must follow the last injected fault, as before.
+7. **Other hosts.** A lost load host is replaced, and continues with 15 new apps. Its incomplete record is left out of
+   the verdict. If the auditor is lost, the status polls come from a standby host.
+8. **Disclosure.** After any loss the checker runs a second time, on all records and without the losses in the log. Every
+   report that differs between the two is published, as is the time for which a loss made more than 33 faulty.
+
+No limit, timing or workload is loosened. The rule has a second half, because the old checker did not notice a validator that
+exited on a living machine if a planned restart followed: `check_uptime` now reports any validator that leaves `status` unanswered for
+10 s outside its logged faults. In the three old records the longest such time, apart from the three losses and my
+failed restart, was 0.6 s.
+
+### Other changes, all stricter
+
+| Change | Why |
+|---|---|
+| A validator is held to every promise until it becomes Byzantine | The checker exempted it for the whole run, so a third of the validators' recoveries, readiness and refusals went unchecked. The third run's record passes with that too |
+| Three invalid encodings of 16 MiB: before the wipe of 33, before the wipe beside Byzantine peers, and with 33 Byzantine | All invalid blobs had 8 KiB. A wiped validator empties its backlog only once the proof is certified, which large proofs make harder |
+| A power loss on 11 validators while their disks are full | storage.md promises that a full disk opens, and resumes once it has space |

@@ -33,6 +33,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     liveness.check_retrieval,
     liveness.check_read_availability,
     liveness.check_replays,
+    liveness.check_uptime,
     liveness.check_readiness,
     liveness.check_recovery,
 ]

@@ -4,7 +4,7 @@ import json
 import tempfile
 from pathlib import Path
 
-from .observer import Observer
+from .observer import MAX_REPEATED_PROOF_BYTES, Observer
 from .records import Call, get_time_ms, sleep_until
 
 BEHAVIORS = [
@@ -24,6 +24,9 @@ BEHAVIORS = [
 ]
 # Each reader records a proof of about this size for each invalid blob.
 BLOB_SIZE = "8KiB"
+# Only the auditor reads these, and records one proof of each.
+LARGE_BLOB_SIZE = "16MiB"
+LARGE_BLOB_BEHAVIOR = "inconsistent-fragments"
 READ_AGES = (0.0, 0.1, 0.4, 0.8)
 
 
@@ -31,14 +34,14 @@ def run_dishonest_app(
     testkit: Observer,
     auditor: Observer,
     directory: Path,
-    index: int,
+    behavior: str,
+    blob_size: str,
     end_ms: int,
     retention_ms: int,
 ) -> None:
     """Runs one behavior, and reads its certified blobs at each of `READ_AGES` of the retention."""
-    behavior = BEHAVIORS[index % len(BEHAVIORS)]
     call = Call(f"dishonest_app:{behavior}")
-    options = [f"--behavior={behavior}", f"--app-dir={directory}", f"--size={BLOB_SIZE}"]
+    options = [f"--behavior={behavior}", f"--app-dir={directory}", f"--size={blob_size}"]
     output = testkit.run_command(call, "dishonest-app", *options)
     testkit.log.append_call(call)
     if not output:
@@ -68,4 +71,5 @@ def record_replay_proofs(auditor: Observer, app_id: str) -> None:
         auditor.run_command(call, "audit", "replay", *options)
         auditor.log.append_call(call)
         for path in Path(directory, app_id).glob("*.proof"):
-            auditor.log.append_call(Call("replay_proof", artifact=path.read_bytes().hex()))
+            if path.stat().st_size <= MAX_REPEATED_PROOF_BYTES:
+                auditor.log.append_call(Call("replay_proof", artifact=path.read_bytes().hex()))

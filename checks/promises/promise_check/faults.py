@@ -7,7 +7,11 @@ from pathlib import Path
 
 from .records import Call
 
-DISK_LOSS_KINDS = frozenset({"replaced_machine", "wiped_disk", "restored_backup"})
+# The only fault that is not injected: the hosting platform reports a machine as down.
+LOST_MACHINE_KIND = "lost_machine"
+DISK_LOSS_KINDS = frozenset(
+    {LOST_MACHINE_KIND, "replaced_machine", "wiped_disk", "restored_backup"}
+)
 BYZANTINE_KIND = "byzantine"
 RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss"}
 UNBOUNDED_MS = 2**62

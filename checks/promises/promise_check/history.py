@@ -1,11 +1,11 @@
 """All recorded calls and faults, with the indexes that the checks share."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from .artifacts import CERTIFICATE_FILE, Certificate, Verifier
-from .faults import BYZANTINE_KIND, Fault, count_faulty, find_intervals_above
+from .faults import BYZANTINE_KIND, Fault, Interval, count_faulty, find_intervals_above
 from .network import Network
 from .records import Call
 
@@ -27,9 +27,6 @@ class History:
         self.verifier = Verifier(network)
         self.retention_ms = network.get_retention_ms()
         self.faults = faults
-        self.byzantine_validators = {
-            index for fault in faults if fault.kind == BYZANTINE_KIND for index in fault.validators
-        }
         self.calls = sorted(calls, key=lambda call: call.end_ms)
         self.malformed: list[Violation] = []
         self.proofs: dict[str, Call] = {}
@@ -74,6 +71,22 @@ class History:
 
     def get_calls(self, *operations: str) -> list[Call]:
         return [call for operation in operations for call in self._calls_by_operation[operation]]
+
+    def get_byzantine_validators(self, time_ms: int) -> set[int]:
+        """Returns the validators that have run a Byzantine behavior by `time_ms`."""
+        return {
+            index
+            for fault in self.faults
+            if fault.kind == BYZANTINE_KIND and fault.start_ms <= time_ms
+            for index in fault.validators
+        }
+
+    def get_fault_intervals(self, index: int, kinds: Container[str]) -> list[Interval]:
+        return [
+            Interval(fault.start_ms, fault.end_ms)
+            for fault in self.faults
+            if fault.kind in kinds and index in fault.validators
+        ]
 
     def get_certificate(self, call: Call) -> Certificate | None:
         return self.certificates.get(call.artifact)

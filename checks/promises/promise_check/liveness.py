@@ -5,13 +5,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .faults import RESTART_KINDS, Fault, Interval, find_state_time
+from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
 from .history import BLOB_READS, POSTS, History, Violation
 from .records import RETRYABLE_OUTCOMES, Call
 
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
 RECOVERY_LIMIT_MS = 240_000
+UNREACHABLE_LIMIT_MS = 10_000
 # A block that expires this soon after the end of the run may expire before its final read.
 FINAL_READ_MARGIN_MS = 30_000
 
@@ -85,13 +86,14 @@ def check_resumption(history: History) -> Iterator[Violation]:
 
 
 def check_retrieval(history: History) -> Iterator[Violation]:
-    """Every block reads back, and again after the last fault if it is still retained."""
+    """Every block reads back, and again after the last injected fault if it is still retained."""
     last_read_ms: dict[str, int] = defaultdict(int)
     for read in history.get_calls(*BLOB_READS):
         if read.outcome == "ok":
             blob_id = history.find_blob_id(read)
             last_read_ms[blob_id] = max(last_read_ms[blob_id], read.start_ms)
-    faults_end_ms = max((fault.end_ms for fault in history.faults), default=0)
+    injected_faults = [fault for fault in history.faults if fault.kind != LOST_MACHINE_KIND]
+    faults_end_ms = max((fault.end_ms for fault in injected_faults), default=0)
     run_end_ms = max([faults_end_ms, *(write.end_ms for write in history.writes)])
     for write in history.writes:
         blob_id = history.certificates[write.artifact].blob_id
@@ -129,39 +131,87 @@ def check_replays(history: History) -> Iterator[Violation]:
             yield Violation("the replay failed", call)
 
 
-def measure_recoveries(history: History) -> Iterator[tuple[Fault, int, int]]:
-    """Yields each fault, honest validator and time from the fault's end to its recovery.
-
-    A validator stays `ready` while it misses writes, so its repair backlog must be empty too.
-    """
+def find_recovery_time(history: History, index: int, after_ms: int) -> int:
+    """A validator stays `ready` while it misses writes, so its repair backlog must be empty too."""
+    ready_ms = find_state_time(history.statuses, index, after_ms, "R")
     backlogs = history.get_calls("backlog")
+    if backlogs and backlogs[0].start_ms < after_ms:
+        return max(ready_ms, find_state_time(backlogs, index, after_ms, "R"))
+    return ready_ms
+
+
+def measure_recoveries(history: History) -> Iterator[tuple[Fault, int, int]]:
+    """Yields each fault, validator and time from the fault's end to its recovery.
+
+    A recovery is left out if the validator becomes Byzantine or loses its machine while the
+    recovery is unfinished and within its limit. The lost machine has a recovery of its own.
+    """
     for fault in history.faults:
-        for index in set(fault.validators) - history.byzantine_validators:
-            ready_ms = find_state_time(history.statuses, index, fault.end_ms, "R")
-            if backlogs and backlogs[0].start_ms < fault.end_ms:
-                ready_ms = max(ready_ms, find_state_time(backlogs, index, fault.end_ms, "R"))
-            yield fault, index, ready_ms - fault.end_ms
+        for index in fault.validators:
+            recovery_ms = find_recovery_time(history, index, fault.end_ms)
+            cutoff_ms = min(recovery_ms, fault.end_ms + RECOVERY_LIMIT_MS)
+            is_machine_lost = any(
+                loss.start_ms <= cutoff_ms and loss.end_ms > fault.end_ms
+                for loss in history.get_fault_intervals(index, {LOST_MACHINE_KIND})
+            )
+            if not is_machine_lost and index not in history.get_byzantine_validators(cutoff_ms):
+                yield fault, index, recovery_ms - fault.end_ms
+
+
+def check_uptime(history: History) -> Iterator[Violation]:
+    """Outside its logged faults, every validator answers `status`: it neither exits nor stalls."""
+    kinds = {fault.kind for fault in history.faults}
+    for index in range(history.network.validator_count):
+        intervals = history.get_fault_intervals(index, kinds)
+        failures: list[Call] = []
+        # The last entry ends a series of failures that lasts to the end of the record.
+        for status in *history.statuses, None:
+            if (
+                status
+                and status.detail[index] == "-"
+                and not any(
+                    item.overlaps_range(status.start_ms, status.end_ms) for item in intervals
+                )
+            ):
+                failures.append(status)
+            elif failures:
+                duration_ms = failures[-1].end_ms - failures[0].start_ms
+                if duration_ms > UNREACHABLE_LIMIT_MS:
+                    message = f"validator {index} was unreachable for {duration_ms} ms"
+                    yield Violation(message, failures[0])
+                failures = []
 
 
 def check_readiness(history: History) -> Iterator[Violation]:
     """An honest validator that was `ready` reports another state only after a restart."""
-    restarts = [fault for fault in history.faults if fault.kind in RESTART_KINDS]
-    for index in set(range(history.network.validator_count)) - history.byzantine_validators:
-        intervals = [
-            Interval(fault.start_ms, fault.end_ms)
-            for fault in restarts
-            if index in fault.validators
-        ]
+    for index in range(history.network.validator_count):
+        restarts = history.get_fault_intervals(index, RESTART_KINDS)
         answers = [status for status in history.statuses if status.detail[index] != "-"]
         for earlier, later in pairwise(answers):
             if earlier.detail[index] != "R" or later.detail[index] == "R":
                 continue
-            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in intervals):
+            if index in history.get_byzantine_validators(later.end_ms):
+                break
+            if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in restarts):
                 yield Violation(f"validator {index} left `ready` without a restart", later)
 
 
+def find_lost_validators(history: History, call: Call) -> set[int]:
+    """Returns the validators that had not recovered from a lost machine during `call`."""
+    return {
+        index
+        for fault in history.faults
+        if fault.kind == LOST_MACHINE_KIND and fault.start_ms <= call.end_ms
+        for index in fault.validators
+        if find_recovery_time(history, index, fault.end_ms) >= call.start_ms
+    }
+
+
 def check_recovery(history: History) -> Iterator[Violation]:
-    """Honest validators return to `ready`, and in the end all of them hold every blob (S11)."""
+    """Honest validators return to `ready`, and in the end all of them hold every blob (S11).
+
+    After a machine loss the final audit may be repeated. The last one makes no exception for it.
+    """
     for fault, index, delay_ms in measure_recoveries(history):
         if delay_ms > RECOVERY_LIMIT_MS:
             yield Violation(f"validator {index} recovered {delay_ms} ms after {fault}")
@@ -169,11 +219,14 @@ def check_recovery(history: History) -> Iterator[Violation]:
     if not history.statuses or not audits:
         yield Violation("the record lacks a status or final_availability call")
         return
+    honest_validators = set(range(history.network.validator_count))
+    honest_validators -= history.get_byzantine_validators(history.statuses[-1].end_ms)
     for poll in history.statuses[-1], *history.get_calls("backlog")[-1:]:
         for index, letter in enumerate(poll.detail):
-            if letter != "R" and index not in history.byzantine_validators:
+            if letter != "R" and index in honest_validators:
                 yield Violation(f"validator {index} has not recovered at the end", poll)
-    honest_count = history.network.validator_count - len(history.byzantine_validators)
     for audit in audits:
-        if audit.outcome != "ok" or (json.loads(audit.detail)["min_holder_count"] < honest_count):
-            yield Violation(f"expected at least {honest_count} holders of every blob", audit)
+        lost_validators = set() if audit is audits[-1] else find_lost_validators(history, audit)
+        holder_count = len(honest_validators - lost_validators)
+        if audit.outcome != "ok" or json.loads(audit.detail)["min_holder_count"] < holder_count:
+            yield Violation(f"expected at least {holder_count} holders of every blob", audit)

@@ -5,7 +5,7 @@ import random
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .records import Call, CallLog, get_time_ms, hash_content
@@ -13,12 +13,15 @@ from .records import Call, CallLog, get_time_ms, hash_content
 EXIT_OUTCOMES = {0: "ok", 3: "unavailable", 4: "not_found", 5: "invalid_encoding"}
 STATE_LETTERS = {"ready": "R", "repairing": "r", "catching_up": "c"}
 REPLAY_BLOCK_COUNT = 20
+# A proof is as large as its blob. Of those above this size, each blob's first is recorded.
+MAX_REPEATED_PROOF_BYTES = 2**20
 
 
 @dataclass
 class Observer:
     command: list[str]
     log: CallLog
+    _proven_blob_ids: set[str] = field(default_factory=set)
 
     def run_command(self, call: Call, *arguments: str) -> str:
         """Fills the times and the outcome of `call`, and returns the standard output."""
@@ -37,6 +40,7 @@ class Observer:
         """Logs one letter for each validator, with `-` for an unreachable one.
 
         The `backlog` call has `R` only for a validator that is ready and has nothing to repair.
+        The `memory` call has each resident size in MiB, which thus outlives a lost machine.
         """
         while get_time_ms() < end_ms:
             call = Call("status")
@@ -48,6 +52,8 @@ class Observer:
                 for report in reports
             )
             self.log.append_call(replace(call, operation="backlog", detail=letters))
+            sizes = " ".join(str(report.get("resident_bytes", 0) >> 20) for report in reports)
+            self.log.append_call(replace(call, operation="memory", detail=sizes))
             time.sleep(1)
 
     def audit_availability(self, operation: str, sample_count: int) -> None:
@@ -83,7 +89,11 @@ class Observer:
             if blob_file.exists():
                 call.content_hash = hash_content(blob_file.read_bytes())
             self.log.append_call(call)
-            if proof_file.exists():
+            if proof_file.exists() and (
+                blob_id not in self._proven_blob_ids
+                or proof_file.stat().st_size <= MAX_REPEATED_PROOF_BYTES
+            ):
+                self._proven_blob_ids.add(blob_id)
                 proof = proof_file.read_bytes().hex()
                 self.log.append_call(
                     Call("get_proof", blob_id=blob_id, start_ms=call.start_ms, artifact=proof)

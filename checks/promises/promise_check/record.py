@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from .dishonest import run_dishonest_app
+from .dishonest import BEHAVIORS, BLOB_SIZE, LARGE_BLOB_BEHAVIOR, LARGE_BLOB_SIZE, run_dishonest_app
 from .gateway import Gateway
 from .network import Network
 from .observer import Observer
@@ -39,6 +39,7 @@ class Recorder:
     start_ms: int
     duration_seconds: int
     settle_seconds: int
+    large_blob_seconds: list[int]
 
     def __post_init__(self) -> None:
         network_file = self.network_directory / "network.toml"
@@ -108,16 +109,31 @@ class Recorder:
         sleep_until(self.start_ms)
         tasks.append(self._pool.submit(auditor.audit_apps, self._honest_ids, self._end_ms))
         tasks.append(self._pool.submit(self._sample_availability, auditor))
-        for index in range(self.dishonest_app_count):
-            sleep_until(
-                self.start_ms + index * self.duration_seconds * 1000 // self.dishonest_app_count
+        for offset_ms, index, behavior, blob_size in self._schedule_dishonest_apps():
+            sleep_until(self.start_ms + offset_ms)
+            arguments = testkit, auditor, self._copy_app(index), behavior, blob_size
+            tasks.append(
+                self._pool.submit(run_dishonest_app, *arguments, self._end_ms, self._retention_ms)
             )
-            directory = self._copy_app(self.app_count + index)
-            arguments = testkit, auditor, directory, index, self._end_ms, self._retention_ms
-            tasks.append(self._pool.submit(run_dishonest_app, *arguments))
         sleep_until(settled_ms)
         auditor.audit_availability("final_availability", FINAL_AVAILABILITY_SAMPLE_COUNT)
         wait_for_tasks(tasks)
+
+    def _schedule_dishonest_apps(self) -> list[tuple[int, int, str, str]]:
+        """Returns each one's offset from the start in ms, app index, behavior and blob size."""
+        schedule = [
+            (
+                position * self.duration_seconds * 1000 // self.dishonest_app_count,
+                self.app_count + position,
+                BEHAVIORS[position % len(BEHAVIORS)],
+                BLOB_SIZE,
+            )
+            for position in range(self.dishonest_app_count)
+        ]
+        first_index = self.app_count + self.dishonest_app_count
+        for index, seconds in enumerate(self.large_blob_seconds, first_index):
+            schedule.append((seconds * 1000, index, LARGE_BLOB_BEHAVIOR, LARGE_BLOB_SIZE))
+        return sorted(schedule)
 
     def _sample_availability(self, auditor: Observer) -> None:
         while (due_ms := get_time_ms() + AVAILABILITY_PERIOD_MS) < self._end_ms:
@@ -141,6 +157,13 @@ def main() -> None:
     parser.add_argument("--testkit", default="certda-testkit")
     parser.add_argument("--app-count", type=int, default=300, help="honest apps of all hosts")
     parser.add_argument("--dishonest-app-count", type=int, default=0, help="the apps after those")
+    parser.add_argument(
+        "--large-blob-seconds",
+        type=int,
+        nargs="*",
+        default=[],
+        help=f"offsets from the start at which one more app posts an invalid {LARGE_BLOB_SIZE}",
+    )
     parser.add_argument("--host-count", type=int, default=1, help="load hosts")
     parser.add_argument("--block-size", type=int, default=512 * 1024)
     parser.add_argument("--port", type=int, default=3100, help="the first of two loopback ports")

@@ -188,7 +188,8 @@ def check_abstentions(history: History) -> Iterator[Violation]:
         else:
             continue
         start_ms, end_ms = fault.active_ms + CLOCK_ERROR_MS, end_ms - CLOCK_ERROR_MS
-        mask = sum(1 << index for index in fault.validators)
+        honest_validators = set(fault.validators) - history.get_byzantine_validators(end_ms)
+        mask = sum(1 << index for index in honest_validators)
         for certificate, call in history.certificate_calls.items():
             is_during_fault = certificate.timestamp_ms > start_ms and call.end_ms < end_ms
             if is_during_fault and certificate.signers & mask:
@@ -198,5 +199,6 @@ def check_abstentions(history: History) -> Iterator[Violation]:
 def check_invalid_requests(history: History) -> Iterator[Violation]:
     """Only Byzantine validators accept a dishonest app's invalid requests (S3, S6)."""
     for call in history.get_calls("invalid_request"):
-        if accepting := set(json.loads(call.detail)["accepted_by"]) - history.byzantine_validators:
+        byzantine_validators = history.get_byzantine_validators(call.end_ms + CLOCK_ERROR_MS)
+        if accepting := set(json.loads(call.detail)["accepted_by"]) - byzantine_validators:
             yield Violation(f"accepted by honest validators {sorted(accepting)}", call)

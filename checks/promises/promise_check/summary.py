@@ -40,6 +40,17 @@ def summarize_faults(history: History) -> dict[str, dict[str, object]]:
     return summaries
 
 
+def measure_peak_memory(history: History) -> list[int]:
+    """Returns each validator's highest resident size in MiB while it was honest."""
+    peaks: dict[int, int] = defaultdict(int)
+    for call in history.get_calls("memory"):
+        byzantine_validators = history.get_byzantine_validators(call.end_ms)
+        for index, size in enumerate(call.detail.split()):
+            if index not in byzantine_validators:
+                peaks[index] = max(peaks[index], int(size))
+    return list(peaks.values())
+
+
 def summarize_history(history: History) -> dict[str, object]:
     outcomes: dict[str, Counter[str]] = defaultdict(Counter)
     for call in history.calls:
@@ -79,6 +90,7 @@ def summarize_history(history: History) -> dict[str, object]:
                 if read.outcome == "ok"
             ]
         ),
+        "peak_resident_mib": compute_percentiles(measure_peak_memory(history)),
         "faults": summarize_faults(history),
         "seconds_by_faulty_count": {
             count: round(seconds)

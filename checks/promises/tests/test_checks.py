@@ -44,6 +44,14 @@ UNREADY = replace(STATUS, end_ms=STATUS.end_ms + 1000, detail="rRRR")
 BACKLOG = Call("backlog", detail="-RRR")
 LATE_BACKLOG = Call("backlog", start_ms=EXPIRY_MS, end_ms=EXPIRY_MS, detail="RRRR")
 INVALID_REQUEST = Call("invalid_request", detail='{"accepted_by": [1]}')
+UNREACHABLE = replace(STATUS, start_ms=STATUS.end_ms, end_ms=STATUS.end_ms + 10_001, detail="-RRR")
+SHORT_AUDIT = replace(CALLS["audit"], detail='{"min_holder_count": 3}')
+REPEATED_AUDIT = replace(CALLS["audit"], start_ms=STATUS.end_ms + 1, end_ms=STATUS.end_ms + 1)
+# Validator 0 is first seen `ready` 300 s after this fault, and 100 s after the lost machine.
+EARLY_PAUSE = build_fault("pause", [0], 0, START_MS - 200_000)
+LAST_LIMIT_MS = EARLY_PAUSE[0].end_ms + liveness.RECOVERY_LIMIT_MS
+LOST_MACHINE = build_fault("lost_machine", [0], 0, START_MS)
+LATE_BYZANTINE = build_fault("byzantine", [0, 1], EXPIRY_MS, EXPIRY_MS)
 
 # A check, the calls that replace or extend the correct record, and the fault log.
 Case = tuple[Check, dict[str, Call], list[Fault]]
@@ -98,11 +106,25 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_recovery, {"new": BACKLOG}, []),
     (liveness.check_recovery, {"new": BACKLOG, "last": LATE_BACKLOG}, OUTAGE),
     (liveness.check_recovery, {}, build_fault("wiped_disk", [0], 0, 0)),
+    (liveness.check_recovery, {"audit": SHORT_AUDIT}, []),
+    (liveness.check_uptime, {"new": UNREACHABLE}, []),
+    (liveness.check_uptime, {"new": UNREACHABLE}, LOST_MACHINE),
+    # A validator is held to every promise until it becomes Byzantine.
+    (safety.check_invalid_requests, {"new": INVALID_REQUEST}, LATE_BYZANTINE),
+    (liveness.check_readiness, {"new": UNREADY}, LATE_BYZANTINE),
+    (liveness.check_recovery, {}, EARLY_PAUSE + LATE_BYZANTINE),
+    # A lost machine excuses no earlier lateness, no other validator, and not its own recovery.
     (
         liveness.check_recovery,
-        {"audit": replace(CALLS["audit"], detail='{"min_holder_count": 3}')},
-        [],
+        {},
+        EARLY_PAUSE + build_fault("lost_machine", [0], LAST_LIMIT_MS + 1, LAST_LIMIT_MS + 2),
     ),
+    (liveness.check_recovery, {}, EARLY_PAUSE + build_fault("lost_machine", [1], 0, START_MS)),
+    (liveness.check_recovery, {}, EARLY_PAUSE + build_fault("replaced_machine", [0], 0, START_MS)),
+    (liveness.check_recovery, {}, build_fault("lost_machine", [0], 0, EARLY_PAUSE[0].end_ms)),
+    (liveness.check_recovery, {"audit": SHORT_AUDIT}, LOST_MACHINE),
+    (liveness.check_recovery, {"audit": SHORT_AUDIT, "new": REPEATED_AUDIT}, []),
+    (safety.check_abstentions, {}, LOST_MACHINE),
 ]
 PERMITTED_CASES: list[Case] = [
     *((check, {}, []) for check in CHECKS),
@@ -110,6 +132,11 @@ PERMITTED_CASES: list[Case] = [
     (safety.check_denials, {"new": replace(FAILED_READ, outcome="expired", end_ms=EXPIRY_MS)}, []),
     (safety.check_abstentions, {}, build_fault("wiped_disk", [3], START_MS, START_MS)),
     (safety.check_invalid_requests, {"new": INVALID_REQUEST}, build_fault("byzantine", [1], 0, 0)),
+    (safety.check_abstentions, {}, LOST_MACHINE + build_fault("byzantine", [0], 0, 0)),
+    (liveness.check_recovery, {}, EARLY_PAUSE + LOST_MACHINE),
+    (liveness.check_recovery, {"audit": SHORT_AUDIT, "new": REPEATED_AUDIT}, LOST_MACHINE),
+    (liveness.check_uptime, {"new": UNREACHABLE}, build_fault("lost_machine", [0], 0, EXPIRY_MS)),
+    (liveness.check_uptime, {"new": replace(UNREACHABLE, end_ms=UNREACHABLE.end_ms - 1)}, []),
     (liveness.check_progress, {"new": FAILED_WRITE}, OUTAGE),
     (liveness.check_readiness, {"new": UNREADY}, build_fault("crash", [0], 0, UNREADY.end_ms)),
     (
