@@ -46,10 +46,10 @@ pub fn check_input(input: &[u8]) {
         Some(Request::StoreFragments { fragments }) => {
             (fragments.0.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
         }
-        Some(Request::ProposeInvalidEncoding { proof, .. }) => {
-            if let Ok((_, proof)) = network.codec().verify_proof(proof) {
-                network.codec().encode_proof_blob(&proof).unwrap();
-            }
+        Some(Request::ProposeInvalidEncoding { header, .. }) => {
+            network.codec().compute_fragment_length(header.size);
+            let blob_id = network.codec().compute_blob_id(&header);
+            STORE.get_blob_status(blob_id).unwrap();
         }
         _ => {}
     }
@@ -140,8 +140,13 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             fragments: List(vec![fragment.clone(); 2]),
         },
         Request::ProposeInvalidEncoding {
-            proof: FIXTURE.invalid_proof.clone(),
+            header: fragment.header,
+            proof_blob_id: BlobId::ZERO,
             timestamp,
+        },
+        Request::GetProofFragments {
+            proof_blob_id: BlobId::ZERO,
+            offset: 1,
         },
     ];
     requests.iter().map(encode).collect()

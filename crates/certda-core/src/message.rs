@@ -2,9 +2,9 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, AppState, Authentication, BlobId, BootId, Bucket, BucketSummary, Certificate,
-    CertificateKey, Codec, Fragment, InvalidEncodingProof, Proposal, Refusal, SignatureHint,
-    Timestamp, UncertifiedBlob, Vote,
+    AppId, AppState, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
+    Certificate, CertificateKey, Codec, Fragment, Proposal, Refusal, SignatureHint, Timestamp,
+    UncertifiedBlob, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -84,11 +84,16 @@ pub enum Request {
     RepairBlobs { blob_ids: List<BlobId> },
     /// `Done` once the needed ones are synced.
     StoreFragments { fragments: List<Fragment> },
-    /// `Vote` for `Subject::InvalidEncoding`, or `Certificates` with one that already exists.
+    /// `Vote` for `Subject::InvalidEncoding`, or `Certificates` with one that already exists. A
+    /// validator that has not checked the proof first downloads it from the sender.
     ProposeInvalidEncoding {
-        proof: InvalidEncodingProof,
+        /// The header of the invalid blob.
+        header: BlobHeader,
+        proof_blob_id: BlobId,
         timestamp: Timestamp,
     },
+    /// `Fragments` of the proof that the validator is proposing, a prefix of those from `offset` on.
+    GetProofFragments { proof_blob_id: BlobId, offset: u16 },
 }
 
 impl Request {

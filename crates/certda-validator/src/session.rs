@@ -121,9 +121,7 @@ impl ValidatorSession {
         let frame_bytes = reservation.frame_bytes as u64;
         if let Some(peer) = peer {
             metrics.peer_request_bytes.inc_by(frame_bytes);
-            return admission
-                .admit_peer_frame(peer, &self.connection, reservation)
-                .await;
+            return admission.admit_peer_frame(peer, reservation).await;
         }
         metrics.client_request_bytes.inc_by(frame_bytes);
         if let Some(payer) = payer {
@@ -216,13 +214,15 @@ impl ValidatorSession {
                     .repair_blobs(self.get_peer().await?, blob_ids.0)
                     .await
             }
-            Request::ProposeInvalidEncoding { proof, timestamp } => {
+            Request::ProposeInvalidEncoding {
+                header,
+                proof_blob_id,
+                timestamp,
+            } => {
                 let peer = self.get_peer().await?;
                 validator
-                    .admission
-                    .reserve_proof(peer, reservation.frame_bytes)?;
-                let _turn = self.repair_order.lock().await;
-                validator.vote_on_invalid_encoding(proof, timestamp).await
+                    .vote_on_invalid_encoding(peer, header, proof_blob_id, timestamp)
+                    .await
             }
             request => {
                 if let Request::GetStates {
@@ -234,7 +234,10 @@ impl ValidatorSession {
                     (validator.wait_for_requested_states(app_id, from, count)).await;
                 }
                 let peer = self.state.lock().peer;
-                let is_bulk = matches!(request, Request::GetFragments { .. });
+                let is_bulk = matches!(
+                    request,
+                    Request::GetFragments { .. } | Request::GetProofFragments { .. }
+                );
                 let read = |list_bytes| self.dispatch_read(request.clone(), list_bytes);
                 let admission = &validator.admission;
                 if is_bulk && peer.is_some() {
@@ -276,6 +279,10 @@ impl ValidatorSession {
                     Request::ListUncertified { after_position } => {
                         validator.list_uncertified(after_position).await
                     }
+                    Request::GetProofFragments {
+                        proof_blob_id,
+                        offset,
+                    } => validator.read_proof_fragments(proof_blob_id, offset, list_bytes),
                     Request::GetPromises { blob_ids } => validator.read_promises(blob_ids.0).await,
                     _ => Err(Refusal::MalformedRequest {
                         cause: "the request is not a read".to_owned(),

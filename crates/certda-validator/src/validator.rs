@@ -154,7 +154,7 @@ impl Validator {
             admission: Admission::new(&network, &limits, lane_key),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
-            repair: Repair::new(&limits),
+            repair: Repair::new(network.thresholds(), &limits),
             clock: ClockMonitor::default(),
             metrics: Metrics::default(),
             network,

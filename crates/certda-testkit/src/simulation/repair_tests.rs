@@ -1,13 +1,19 @@
 //! Repair in fixed scenarios. All durations are simulated, so they do not depend on the machine.
 
 use super::cluster::{Loss, supervise_validator};
+use super::probe::query_validator;
 use super::process::Process;
 use super::random::Random;
 use super::scenario::Scenario;
 use super::world::World;
+use crate::apps::{AppBehavior, Attack, DishonestApp};
+use crate::history::History;
 use crate::validators::ValidatorBehavior;
 use certda_client::{MemoryLog, Writer};
-use certda_core::{Parameters, Thresholds, ValidatorIndex, ValidatorState, ValidatorStatus};
+use certda_core::{
+    FragmentAnswer, List, Parameters, Request, Response, Thresholds, ValidatorIndex,
+    ValidatorState, ValidatorStatus,
+};
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,7 +35,7 @@ async fn start_network(behavior: Option<ValidatorBehavior>) -> Arc<World> {
     let scenario = Scenario {
         thresholds: Thresholds::new(VALIDATOR_COUNT.into()).unwrap(),
         parameters: Parameters {
-            max_blob_bytes: 64 << 10,
+            max_blob_bytes: 64 << 20,
             vote_window: Duration::from_secs(1),
             clock_allowance: Duration::ZERO,
             retention: None,
@@ -150,4 +156,39 @@ async fn writes_that_keep_arriving_late_are_not_repaired() {
     let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), delay_twice);
     assert_eq!(repair_count, 0);
     world.cluster.lock().stop_all();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_proof_is_certified_while_f_validators_are_silent() {
+    let world = start_network(None).await;
+    let process = Process::start(&world, world.add_host());
+    let (key, grant) = world.admit_app("dishonest");
+    let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
+    let client = world.create_client(&process, Some(reachable));
+    let app = DishonestApp::new(client, key, grant, &History::new(process.clone()));
+    let attack = Attack {
+        behavior: AppBehavior::InconsistentFragments,
+        blob_size: 32 << 20,
+        duration: Duration::ZERO,
+    };
+    let blob_id = app.run_attack(attack).await.unwrap()[0].subject.blob_id();
+    let hosts: Vec<_> = (0..world.count_hosts()).collect();
+    world.block_links(&[3, 6, 9, 12], &hosts, Duration::from_secs(3600));
+    sleep(Duration::from_secs(15)).await;
+
+    let request = Request::GetFragments {
+        blob_ids: List(vec![blob_id]),
+    };
+    let running = world.cluster.lock().get_node(TARGET).running.clone();
+    let response = query_validator(&running.unwrap(), request).await;
+    let Some(Response::Fragments(List(answers))) = response else {
+        panic!("expected fragments, found {response:?}");
+    };
+    let [FragmentAnswer::InvalidEncoding(certificate)] = &answers[..] else {
+        panic!("expected the certificate of a proof, found {answers:?}");
+    };
+    certificate.clone().verify(&world.network).unwrap();
+    assert_eq!(get_status(&world).unwrap().repair_backlog, 0);
+    world.cluster.lock().stop_all();
+    assert_eq!(world.take_results().0, None);
 }

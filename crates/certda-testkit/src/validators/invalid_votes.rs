@@ -1,13 +1,13 @@
 //! Answers proposals at once, with votes that invalidate the client's first aggregate.
 
 use super::{ByzantineValidator, Exchange};
-use certda_core::{Request, Response, Timestamp, Vote};
+use certda_core::{Response, Timestamp, Vote};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
-    let Request::Propose(proposal) = &exchange.request else {
+    let Some((subject, timestamp)) = exchange.get_requested_vote(adversary) else {
         return exchange.honest_response.await;
     };
-    let other_timestamp = Timestamp(proposal.body.timestamp().0 ^ 1);
+    let other_timestamp = Timestamp(timestamp.0 ^ 1);
     let vote = match adversary.select_variant(8) {
         0 => Response::from_vote(Vote([0xff; 96])),
         1 => {
@@ -16,7 +16,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             Response::from_vote(point_at_infinity)
         }
         // The most expensive kind: only a pairing refutes it.
-        _ => adversary.sign_vote(&proposal.body.subject(), other_timestamp),
+        _ => adversary.sign_vote(&subject, other_timestamp),
     };
     exchange.answer_early(adversary, vote)
 }

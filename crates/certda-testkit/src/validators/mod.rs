@@ -112,6 +112,28 @@ struct Exchange {
 }
 
 impl Exchange {
+    /// The subject and the timestamp of the vote that the request asks for.
+    fn get_requested_vote(&self, adversary: &ByzantineValidator) -> Option<(Subject, Timestamp)> {
+        match &self.request {
+            Request::Propose(proposal) => {
+                Some((proposal.body.subject(), proposal.body.timestamp()))
+            }
+            Request::ProposeInvalidEncoding {
+                header,
+                proof_blob_id,
+                timestamp,
+            } => {
+                let subject = Subject::InvalidEncoding {
+                    app_id: header.app_id,
+                    blob_id: adversary.client.network.codec().compute_blob_id(header),
+                    proof_blob_id: *proof_blob_id,
+                };
+                Some((subject, *timestamp))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns `response` at once, while the real validator handles the request in the background.
     fn answer_early(self, adversary: &ByzantineValidator, response: Response) -> Response {
         let environment = &adversary.client.environment;

@@ -5,10 +5,12 @@ use certda_core::{Request, Response};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     match exchange.request {
-        Request::Propose(_) => sign_everything::answer_request(adversary, exchange).await,
-        Request::GetFragments { .. } | Request::GetPromises { .. } => {
-            false_denials::answer_request(exchange).await
+        Request::Propose(_) | Request::ProposeInvalidEncoding { .. } => {
+            sign_everything::answer_request(adversary, exchange).await
         }
+        Request::GetFragments { .. }
+        | Request::GetProofFragments { .. }
+        | Request::GetPromises { .. } => false_denials::answer_request(exchange).await,
         _ => exchange.honest_response.await,
     }
 }

@@ -1,11 +1,11 @@
 //! Colludes with an equivocating app: votes for every proposal, and hides every lock.
 
 use super::{ByzantineValidator, Exchange};
-use certda_core::{Request, Response};
+use certda_core::Response;
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
-    if let Request::Propose(proposal) = &exchange.request {
-        let vote = adversary.sign_vote(&proposal.body.subject(), proposal.body.timestamp());
+    if let Some((subject, timestamp)) = exchange.get_requested_vote(adversary) {
+        let vote = adversary.sign_vote(&subject, timestamp);
         return exchange.answer_early(adversary, vote);
     }
     exchange

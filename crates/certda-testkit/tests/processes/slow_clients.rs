@@ -4,10 +4,8 @@ use crate::EXECUTABLE;
 use certda::bench::Payload;
 use certda::localnet::{LaunchCommand, Localnet, LocalnetSpec};
 use certda_client::{Client, KeyRole, Reader, Writer, read_key_file};
-use certda_core::{
-    Credential, Principal, Refusal, Request, Response, Timestamp, ValidatorIndex, ValidatorKeys,
-};
-use certda_net::{CallError, FrameHeader, encode_frame, open_raw_stream};
+use certda_core::{Credential, List, Principal, Request, Response, ValidatorIndex, ValidatorKeys};
+use certda_net::{FrameHeader, encode_frame, open_raw_stream};
 use certda_testkit::flood::{Flood, FloodKind, run_flood};
 use std::net::IpAddr;
 use std::path::Path;
@@ -115,7 +113,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
             read_credential(ValidatorIndex(peer)).authenticate(network.id(), &binding);
         let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
         let header = FrameHeader {
-            payload_bytes: 64 << 20,
+            payload_bytes: 6 << 20,
             request_id: 1,
             is_one_way: false,
         };
@@ -140,15 +138,13 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let blob = (network.codec())
         .encode_blob(certda_core::AppId::ZERO, payload.generate_bytes())
         .unwrap();
-    let fragments = (0..10)
+    let fragments = (0..3)
         .map(|index| blob.get_fragment(ValidatorIndex(index)))
         .collect();
-    let request = Request::ProposeInvalidEncoding {
-        proof: certda_core::InvalidEncodingProof { fragments },
-        timestamp: Timestamp(0),
+    let request = Request::StoreFragments {
+        fragments: List(fragments),
     };
-    // The validator has no peers to catch up with, which it reports once it has read the proof.
     let result = client.transport.call(target, &request).await;
-    assert_eq!(result.err(), Some(CallError::Refused(Refusal::CatchingUp)));
+    assert_eq!(result, Ok(Response::Done));
     localnet.kill_validators(&[target]).await.unwrap();
 }

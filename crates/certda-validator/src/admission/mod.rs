@@ -21,8 +21,7 @@ use crate::config::Limits;
 use budget::{ByteBudget, acquire_permits};
 use buffer_pool::{LargeBufferPool, SmallBufferPool};
 use certda_core::{
-    AppGrant, AppId, FRAGMENT_LIST_BYTES, MAX_METADATA_BYTES, Network, Quota, Refusal,
-    ValidatorIndex, compute_max_response_bytes,
+    AppGrant, AppId, Network, Quota, Refusal, ValidatorIndex, compute_max_response_bytes,
 };
 use certda_net::{RateLimiter, sleep_unless_zero};
 use overload::OverloadControl;
@@ -32,7 +31,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 /// Holds the longest list of ids, and a proposal's metadata. Such frames bypass the shared budgets.
 const SMALL_FRAME_BYTES: usize = 64 << 10;
@@ -41,9 +40,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 const SENDER_FRAME_BUDGET_BYTES: u32 = 16 << 20;
 /// For the large frames of all apps, and again for the large proofs of all peers.
 const SHARED_FRAME_BUDGET_BYTES: u32 = 512 << 20;
-/// A frame that waits for the shared budget blocks its peer's other requests, and the peer closes a
-/// connection that is not read for 8 s.
-const SHARED_PEER_BUDGET_TIMEOUT: Duration = Duration::from_secs(7);
+/// Such a proof bypasses the shared budget, which peers can hold with proofs that they send slowly.
+const SMALL_PROOF_BYTES: usize = 4 << 20;
 /// For the frames of anonymous connections and the small responses to reads.
 const SMALL_BUFFER_POOL_BYTES: usize = 16 << 20;
 /// Raised, in a small committee, to four responses of the largest size.
@@ -64,12 +62,9 @@ pub(crate) struct Admission {
     pub backlog: backlog::Backlog,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
-    /// A peer's frames up to this size bypass the shared budget. A few peers can exhaust that
-    /// budget with frames that they never finish, and must not stop repair.
-    max_fragment_list_bytes: usize,
     accounts: Mutex<BTreeMap<AppId, Arc<AppAccount>>>,
     app_frames: ByteBudget,
-    peer_frames: LargeBufferPool,
+    large_proofs: ByteBudget,
     small_buffers: SmallBufferPool,
     large_responses: LargeBufferPool,
     peers: Vec<PeerAccount>,
@@ -80,19 +75,8 @@ struct PeerAccount {
     frame_budget: ByteBudget,
     connections: Arc<Semaphore>,
     proofs: Mutex<RateLimiter>,
-    /// Keeps a peer from taking the shared budget again and again.
-    large_frames: Mutex<RateLimiter>,
     lane: Lane,
     responses: PeerResponses,
-}
-
-fn charge_proof(limiter: &Mutex<RateLimiter>, byte_count: usize) -> Result<(), Refusal> {
-    let (mut limiter, now) = (limiter.lock(), Instant::now());
-    if !limiter.get_delay(now).is_zero() {
-        return Err(Refusal::Overloaded);
-    }
-    limiter.charge(byte_count as u64, now);
-    Ok(())
 }
 
 fn check_frame_size(reservation: &Reservation, max_size: usize) -> Result<(), Refusal> {
@@ -113,33 +97,26 @@ async fn reserve_sender_memory(budget: &ByteBudget, reservation: &Reservation) {
 impl Admission {
     pub fn new(network: &Network, limits: &Limits, lane_key: [u8; 32]) -> Self {
         let codec = network.codec();
-        let create_proof_limiter = || {
-            Mutex::new(RateLimiter::new(
-                PEER_PROOF_BYTES_PER_SECOND,
-                PEER_PROOF_BURST,
-            ))
-        };
         let create_peer = |_| PeerAccount {
             frame_budget: ByteBudget::new(SENDER_FRAME_BUDGET_BYTES),
             connections: Arc::new(Semaphore::new(PROTECTED_CONNECTION_COUNT)),
-            proofs: create_proof_limiter(),
-            large_frames: create_proof_limiter(),
+            proofs: Mutex::new(RateLimiter::new(
+                PEER_PROOF_BYTES_PER_SECOND,
+                PEER_PROOF_BURST,
+            )),
             lane: Lane::new(Rates::new(PEER_REQUESTS_PER_SECOND, PEER_BYTES_PER_SECOND)),
             responses: PeerResponses::default(),
         };
         let max_response_bytes = compute_max_response_bytes(&codec);
-        let max_proof_bytes = usize::try_from(codec.max_stored_blob_bytes()).unwrap_or(usize::MAX);
         Self {
             max_app_frame_bytes: codec.compute_fragment_length(network.parameters().max_blob_bytes)
                 + SMALL_FRAME_BYTES,
-            max_peer_frame_bytes: max_proof_bytes
-                .saturating_add(FRAGMENT_LIST_BYTES + MAX_METADATA_BYTES),
-            max_fragment_list_bytes: max_response_bytes,
+            max_peer_frame_bytes: max_response_bytes,
             overload: OverloadControl::default(),
             backlog: backlog::Backlog::default(),
             accounts: Mutex::default(),
             app_frames: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
-            peer_frames: LargeBufferPool::new(SHARED_FRAME_BUDGET_BYTES as usize),
+            large_proofs: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
             small_buffers: SmallBufferPool::new(SMALL_BUFFER_POOL_BYTES),
             large_responses: LargeBufferPool::new(
                 MIN_LARGE_RESPONSE_POOL_BYTES.max(4 * max_response_bytes),
@@ -212,21 +189,12 @@ impl Admission {
     pub async fn admit_peer_frame(
         &self,
         peer: ValidatorIndex,
-        connection: &Arc<ConnectionAccount>,
         reservation: &Reservation,
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_peer_frame_bytes)?;
         let (account, frame_bytes) = (self.get_peer_account(peer)?, reservation.frame_bytes);
         sleep_unless_zero(account.lane.rates.charge(1, frame_bytes)).await;
         reserve_sender_memory(&account.frame_budget, reservation).await;
-        if frame_bytes > self.max_fragment_list_bytes {
-            // A wait that times out costs the peer nothing, so that it can try again at once.
-            charge_proof(&account.large_frames, 0)?;
-            let permit = self.peer_frames.reserve_buffer(connection, frame_bytes);
-            let permit = timeout(SHARED_PEER_BUDGET_TIMEOUT, permit).await;
-            reservation.hold_buffer(permit.map_err(|_| Refusal::Overloaded)?);
-            charge_proof(&account.large_frames, frame_bytes)?;
-        }
         Ok(())
     }
 
@@ -235,7 +203,27 @@ impl Admission {
     }
 
     pub fn reserve_proof(&self, peer: ValidatorIndex, byte_count: usize) -> Result<(), Refusal> {
-        charge_proof(&self.get_peer_account(peer)?.proofs, byte_count)
+        let (mut limiter, now) = (self.get_peer_account(peer)?.proofs.lock(), Instant::now());
+        if !limiter.get_delay(now).is_zero() {
+            return Err(Refusal::Overloaded);
+        }
+        limiter.charge(byte_count as u64, now);
+        Ok(())
+    }
+
+    /// Each peer has one proof downloaded at a time, and waiters are served in order.
+    pub async fn reserve_proof_buffer(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        if byte_count <= SMALL_PROOF_BYTES {
+            return None;
+        }
+        Some(self.large_proofs.acquire(byte_count).await)
+    }
+
+    /// Charges a vote for a peer's proof, which read a fragment and adds a promise to the log.
+    pub fn charge_peer_vote(&self, peer: ValidatorIndex, fragment_bytes: usize) {
+        if let Ok(PeerAccount { lane, .. }) = self.get_peer_account(peer) {
+            lane.rates.charge(PENALTY_COST, fragment_bytes);
+        }
     }
 
     pub fn reserve_peer_connection(&self, peer: ValidatorIndex) -> Option<OwnedSemaphorePermit> {

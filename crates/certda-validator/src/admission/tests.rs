@@ -4,15 +4,15 @@ use super::*;
 use bytes::Bytes;
 use certda_core::testing::{create_admin_key, create_network};
 use certda_core::{
-    BlobHeader, Fragment, FragmentAnswer, FragmentIndex, List, MerkleHash, Parameters, Response,
-    Timestamp,
+    BlobHeader, FRAGMENT_LIST_BYTES, Fragment, FragmentAnswer, FragmentIndex, List, MerkleHash,
+    Parameters, Response, Timestamp,
 };
 use certda_net::ClientProgress;
 use futures::future::join_all;
 use std::future::poll_fn;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const NOMINAL_FRAGMENT_BYTES: usize = 15_424;
 const LARGE_FRAGMENT_BYTES: usize = 2 << 20;
@@ -199,42 +199,38 @@ async fn readers_take_a_small_rate_only_while_apps_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn peers_that_never_finish_large_frames_block_neither_repair_nor_proofs() {
+async fn slow_proof_downloads_are_bounded_and_take_turns() {
     const PROOF_BYTES: usize = 64 << 20;
-    let admission = create_admission([0; 32]);
-    for peer in 1..28 {
-        let admission = admission.clone();
+    const HOLD_DURATION: Duration = Duration::from_secs(600);
+    let (admission, held_count) = (create_admission([0; 32]), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..27 {
+        let (admission, held_count) = (admission.clone(), held_count.clone());
         tokio::spawn(async move {
             loop {
-                let (connection, reservation) = (open_connection(0), Reservation::new(PROOF_BYTES));
-                let admitted =
-                    admission.admit_peer_frame(ValidatorIndex(peer), &connection, &reservation);
-                if admitted.await.is_ok() {
-                    wait_for_eviction(&connection, 1 << 10).await;
-                }
-                drop(reservation);
-                sleep(Duration::from_millis(10)).await;
+                let _buffer = admission.reserve_proof_buffer(PROOF_BYTES).await;
+                held_count.fetch_add(1, Ordering::Relaxed);
+                sleep(HOLD_DURATION).await;
+                held_count.fetch_sub(1, Ordering::Relaxed);
             }
         });
     }
     sleep(Duration::from_millis(100)).await;
-    let admit_frame = async |frame_bytes| {
-        let (connection, reservation) = (open_connection(1), Reservation::new(frame_bytes));
-        admission
-            .admit_peer_frame(ValidatorIndex(0), &connection, &reservation)
-            .await
-    };
-    let largest_fragment_bytes = create_network(28, Parameters::default())
-        .codec()
-        .compute_fragment_length(64 << 20);
+    assert_eq!(held_count.load(Ordering::Relaxed), 8);
+
     let started_at = Instant::now();
-    assert_eq!(
-        admit_frame(FRAGMENT_LIST_BYTES + largest_fragment_bytes).await,
-        Ok(())
-    );
+    let codec = create_network(28, Parameters::default()).codec();
+    let list = Reservation::new(FRAGMENT_LIST_BYTES + codec.compute_fragment_length(64 << 20));
+    let admit_frame = |frame| admission.admit_peer_frame(ValidatorIndex(1), frame);
+    assert_eq!(admit_frame(&list).await, Ok(()));
+    let large_frame = Reservation::new(PROOF_BYTES);
+    assert!(admit_frame(&large_frame).await.is_err());
+    admission.reserve_proof_buffer(SMALL_PROOF_BYTES).await;
     assert_eq!(started_at.elapsed(), Duration::ZERO);
-    assert_eq!(admit_frame(PROOF_BYTES).await, Ok(()));
-    assert_eq!(admit_frame(PROOF_BYTES).await, Err(Refusal::Overloaded));
+    let buffer = timeout(
+        3 * HOLD_DURATION,
+        admission.reserve_proof_buffer(PROOF_BYTES),
+    );
+    assert!(buffer.await.unwrap().is_some());
 }
 
 #[tokio::test(start_paused = true)]

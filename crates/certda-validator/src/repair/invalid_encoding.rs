@@ -1,244 +1,263 @@
 //! Makes the proof of an invalid encoding outlive the blob's fragments (S12).
 //!
-//! Lost fragments of such a blob cannot be rebuilt. The repairer sends the proof to all validators.
-//! Each checks it, encodes it as an ordinary blob, keeps its own fragment and votes. The certificate
-//! links the invalid blob to the proof's blob, which is read and repaired like any other.
+//! Lost fragments of such a blob cannot be rebuilt. The repairer proposes the proof to all
+//! validators, serves it to them, and repeats the proposal with a new timestamp until a quorum votes
+//! (`proof_voting`). The certificate links the invalid blob to the proof's blob, which is read and
+//! repaired like any other.
 
-use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_client::ReadError;
 use certda_core::{
-    BlobId, Certificate, CodecError, Fragment, InvalidEncodingProof, List, Record, Refusal,
-    Request, Response, Subject, Timestamp, ValidatorIndex, Verified, VoteAggregator,
-    check_vote_window,
+    BlobHeader, BlobId, Certificate, Fragment, FragmentAnswer, InvalidEncodingProof, List, Refusal,
+    Request, Response, Subject, ValidatorIndex, Verified, VoteAggregator,
 };
-use certda_net::JobClass;
-use certda_store::Store;
-use futures::stream::StreamExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the copies of a large proof that are being sent.
-const UPLOAD_BUDGET_BYTES: usize = 128 << 20;
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(5);
+/// A queue takes a further proof while it is below both limits.
+const MAX_QUEUED_COUNT: usize = 16;
+const MAX_QUEUED_BYTES: u64 = 64 << 20;
+/// The uplink that is assumed of another proposer. A slower one only causes a second proposal.
+const EXPECTED_BYTES_PER_SECOND: u64 = 128 << 20;
+/// A deferral is a random multiple of the expected duration, so that the deferred do not start together.
+const MAX_DEFERRAL_FACTOR: u8 = 8;
+/// Voters may never learn of a blob without a certificate, so its proof is given up after this time
+/// plus that of the uploads at the minimum rate.
+const UNCERTIFIED_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct ProofQueue {
+    /// By invalid blob. Includes the proof that is being proposed.
+    entries: Mutex<BTreeMap<BlobId, QueuedProof>>,
+    /// One proof is proposed at a time, because voters remember one for each proposer.
+    turn: tokio::sync::Mutex<()>,
+    /// The blob id and the fragments of that proof.
+    served: Mutex<Option<(BlobId, Vec<Fragment>)>>,
+}
+
+struct QueuedProof {
+    size: u64,
+    /// Certified blobs have a queue of their own, which proofs that never get a quorum cannot fill.
+    is_certified: bool,
+}
+
+impl ProofQueue {
+    pub fn contains_blob(&self, blob_id: &BlobId) -> bool {
+        self.entries.lock().contains_key(blob_id)
+    }
+
+    fn try_insert(&self, blob_id: BlobId, proof: QueuedProof) -> bool {
+        let mut entries = self.entries.lock();
+        let queue = (entries.values()).filter(|entry| entry.is_certified == proof.is_certified);
+        queue.clone().count() < MAX_QUEUED_COUNT
+            && queue.map(|entry| entry.size).sum::<u64>() < MAX_QUEUED_BYTES
+            && !entries.contains_key(&blob_id)
+            && entries.insert(blob_id, proof).is_none()
+    }
+}
 
 impl Validator {
-    /// Checks `proof`, and returns the subject that it supports with this validator's fragment.
-    async fn encode_proof(
-        &self,
-        proof: InvalidEncodingProof,
-    ) -> Result<(Subject, Fragment), Refusal> {
-        let (codec, index) = (self.network.codec(), self.index);
-        let encode = move || {
-            let (blob_id, proof) = codec.verify_proof(proof)?;
-            let blob = codec.encode_proof_blob(&proof)?;
-            let subject = Subject::InvalidEncoding {
-                app_id: blob.header().app_id,
-                blob_id,
-                proof_blob_id: blob.blob_id(),
-            };
-            Ok::<_, CodecError>((subject, blob.get_fragment(index)))
-        };
-        let result = self.environment.run_job(JobClass::Background, encode).await;
-        result.map_err(|error| Refusal::InvalidFragment {
-            cause: error.to_string(),
-        })
-    }
-
-    /// The latest timestamp from which this validator must keep the blob, if it knows of it, and
-    /// the stored certificate of its proof, if that is as late.
-    async fn find_obligation(
-        &self,
-        blob_id: BlobId,
-    ) -> Result<(Option<Timestamp>, Option<Certificate>), Refusal> {
-        let expected = self.repair.uncertified.get_expected_timestamp(blob_id);
-        self.run_on_store(JobClass::Read, move |store| {
-            let status = store.get_blob_status(blob_id)?;
-            let timestamp = status
-                .promised
-                .max(status.certified)
-                .max(status.missing)
-                .max(expected);
-            let key = status
-                .invalid_encoding
-                .filter(|key| Some(key.timestamp) >= timestamp);
-            Ok((
-                timestamp,
-                key.map(|key| store.read_certificate(&key))
-                    .transpose()?
-                    .flatten(),
-            ))
-        })
-        .await
-    }
-
-    async fn is_widely_claimed(&self, blob_id: BlobId) -> bool {
-        let results = self.poll_claims(&[(blob_id, Timestamp(0))]).await;
-        results.iter().any(|result| result.proven.is_some())
-    }
-
-    pub(crate) async fn vote_on_invalid_encoding(
-        &self,
-        proof: InvalidEncodingProof,
-        timestamp: Timestamp,
-    ) -> Result<Response, Refusal> {
-        self.check_can_vote()?;
-        let first = proof.fragments.first().ok_or(Refusal::InvalidFragment {
-            cause: "the proof has no fragments".to_owned(),
-        })?;
-        let blob_id = self.network.codec().compute_blob_id(&first.header);
-        match self.find_obligation(blob_id).await? {
-            (_, Some(certificate)) => return Ok(Response::Certificates(List(vec![certificate]))),
-            (Some(_), None) => {}
-            // Anyone can make up an invalid blob in an app's name. Only one that it posted counts.
-            (None, None) if !self.is_widely_claimed(blob_id).await => {
-                return Err(Refusal::MissingFragment { blob_id });
-            }
-            (None, None) => {}
-        }
-        let (subject, fragment) = self.encode_proof(proof).await?;
-        // The proposer can withhold the certificate and ask again, which must not store a copy.
-        let renew = move |store: &Store| store.create_renewal(subject.stored_blob_id(), timestamp);
-        let renewal = self.run_on_store(JobClass::Read, renew).await?;
-        check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
-        if renewal.is_none() {
-            // Each validator received the whole proof, which is `k` times its usual share of a blob.
-            let fragment_count = self.network.thresholds().data_fragment_count() as u64;
-            let traffic = fragment.header.size.saturating_mul(fragment_count);
-            self.admission.charge_repair(subject.app_id(), traffic);
-        }
-        let record = renewal.map_or(
-            Record::Fragment {
-                fragment,
-                timestamp,
-            },
-            |(record, _)| record,
-        );
-        let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
-        self.sign_after_sync(position, &subject, timestamp, None)
-            .await
-            .map(Response::from_vote)
-    }
-
-    /// Hands an existing certificate to `requester`, or renews it if the app has posted the blob again.
+    /// Returns the proof that renews `certificate`, if the app has posted the blob again.
     pub(super) async fn forward_invalid_encoding(
         &self,
         requester: ValidatorIndex,
         certificate: Verified<Certificate>,
-    ) {
+    ) -> Option<Verified<InvalidEncodingProof>> {
         let blob_id = certificate.subject.blob_id();
         let is_outdated = self
             .find_obligation(blob_id)
             .await
             .is_ok_and(|(timestamp, _)| timestamp > Some(certificate.timestamp));
-        self.deliver_certificate(requester, certificate).await;
+        self.deliver_certificate(requester, certificate.into_inner())
+            .await;
         if is_outdated
             && let Err(ReadError::InvalidEncoding { proof, .. }) =
                 self.reader.get_blob(blob_id).await
         {
-            self.certify_invalid_encoding(requester, *proof).await;
+            return Some(*proof);
         }
+        None
     }
 
-    pub(super) async fn certify_invalid_encoding(
-        &self,
+    /// Certifies `proof` in a task that outlives the request. The receiver is ready when the task
+    /// ends. If the queue is full, `proof` is dropped, and the requester asks again.
+    pub(super) async fn enqueue_proof(
+        self: &Arc<Self>,
         requester: ValidatorIndex,
         proof: Verified<InvalidEncodingProof>,
-    ) {
-        match self
-            .collect_invalid_encoding_votes(proof.into_inner())
-            .await
-        {
-            Ok(certificate) => {
-                tracing::warn!(app_id = %certificate.subject.app_id(), blob_id = %certificate.subject.blob_id(), "certified an invalid encoding");
+    ) -> Option<oneshot::Receiver<()>> {
+        let header = proof.fragments.first()?.header;
+        let blob_id = self.network.codec().compute_blob_id(&header);
+        let entry = QueuedProof {
+            size: header.size,
+            is_certified: self.has_uncovered_certificate(blob_id).await.ok()?,
+        };
+        if !self.repair.proof_queue.try_insert(blob_id, entry) {
+            return None;
+        }
+        let (validator, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.environment.spawn(async move {
+            let queue = &validator.repair.proof_queue;
+            let turn = queue.turn.lock().await;
+            let result = validator.certify_proof(blob_id, header, proof).await;
+            *queue.served.lock() = None;
+            queue.entries.lock().remove(&blob_id);
+            drop(turn);
+            match result {
+                Ok(certificate) => validator.deliver_certificate(requester, certificate).await,
+                Err(refusal) => tracing::debug!(%refusal, "invalid encoding not certified"),
+            }
+            let _ = sender.send(());
+        });
+        Some(receiver)
+    }
+
+    pub(crate) fn read_proof_fragments(
+        &self,
+        proof_blob_id: BlobId,
+        offset: u16,
+        list_bytes: usize,
+    ) -> Result<Response, Refusal> {
+        let served = self.repair.proof_queue.served.lock();
+        let (_, fragments) = (served.as_ref())
+            .filter(|(served_id, _)| *served_id == proof_blob_id)
+            .ok_or(Refusal::MissingFragment {
+                blob_id: proof_blob_id,
+            })?;
+        let fragment_bytes = fragments.first().map_or(0, |first| first.data.len());
+        let list = (fragments.iter().skip(offset.into()))
+            .take(list_bytes / fragment_bytes.max(1) + 1)
+            .map(|fragment| FragmentAnswer::Found(fragment.clone()));
+        Ok(Response::Fragments(List(list.collect())))
+    }
+
+    async fn deliver_certificate(&self, requester: ValidatorIndex, certificate: Certificate) {
+        // The requester asks again if this fails.
+        let request = Request::from_certificate(certificate);
+        let _ = self.call_peer(requester, &request).await;
+    }
+
+    /// Whether the blob has an unexpired certificate that is later than that of any proof. Every
+    /// honest validator then learns of the blob, and so votes in the end.
+    async fn has_uncovered_certificate(&self, blob_id: BlobId) -> Result<bool, Refusal> {
+        let statuses = self.read_blob_statuses(vec![blob_id]).await?;
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        Ok(statuses.iter().any(|status| {
+            let certified = (status.certified).filter(|since| !parameters.is_expired(*since, now));
+            certified > status.invalid_encoding.map(|key| key.timestamp)
+        }))
+    }
+
+    /// How long it takes to send a proof about a blob of `size` bytes to all validators.
+    fn compute_upload_duration(&self, size: u64, bytes_per_second: u64) -> Duration {
+        let validator_count = self.network.thresholds().validator_count() as u64;
+        Duration::from_millis(size.saturating_mul(1000 * validator_count) / bytes_per_second)
+    }
+
+    /// Requesters move on to further repairers within seconds, and each may have another proof. The
+    /// wait is bounded, because the validator that proposed first may be faulty.
+    async fn wait_for_other_proposer(&self, blob_id: BlobId, size: u64) -> Result<(), Refusal> {
+        if !self.repair.proof_voting.is_proposed(blob_id) {
+            return Ok(());
+        }
+        let expected = self.compute_upload_duration(size, EXPECTED_BYTES_PER_SECOND);
+        let factor = 1 + self.environment.generate_seed()[0] % MAX_DEFERRAL_FACTOR;
+        let deadline = Instant::now() + (MIN_ROUND_INTERVAL + expected) * u32::from(factor);
+        while Instant::now() < deadline && self.find_obligation(blob_id).await?.1.is_none() {
+            sleep(MIN_ROUND_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns a new certificate, or else one that a validator already has.
+    async fn certify_proof(
+        &self,
+        blob_id: BlobId,
+        header: BlobHeader,
+        proof: Verified<InvalidEncodingProof>,
+    ) -> Result<Certificate, Refusal> {
+        self.wait_for_other_proposer(blob_id, header.size).await?;
+        if let (_, Some(certificate)) = self.find_obligation(blob_id).await? {
+            return Ok(certificate);
+        }
+        let fragments = proof.fragments.clone();
+        let (proof_blob_id, fragment) = self.encode_proof(proof).await?;
+        *self.repair.proof_queue.served.lock() = Some((proof_blob_id, fragments));
+        let subject = Subject::InvalidEncoding {
+            app_id: header.app_id,
+            blob_id,
+            proof_blob_id,
+        };
+        // A quorum does not need this validator's vote.
+        let _ = (self.store_proof_fragment(self.index, subject, fragment)).await;
+        let upload_duration = self.compute_upload_duration(header.size, MIN_BYTES_PER_SECOND);
+        let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
+        let mut interval = MIN_ROUND_INTERVAL;
+        while Instant::now() < deadline || self.has_uncovered_certificate(blob_id).await? {
+            if let Some(certificate) = self.run_voting_round(header, subject).await? {
+                tracing::warn!(app_id = %header.app_id, %blob_id, "certified an invalid encoding");
                 self.metrics.invalid_encodings.inc();
                 let request = Request::from_certificate(Certificate::clone(&certificate));
-                for peer in self
-                    .network
-                    .thresholds()
-                    .validator_indexes()
-                    .filter(|peer| *peer != requester)
-                {
+                for peer in self.network.thresholds().validator_indexes() {
                     self.transport.notify(peer, &request);
                 }
-                self.deliver_certificate(requester, certificate).await;
+                return Ok(certificate.into_inner());
             }
-            Err(error) => tracing::debug!(%error, "invalid encoding not certified"),
+            sleep(interval).await;
+            interval = MAX_ROUND_INTERVAL.min(2 * interval);
         }
+        Err(Refusal::Overloaded)
     }
 
-    async fn deliver_certificate(
+    /// Asks all validators for their votes at the current time. One that lacks the proof starts to
+    /// download it, and goes on after the round.
+    async fn run_voting_round(
         &self,
-        requester: ValidatorIndex,
-        certificate: Verified<Certificate>,
-    ) {
-        // The requester asks again if this fails.
-        let _ = self
-            .call_peer(
-                requester,
-                &Request::from_certificate(certificate.into_inner()),
-            )
-            .await;
-    }
-
-    /// Returns a new certificate, or else the latest that a validator already has.
-    async fn collect_invalid_encoding_votes(
-        &self,
-        proof: InvalidEncodingProof,
-    ) -> Result<Verified<Certificate>, PeerError> {
-        let proof_bytes: usize = proof
-            .fragments
-            .iter()
-            .map(|fragment| fragment.data.len())
-            .sum();
-        let (subject, _) = self.encode_proof(proof.clone()).await?;
-        let (obligation, mut existing) = self.find_obligation(subject.blob_id()).await?;
-        let timestamp = self.environment.now();
-        let request = Request::ProposeInvalidEncoding { proof, timestamp };
-        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
-        let voters = self
-            .shuffle_peers()
-            .into_iter()
-            .chain([self.index])
-            .filter(|_| existing.is_none())
-            .collect::<Vec<_>>();
-        let request = &request;
-        let ask_voter = |voter| async move {
-            (
-                voter,
-                self.call_peer_within(VOTE_TIMEOUT, voter, request).await,
-            )
+        header: BlobHeader,
+        subject: Subject,
+    ) -> Result<Option<Verified<Certificate>>, Refusal> {
+        let (obligation, _) = self.find_obligation(subject.blob_id()).await?;
+        let is_adequate = |certificate: &Certificate| {
+            matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
+                && Some(certificate.timestamp) >= obligation
         };
-        let mut responses = futures::stream::iter(voters)
-            .map(ask_voter)
-            .buffer_unordered((UPLOAD_BUDGET_BYTES / proof_bytes.max(1)).max(2));
-        loop {
-            let is_adequate = |certificate: &Certificate| {
-                matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
-                    && Some(certificate.timestamp) >= obligation
+        let timestamp = self.environment.now();
+        let request = &Request::ProposeInvalidEncoding {
+            header,
+            proof_blob_id: subject.stored_blob_id(),
+            timestamp,
+        };
+        let ask_voter = |voter| async move {
+            let response = self.call_peer_within(VOTE_TIMEOUT, voter, request);
+            (voter, response.await)
+        };
+        let voters = self.network.thresholds().validator_indexes();
+        let mut responses: FuturesUnordered<_> = voters.map(ask_voter).collect();
+        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        while let Some((voter, response)) = responses.next().await {
+            let certificate = match response {
+                Ok(Response::Vote { vote, .. }) => {
+                    aggregator.add_vote(voter, &vote);
+                    aggregator.build_certificate()
+                }
+                Ok(Response::Certificates(List(mut certificates))) => (certificates.pop())
+                    .filter(is_adequate)
+                    .and_then(|certificate| certificate.verify(&self.network).ok()),
+                _ => None,
             };
-            if let Some(certificate) = existing
-                .take()
-                .filter(is_adequate)
-                .and_then(|certificate| certificate.verify(&self.network).ok())
-            {
+            if certificate.is_some() {
                 return Ok(certificate);
             }
-            match responses
-                .next()
-                .await
-                .ok_or(PeerError::Timeout(VOTE_TIMEOUT))?
-            {
-                (voter, Ok(Response::Vote { vote, .. })) => {
-                    aggregator.add_vote(voter, &vote);
-                    if let Some(certificate) = aggregator.build_certificate() {
-                        return Ok(certificate);
-                    }
-                }
-                (_, Ok(Response::Certificates(List(mut certificates)))) => {
-                    existing = certificates.pop()
-                }
-                _ => {}
-            }
         }
+        Ok(None)
     }
 }

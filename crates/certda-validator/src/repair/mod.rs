@@ -2,7 +2,8 @@
 //!
 //! `anti_entropy` finds what is missing, through `certificate_sync`, `uncertified` and `claims`.
 //! `recovery` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
-//! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof.
+//! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
+//! which the others check in `proof_voting`.
 
 mod anti_entropy;
 mod certificate_sync;
@@ -10,6 +11,7 @@ mod claims;
 mod deliveries;
 mod invalid_encoding;
 mod leases;
+mod proof_voting;
 mod receiver;
 mod recovery;
 mod repairer;
@@ -21,8 +23,11 @@ mod write_lag;
 use crate::config::Limits;
 use crate::validator::Validator;
 use anti_entropy::Comparison;
+use certda_core::Thresholds;
+use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
+use proof_voting::ProofVoting;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -42,11 +47,13 @@ pub(crate) struct Repair {
     history_imported_at: Mutex<Option<Instant>>,
     pub uncertified: UncertifiedBlobs,
     repairer: Repairer,
+    proof_queue: ProofQueue,
+    proof_voting: ProofVoting,
     pub write_lag: WriteLag,
 }
 
 impl Repair {
-    pub fn new(limits: &Limits) -> Self {
+    pub fn new(thresholds: Thresholds, limits: &Limits) -> Self {
         Self {
             comparison: Mutex::default(),
             restored_comparison: Mutex::default(),
@@ -55,6 +62,8 @@ impl Repair {
             history_imported_at: Mutex::default(),
             uncertified: UncertifiedBlobs::default(),
             repairer: Repairer::new(limits),
+            proof_queue: ProofQueue::default(),
+            proof_voting: ProofVoting::new(thresholds),
             write_lag: WriteLag::default(),
         }
     }

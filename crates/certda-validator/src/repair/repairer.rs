@@ -16,12 +16,13 @@ use certda_core::{
 };
 use certda_net::{JobClass, RateLimiter, sleep_unless_zero};
 use certda_store::BlobStatus;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const BATCH_BYTES: usize = 5 << 20;
@@ -38,6 +39,8 @@ const ALLOWANCE_SHARE_FACTOR: u64 = 4;
 const MIN_ALLOWANCE_BYTES: u64 = 64 << 20;
 /// What a blob costs at least, whether it is empty or unavailable.
 const MIN_BLOB_COST_BYTES: u64 = 64 << 10;
+/// How long a response waits for the certificates of proofs, without which the requester counts a failure.
+const CERTIFICATION_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) struct Repairer {
     batches: Semaphore,
@@ -125,6 +128,7 @@ impl Validator {
         let deliveries = &self.repair.repairer.deliveries;
         deliveries.wait_for_pending(requester, &blob_ids).await;
         let mut needed_ids = blob_ids.clone();
+        needed_ids.retain(|blob_id| !self.repair.proof_queue.contains_blob(blob_id));
         if requester != self.index {
             deliveries.remove_covered(requester, &mut needed_ids);
             self.remove_unknown_blobs(&mut needed_ids).await?;
@@ -222,7 +226,7 @@ impl Validator {
             (!blob_ids.is_empty()).then_some(())
         };
         has_work(&mut blob_ids)?;
-        let _permit = repairer.batches.acquire().await;
+        let permit = repairer.batches.acquire().await;
         has_work(&mut blob_ids)?;
         let delay = repairer.rate.lock().get_delay(Instant::now());
         sleep_unless_zero(delay.max(self.admission.overload.compute_batch_pause())).await;
@@ -272,12 +276,18 @@ impl Validator {
         for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
             self.environment.spawn(delivery.send_fragments(fragments));
         }
+        let mut certifications = Vec::new();
         for invalid_blob in invalid_blobs {
-            match invalid_blob {
+            let proof = match invalid_blob {
                 Ok(certificate) => self.forward_invalid_encoding(requester, certificate).await,
-                Err(proof) => self.certify_invalid_encoding(requester, proof).await,
+                Err(proof) => Some(proof),
+            };
+            if let Some(proof) = proof {
+                certifications.extend(self.enqueue_proof(requester, proof).await);
             }
         }
+        drop(permit);
+        let _ = timeout(CERTIFICATION_WAIT, join_all(certifications)).await;
         first_remaining
     }
 }

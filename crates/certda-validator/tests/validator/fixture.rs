@@ -20,7 +20,8 @@ const BINDING: ChannelBinding = [0; 32];
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// The validator's environment and peers. The peers answer catch-up queries and nothing else.
+/// The validator's environment and peers. The peers answer catch-up queries, serve `proof`, and
+/// answer nothing else.
 pub struct Host {
     started_at: Instant,
     held_jobs: Mutex<Option<(JobClass, Vec<Job>)>>,
@@ -28,6 +29,15 @@ pub struct Host {
     pub peer_apps: Mutex<BTreeMap<AppId, AppState>>,
     /// The number of apps in each answer so far.
     pub answer_lengths: Mutex<Vec<usize>>,
+    pub proof: Mutex<ServedProof>,
+}
+
+/// Served one fragment a request, whatever proof is requested.
+#[derive(Default)]
+pub struct ServedProof {
+    pub fragments: Vec<Fragment>,
+    pub delay: Duration,
+    pub request_count: usize,
 }
 
 impl Host {
@@ -81,6 +91,13 @@ impl Transport for Host {
         _: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::GetProofFragments { offset, .. } = request {
+            let mut proof = self.proof.lock();
+            proof.request_count += 1;
+            let answer = FragmentAnswer::Found(proof.fragments[usize::from(*offset)].clone());
+            let response = Ok(Response::Fragments(List(vec![answer])));
+            return sleep(proof.delay).map(|()| response).boxed();
+        }
         let Request::CatchUp { after } = request else {
             return pending().boxed();
         };
@@ -116,6 +133,7 @@ impl Fixture {
             job_starts: Mutex::default(),
             peer_apps: Mutex::default(),
             answer_lengths: Mutex::default(),
+            proof: Mutex::default(),
         });
         let validator = Validator::start(ValidatorSetup {
             network: network.clone(),

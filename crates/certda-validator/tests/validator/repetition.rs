@@ -1,6 +1,7 @@
 //! A peer that repeats a request must not fill the disk.
 
 use crate::fixture::*;
+use crate::proofs::{create_proposal, post_invalid_blob, serve_proof};
 use certda_core::*;
 use certda_net::{Environment, Session};
 use std::sync::Arc;
@@ -81,25 +82,9 @@ async fn an_expired_certificate_is_stored_only_as_a_new_head() {
 #[tokio::test(start_paused = true)]
 async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
     let fixture = Fixture::start(Parameters::default()).await;
-    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
-    let data = (0..4)
-        .map(|index| vec![index * index + 1; 4096].into())
-        .collect();
-    let fragments = codec
-        .commit_fragments(app.key.app_id(), 8192, data)
-        .unwrap();
-    let blob_id = codec.compute_blob_id(&fragments[0].header);
-    let own_index = codec.assign_fragment(blob_id, VALIDATOR);
-    let own_fragment = fragments[usize::from(own_index.0)].clone();
-    let vote = app.propose_fragment(own_fragment, fixture.host.now()).await;
-    assert!(matches!(vote.await.unwrap(), Response::Vote { .. }));
-
-    let create_request = || Request::ProposeInvalidEncoding {
-        proof: InvalidEncodingProof {
-            fragments: fragments[..2].to_vec(),
-        },
-        timestamp: fixture.host.now(),
-    };
+    let fragments = post_invalid_blob(&fixture).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    let create_request = || create_proposal(&fixture, &fragments, proof_blob_id);
     let added_bytes =
         repeat_request(&fixture, &fixture.connect_peer(1).await, create_request).await;
     assert!(added_bytes < 100, "{added_bytes}");

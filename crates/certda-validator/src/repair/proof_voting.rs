@@ -1,0 +1,283 @@
+//! Votes for the proof of an invalid encoding that another validator proposes (S12).
+//!
+//! A proof is as large as its blob, so it is not part of the proposal. The voter downloads it from
+//! the proposer once, however long that takes, and then votes at any timestamp in the vote window.
+
+use crate::validator::Validator;
+use certda_core::{
+    BlobHeader, BlobId, Certificate, CodecError, Fragment, FragmentAnswer, InvalidEncodingProof,
+    List, Reconstruction, Record, Refusal, Request, Response, Subject, Thresholds, Timestamp,
+    ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
+};
+use certda_net::{CallError, JobClass};
+use certda_store::Store;
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// For one list of a proof's fragments. The proposer's uplink serves all voters at once.
+const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct ProofVoting {
+    /// By validator index, so that no proposer can delay or evict what belongs to another.
+    proposers: Vec<Proposer>,
+    /// Checking and encoding a proof takes several times its size in memory.
+    coding_turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Proposer {
+    /// Held while one of its proposals is handled.
+    turn: tokio::sync::Mutex<()>,
+    /// The blob of its latest proposal.
+    proposed: Mutex<Option<BlobId>>,
+    /// The subject of its latest valid proof. An honest validator proposes one at a time.
+    verified: Mutex<Option<Subject>>,
+}
+
+impl ProofVoting {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let indexes = thresholds.validator_indexes();
+        Self {
+            proposers: indexes.map(|_| Proposer::default()).collect(),
+            coding_turn: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Whether some validator's latest proposal is about `blob_id`.
+    pub fn is_proposed(&self, blob_id: BlobId) -> bool {
+        (self.proposers.iter()).any(|proposer| *proposer.proposed.lock() == Some(blob_id))
+    }
+
+    fn is_verified(&self, subject: Subject) -> bool {
+        (self.proposers.iter()).any(|proposer| *proposer.verified.lock() == Some(subject))
+    }
+
+    fn get_proposer(&self, index: ValidatorIndex) -> Result<&Proposer, Refusal> {
+        (self.proposers.get(index.to_usize())).ok_or(Refusal::NotAValidator)
+    }
+}
+
+fn refuse_proof(cause: impl ToString) -> Refusal {
+    Refusal::InvalidFragment {
+        cause: cause.to_string(),
+    }
+}
+
+impl Validator {
+    pub(crate) async fn vote_on_invalid_encoding(
+        &self,
+        proposer: ValidatorIndex,
+        header: BlobHeader,
+        proof_blob_id: BlobId,
+        timestamp: Timestamp,
+    ) -> Result<Response, Refusal> {
+        self.check_can_vote()?;
+        let voting = &self.repair.proof_voting;
+        let state = voting.get_proposer(proposer)?;
+        let _turn = state.turn.try_lock().map_err(|_| Refusal::Overloaded)?;
+        let blob_id = self.network.codec().compute_blob_id(&header);
+        *state.proposed.lock() = Some(blob_id);
+        match self.find_obligation(blob_id).await? {
+            (_, Some(certificate)) => return Ok(Response::Certificates(List(vec![certificate]))),
+            (Some(_), None) => {}
+            // Anyone can make up an invalid blob in an app's name. Only one that it posted counts.
+            (None, None) if !self.is_widely_claimed(blob_id).await => {
+                return Err(Refusal::MissingFragment { blob_id });
+            }
+            (None, None) => {}
+        }
+        let subject = Subject::InvalidEncoding {
+            app_id: header.app_id,
+            blob_id,
+            proof_blob_id,
+        };
+        if !voting.is_verified(subject) || !self.has_fragment(proof_blob_id).await? {
+            self.download_proof(proposer, header, subject).await?;
+        }
+        check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
+        // The proposer can withhold the certificate and ask again, which must not store a copy.
+        let renew = move |store: &Store| store.create_renewal(proof_blob_id, timestamp);
+        let renewal = self.run_on_store(JobClass::Read, renew).await?;
+        let (record, proof_header) = renewal.ok_or(Refusal::MissingFragment {
+            blob_id: proof_blob_id,
+        })?;
+        let fragment_bytes = (self.network.codec()).compute_fragment_length(proof_header.size);
+        self.admission.charge_peer_vote(proposer, fragment_bytes);
+        let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
+        self.sign_after_sync(position, &subject, timestamp, None)
+            .await
+            .map(Response::from_vote)
+    }
+
+    /// The latest timestamp from which this validator must keep the blob, if it knows of it, and
+    /// the stored certificate of its proof, if that is as late.
+    pub(super) async fn find_obligation(
+        &self,
+        blob_id: BlobId,
+    ) -> Result<(Option<Timestamp>, Option<Certificate>), Refusal> {
+        let expected = self.repair.uncertified.get_expected_timestamp(blob_id);
+        self.run_on_store(JobClass::Read, move |store| {
+            let status = store.get_blob_status(blob_id)?;
+            let timestamp = status
+                .promised
+                .max(status.certified)
+                .max(status.missing)
+                .max(expected);
+            let key = status
+                .invalid_encoding
+                .filter(|key| Some(key.timestamp) >= timestamp);
+            Ok((
+                timestamp,
+                key.map(|key| store.read_certificate(&key))
+                    .transpose()?
+                    .flatten(),
+            ))
+        })
+        .await
+    }
+
+    async fn is_widely_claimed(&self, blob_id: BlobId) -> bool {
+        let results = self.poll_claims(&[(blob_id, Timestamp(0))]).await;
+        results.iter().any(|result| result.proven.is_some())
+    }
+
+    async fn has_fragment(&self, blob_id: BlobId) -> Result<bool, Refusal> {
+        let statuses = self.read_blob_statuses(vec![blob_id]).await?;
+        Ok(statuses.iter().any(|status| status.promised.is_some()))
+    }
+
+    /// Stores this validator's fragment of the proof, if the proof supports `subject`.
+    async fn download_proof(
+        &self,
+        proposer: ValidatorIndex,
+        header: BlobHeader,
+        subject: Subject,
+    ) -> Result<(), Refusal> {
+        let (codec, blob_id) = (self.network.codec(), subject.blob_id());
+        let required_count = self.network.thresholds().data_fragment_count();
+        let proof_bytes =
+            (codec.compute_fragment_length(header.size)).saturating_mul(required_count);
+        self.admission.reserve_proof(proposer, proof_bytes)?;
+        let _buffer = self.admission.reserve_proof_buffer(proof_bytes).await;
+        let mut fragments = Vec::new();
+        while fragments.len() < required_count {
+            let list = self.fetch_proof_fragments(proposer, subject, fragments.len());
+            fragments.extend(list.await?);
+        }
+        let reconstruct = move || codec.reconstruct_blob(fragments);
+        let proof = match self.run_coding_job(reconstruct).await? {
+            Reconstruction::Invalid(proof) => proof,
+            Reconstruction::Valid(_) => {
+                return Err(refuse_proof(CodecError::EncodingIsValid { blob_id }));
+            }
+        };
+        let (proof_blob_id, fragment) = self.encode_proof(proof).await?;
+        if proof_blob_id != subject.stored_blob_id() {
+            return Err(refuse_proof(CodecError::WrongBlobId {
+                expected: subject.stored_blob_id(),
+                actual: proof_blob_id,
+            }));
+        }
+        self.store_proof_fragment(proposer, subject, fragment).await
+    }
+
+    /// Returns at least one of the fragments from `offset` on.
+    async fn fetch_proof_fragments(
+        &self,
+        proposer: ValidatorIndex,
+        subject: Subject,
+        offset: usize,
+    ) -> Result<Vec<VerifiedFragment>, Refusal> {
+        let request = Request::GetProofFragments {
+            proof_blob_id: subject.stored_blob_id(),
+            offset: u16::try_from(offset).unwrap_or(u16::MAX),
+        };
+        // A failure would discard the earlier lists, so only a final answer ends the download.
+        let call_until_answered = async {
+            loop {
+                match self.transport.call(proposer, &request).await {
+                    Err(
+                        CallError::Unreachable { .. }
+                        | CallError::QueueFull
+                        | CallError::Refused(Refusal::Overloaded),
+                    ) => sleep(RETRY_INTERVAL).await,
+                    result => return result,
+                }
+            }
+        };
+        let max_count = self.network.thresholds().data_fragment_count() - offset;
+        let answers = match timeout(LIST_TIMEOUT, call_until_answered).await {
+            Ok(Ok(Response::Fragments(List(answers))))
+                if (1..=max_count).contains(&answers.len()) =>
+            {
+                answers
+            }
+            _ => {
+                let blob_id = subject.stored_blob_id();
+                return Err(Refusal::MissingFragment { blob_id });
+            }
+        };
+        let (codec, blob_id) = (self.network.codec(), subject.blob_id());
+        let verify_answer = move |answer| match answer {
+            FragmentAnswer::Found(fragment) => {
+                (codec.verify_fragment(blob_id, fragment)).map_err(refuse_proof)
+            }
+            _ => Err(Refusal::MissingFragment { blob_id }),
+        };
+        let verify_answers = move || answers.into_iter().map(verify_answer).collect();
+        (self
+            .environment
+            .run_job(JobClass::Background, verify_answers))
+        .await
+    }
+
+    async fn run_coding_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, CodecError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let _turn = self.repair.proof_voting.coding_turn.lock().await;
+        let result = self.environment.run_job(JobClass::Background, job).await;
+        result.map_err(refuse_proof)
+    }
+
+    /// Returns the id of the proof's blob, and this validator's fragment of it.
+    pub(super) async fn encode_proof(
+        &self,
+        proof: Verified<InvalidEncodingProof>,
+    ) -> Result<(BlobId, Fragment), Refusal> {
+        let (codec, index) = (self.network.codec(), self.index);
+        self.run_coding_job(move || {
+            let blob = codec.encode_proof_blob(&proof)?;
+            let mut fragment = blob.get_fragment(index);
+            // Copied, because a slice would keep the whole encoding in memory.
+            fragment.data = fragment.data.to_vec().into();
+            Ok((blob.blob_id(), fragment))
+        })
+        .await
+    }
+
+    /// Lets later proposals of `subject` get a vote without a download. The caller has checked its proof.
+    pub(super) async fn store_proof_fragment(
+        &self,
+        proposer: ValidatorIndex,
+        subject: Subject,
+        fragment: Fragment,
+    ) -> Result<(), Refusal> {
+        if !self.has_fragment(subject.stored_blob_id()).await? {
+            // Each validator receives the whole proof, which is `k` times its usual share of a blob.
+            let fragment_count = self.network.thresholds().data_fragment_count() as u64;
+            let traffic = fragment.header.size.saturating_mul(fragment_count);
+            self.admission.charge_repair(subject.app_id(), traffic);
+            let record = Record::Fragment {
+                fragment,
+                timestamp: self.environment.now(),
+            };
+            self.log.write(&[record]).await?;
+        }
+        let proposer = self.repair.proof_voting.get_proposer(proposer)?;
+        *proposer.verified.lock() = Some(subject);
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! Votes for the proof of an invalid encoding.
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_net::Environment;
+use std::time::Duration;
+use tokio::time::sleep;
+
+async fn post_fragments(fixture: &Fixture, app: &App, fragments: &[Fragment]) {
+    let codec = fixture.network.codec();
+    let blob_id = codec.compute_blob_id(&fragments[0].header);
+    let own_fragment = fragments[codec.assign_fragment(blob_id, VALIDATOR).to_usize()].clone();
+    let vote = app.propose_fragment(own_fragment, fixture.host.now()).await;
+    assert!(matches!(vote.await.unwrap(), Response::Vote { .. }));
+}
+
+/// Returns all its fragments.
+pub async fn post_invalid_blob(fixture: &Fixture) -> Vec<Fragment> {
+    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
+    let data = (0..4).map(|index| vec![index * index + 1; 4096].into());
+    let fragments = codec.commit_fragments(app.key.app_id(), 8192, data.collect());
+    let fragments = fragments.unwrap();
+    post_fragments(fixture, &app, &fragments).await;
+    fragments
+}
+
+/// Returns the id of the proof's blob.
+pub fn serve_proof(fixture: &Fixture, fragments: &[Fragment]) -> BlobId {
+    let (codec, fragments) = (fixture.network.codec(), fragments.to_vec());
+    fixture.host.proof.lock().fragments = fragments.clone();
+    let (_, proof) = (codec.verify_proof(InvalidEncodingProof { fragments })).unwrap();
+    codec.encode_proof_blob(&proof).unwrap().blob_id()
+}
+
+pub fn create_proposal(
+    fixture: &Fixture,
+    fragments: &[Fragment],
+    proof_blob_id: BlobId,
+) -> Request {
+    Request::ProposeInvalidEncoding {
+        header: fragments[0].header,
+        proof_blob_id,
+        timestamp: fixture.host.now(),
+    }
+}
+
+fn read_promise(fixture: &Fixture, blob_id: BlobId) -> Option<Timestamp> {
+    let store = fixture.open_disk_copy().store;
+    store.get_blob_status(blob_id).unwrap().promised
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_outlasts_the_vote_window_serves_later_proposals() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let fragments = post_invalid_blob(&fixture).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    fixture.host.proof.lock().delay = Duration::from_secs(50);
+    let create_request = || create_proposal(&fixture, &fragments, proof_blob_id);
+    let session = fixture.connect_peer(1).await;
+    let first_response = send_request(&session, create_request()).await;
+    sleep(Duration::from_secs(10)).await;
+    let response = call(&session, create_request()).await;
+    assert_eq!(response, Response::Refused(Refusal::Overloaded));
+    let response = first_response.await.unwrap();
+    assert!(matches!(response, Response::Refused(_)), "{response:?}");
+
+    for session in [session, fixture.connect_peer(2).await] {
+        sleep(Duration::from_secs(10)).await;
+        let timestamp = fixture.host.now();
+        let response = call(&session, create_request()).await;
+        assert!(matches!(response, Response::Vote { .. }), "{response:?}");
+        assert_eq!(read_promise(&fixture, proof_blob_id), Some(timestamp));
+    }
+    assert_eq!(fixture.host.proof.lock().request_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proposer_cannot_evict_the_proof_of_another() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let fragments = post_invalid_blob(&fixture).await;
+    for (peer, first_index) in [(1, 0), (2, 1), (2, 2), (1, 0)] {
+        let proof_blob_id = serve_proof(&fixture, &fragments[first_index..][..2]);
+        let request = create_proposal(&fixture, &fragments, proof_blob_id);
+        let response = call(&fixture.connect_peer(peer).await, request).await;
+        assert!(matches!(response, Response::Vote { .. }), "{response:?}");
+    }
+    assert_eq!(fixture.host.proof.lock().request_count, 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_proposal_gets_no_vote_and_stores_nothing() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, session) = (fixture.connect_app(2).await, fixture.connect_peer(1).await);
+    let valid_blob = app.encode_blob(8192);
+    let mut valid = [0, 1, 2, 3].map(|index| valid_blob.get_fragment(ValidatorIndex(index)));
+    valid.sort_by_key(|fragment| fragment.index);
+    post_fragments(&fixture, &app, &valid).await;
+    let invalid = post_invalid_blob(&fixture).await;
+    let proof_blob_id = serve_proof(&fixture, &invalid[..2]);
+    sleep(Duration::from_secs(2)).await;
+    let stored_bytes = fixture.validator.get_status().stored_bytes;
+
+    for (accused, served, named_id) in [
+        (&valid[..], valid.to_vec(), proof_blob_id),
+        (&valid, invalid.clone(), proof_blob_id),
+        (&invalid, invalid[1..].to_vec(), proof_blob_id),
+        (&invalid, vec![invalid[0].clone(); 2], proof_blob_id),
+        (&invalid, invalid.clone(), valid_blob.blob_id()),
+    ] {
+        fixture.host.proof.lock().fragments = served;
+        let response = call(&session, create_proposal(&fixture, accused, named_id)).await;
+        let is_refused = matches!(response, Response::Refused(Refusal::InvalidFragment { .. }));
+        assert!(is_refused, "{response:?}");
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(fixture.validator.get_status().stored_bytes, stored_bytes);
+}
