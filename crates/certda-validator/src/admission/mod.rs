@@ -68,6 +68,7 @@ pub(crate) struct Admission {
     small_buffers: SmallBufferPool,
     large_responses: LargeBufferPool,
     peers: Vec<PeerAccount>,
+    peer_bulk_reads: Semaphore,
     clients: ClientLanes,
 }
 
@@ -126,6 +127,7 @@ impl Admission {
                 .validator_indexes()
                 .map(create_peer)
                 .collect(),
+            peer_bulk_reads: Semaphore::new(read_lanes::PEER_BULK_READ_COUNT),
             clients: ClientLanes::new(limits, lane_key),
         }
     }

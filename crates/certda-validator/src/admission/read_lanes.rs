@@ -26,6 +26,9 @@ const LANE_BULK_READ_COUNT: usize = 4;
 const LANE_METADATA_READ_COUNT: usize = 16;
 /// For all readers together. Bounds the lists that are in memory but in no pool yet.
 const CLIENT_BULK_READ_COUNT: usize = 8;
+/// For all peers together. The read threads start jobs in order, so without this bound a refill
+/// would leave the clients a few of some hundred entries in their queue.
+pub(super) const PEER_BULK_READ_COUNT: usize = 8;
 const PEER_RESPONSE_BUDGET_BYTES: u32 = 4 << 20;
 /// Large metadata responses that may wait for a peer's budget. Further ones are refused.
 const PEER_WAITING_RESPONSE_COUNT: usize = 16;
@@ -185,7 +188,11 @@ impl Admission {
         let account = self.get_peer_account(peer)?;
         let _bulk_permit =
             OptionFuture::from(is_bulk.then(|| account.lane.bulk_reads.acquire())).await;
+        let shared_permit =
+            OptionFuture::from(is_bulk.then(|| self.peer_bulk_reads.acquire())).await;
         let response = read(FRAGMENT_LIST_BYTES).await?;
+        // Released before anything that the peer can delay.
+        drop(shared_permit);
         let byte_count = measure_response(&response);
         account.lane.rates.charge(0, byte_count);
         if byte_count > SMALL_RESPONSE_BYTES {

@@ -356,3 +356,30 @@ async fn a_peer_that_repeats_proofs_is_limited_and_others_are_not() {
     tokio::time::advance(Duration::from_secs(2)).await;
     assert_eq!(reserve_proof(1), Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_read_does_not_queue_behind_the_reads_of_all_repairers() {
+    const READ_DURATION: Duration = Duration::from_millis(100);
+    let admission = create_admission([0; 32]);
+    // Models the pool of read threads, which starts jobs in order.
+    let read_threads = Semaphore::new(16);
+    let run_read = async |peer, connection: &Arc<ConnectionAccount>| {
+        let read = |_| async {
+            let _thread = read_threads.acquire().await;
+            sleep(READ_DURATION).await;
+            Ok(Response::Done)
+        };
+        (admission.run_read(peer, connection, true, &Reservation::new(0), read)).await
+    };
+    let repair_reads = join_all((0..28 * 4).map(async |index| {
+        let peer = Some(ValidatorIndex(index % 28));
+        run_read(peer, &open_connection(1)).await.unwrap();
+    }));
+    let client_read = async {
+        sleep(Duration::from_millis(1)).await;
+        let started_at = Instant::now();
+        run_read(None, &open_connection(2)).await.unwrap();
+        started_at.elapsed()
+    };
+    assert_eq!(tokio::join!(repair_reads, client_read).1, READ_DURATION);
+}
