@@ -1,6 +1,5 @@
 //! From fragments to a blob's bytes, or to the proof that it is an invalid encoding (S1, S12).
 
-use super::fetch::Fetch;
 use super::retry::{Attempt, retry_read};
 use super::{FetchOutcome, ReadError, Reader};
 use bytes::Bytes;
@@ -8,12 +7,17 @@ use certda_core::{
     AppId, BlobId, Certificate, Network, Reconstruction, Subject, Verified, VerifiedFragment,
     decode,
 };
+use parking_lot::Mutex;
+
+/// The fewer than `k` fragments that a read keeps from one attempt to the next.
+type PartialFragments = Mutex<Vec<VerifiedFragment>>;
 
 impl Reader {
     /// A blob id carries no timestamp, so a blob that expiry has dropped is `NotFound`.
     pub async fn get_blob(&self, blob_id: BlobId) -> Result<Bytes, ReadError> {
+        let partial = PartialFragments::default();
         retry_read(self.client.timeout, |attempt| {
-            self.read_blob(blob_id, attempt)
+            self.read_blob(blob_id, &partial, attempt)
         })
         .await
     }
@@ -23,8 +27,9 @@ impl Reader {
         &self,
         certificate: &Verified<Certificate>,
     ) -> Result<Bytes, ReadError> {
+        let partial = PartialFragments::default();
         retry_read(self.client.timeout, |attempt| {
-            self.read_certified_blob(certificate, attempt)
+            self.read_certified_blob(certificate, &partial, attempt)
         })
         .await
     }
@@ -38,7 +43,8 @@ impl Reader {
         let started_at = tokio::time::Instant::now();
         let certificate = self.get_state(app_id, sequence).await?;
         let timeout = self.client.timeout.saturating_sub(started_at.elapsed());
-        let read = |attempt| self.read_certified_blob(&certificate, attempt);
+        let partial = PartialFragments::default();
+        let read = |attempt| self.read_certified_blob(&certificate, &partial, attempt);
         let bytes = retry_read(timeout, read).await?;
         Ok((certificate, bytes))
     }
@@ -46,12 +52,13 @@ impl Reader {
     async fn read_certified_blob(
         &self,
         certificate: &Verified<Certificate>,
+        partial: &PartialFragments,
         attempt: Attempt,
     ) -> Result<Bytes, ReadError> {
         let (blob_id, timestamp) = (certificate.subject.blob_id(), certificate.timestamp);
         let result = match certificate.subject {
             Subject::InvalidEncoding { .. } => Err(self.read_proof(certificate, attempt).await),
-            _ => self.read_blob(blob_id, attempt).await,
+            _ => self.read_blob(blob_id, partial, attempt).await,
         };
         result.map_err(|error| match error {
             ReadError::NotFound | ReadError::Unavailable { .. } if self.is_expired(timestamp) => {
@@ -64,8 +71,16 @@ impl Reader {
         })
     }
 
-    async fn read_blob(&self, blob_id: BlobId, attempt: Attempt) -> Result<Bytes, ReadError> {
-        match self.fetch_blob(blob_id, attempt).await {
+    async fn read_blob(
+        &self,
+        blob_id: BlobId,
+        partial: &PartialFragments,
+        attempt: Attempt,
+    ) -> Result<Bytes, ReadError> {
+        let fragments = std::mem::take(&mut *partial.lock());
+        let (outcome, fragments) = self.fetch_blob(blob_id, fragments, attempt).await;
+        *partial.lock() = fragments;
+        match outcome {
             FetchOutcome::Fragments(fragments) => {
                 self.run_compute_job(move |network| decode_blob(network, blob_id, fragments))
                     .await
@@ -87,7 +102,7 @@ impl Reader {
     async fn read_proof(&self, certificate: &Verified<Certificate>, attempt: Attempt) -> ReadError {
         let blob_id = certificate.subject.blob_id();
         let proof_blob_id = certificate.subject.stored_blob_id();
-        let proof = match self.fetch_blob(proof_blob_id, attempt).await {
+        let proof = match self.fetch_blob(proof_blob_id, Vec::new(), attempt).await.0 {
             FetchOutcome::Fragments(fragments) => {
                 self.run_compute_job(move |network| {
                     let bytes = decode_blob(network, proof_blob_id, fragments).ok()?;
@@ -109,13 +124,6 @@ impl Reader {
                 ),
             },
         }
-    }
-
-    async fn fetch_blob(&self, blob_id: BlobId, attempt: Attempt) -> FetchOutcome {
-        let mut outcomes = Fetch::new(self, &[blob_id], 0, &[], attempt).run().await;
-        outcomes
-            .pop()
-            .unwrap_or(FetchOutcome::Unavailable { fragment_count: 0 })
     }
 }
 

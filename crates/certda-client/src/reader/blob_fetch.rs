@@ -41,6 +41,8 @@ pub(super) struct BlobFetch {
     /// Requests in flight, and those of them that are past the hedge delay.
     in_flight_count: usize,
     late_count: usize,
+    /// A later attempt continues from the fragments, so even fewer than `k` are of use.
+    is_resumable: bool,
 }
 
 impl BlobFetch {
@@ -70,7 +72,23 @@ impl BlobFetch {
             denial_count: 0,
             in_flight_count: 0,
             late_count: 0,
+            is_resumable: false,
         }
+    }
+
+    /// Continues from the `fragments` of an earlier attempt, whose holders are not asked again.
+    pub fn restore_fragments(&mut self, network: &Network, fragments: Vec<VerifiedFragment>) {
+        self.is_resumable = true;
+        for fragment in fragments {
+            let holder = (network.codec()).locate_fragment(self.blob_id, fragment.fragment().index);
+            self.candidates.retain(|&candidate| candidate != holder);
+            self.add_fragment(fragment);
+        }
+    }
+
+    fn add_fragment(&mut self, fragment: VerifiedFragment) {
+        self.size = usize::try_from(fragment.fragment().header.size).ok();
+        self.fragments.push(fragment);
     }
 
     /// The next validator to ask, if the requests in flight may not suffice.
@@ -106,8 +124,7 @@ impl BlobFetch {
         self.late_count -= usize::from(is_late);
         match answer {
             Some(CheckedAnswer::Fragment(fragment)) if !self.has_all_fragments() => {
-                self.size = usize::try_from(fragment.fragment().header.size).ok();
-                self.fragments.push(fragment);
+                self.add_fragment(fragment);
             }
             Some(CheckedAnswer::InvalidEncoding(certificate)) => {
                 self.invalid_encoding = Some(certificate);
@@ -129,28 +146,42 @@ impl BlobFetch {
         self.denial_count >= self.thresholds.quorum()
     }
 
+    /// Whether all validators were asked, and the missing answers cannot decide the outcome.
+    fn is_unreachable(&self) -> bool {
+        self.candidates.is_empty()
+            && self.fragments.len() + self.in_flight_count < self.thresholds.data_fragment_count()
+            && self.denial_count + self.in_flight_count < self.thresholds.quorum()
+    }
+
+    /// Whether the requests in flight can only help the next attempt.
+    pub fn is_draining(&self) -> bool {
+        self.is_resumable && self.in_flight_count > 0 && self.is_unreachable()
+    }
+
     pub fn is_finished(&self) -> bool {
-        let unanswered_count = self.candidates.len() + self.in_flight_count;
-        let is_unreachable = self.fragments.len() + unanswered_count
-            < self.thresholds.data_fragment_count()
-            && self.denial_count + unanswered_count < self.thresholds.quorum();
         self.has_all_fragments()
             || self.invalid_encoding.is_some()
             || self.is_denied()
-            || (is_unreachable && self.candidates.is_empty())
+            || (self.is_unreachable() && !self.is_draining())
     }
 
-    pub fn into_outcome(self) -> FetchOutcome {
+    /// Also returns the fragments that the next attempt should start from.
+    pub fn into_outcome(mut self) -> (FetchOutcome, Vec<VerifiedFragment>) {
         let is_denied = self.is_denied();
         if self.has_all_fragments() {
-            return FetchOutcome::Fragments(self.fragments);
+            return (FetchOutcome::Fragments(self.fragments), Vec::new());
         }
         match self.invalid_encoding {
-            Some(certificate) => FetchOutcome::InvalidEncoding(certificate),
-            None if is_denied => FetchOutcome::NotFound,
-            None => FetchOutcome::Unavailable {
-                fragment_count: self.fragments.len(),
-            },
+            Some(certificate) => (FetchOutcome::InvalidEncoding(certificate), Vec::new()),
+            None if is_denied => (FetchOutcome::NotFound, Vec::new()),
+            None => {
+                let fragment_count = self.fragments.len();
+                // The holders could complete a quorum of denials, so they must be asked again.
+                if self.denial_count + fragment_count >= self.thresholds.quorum() {
+                    self.fragments.clear();
+                }
+                (FetchOutcome::Unavailable { fragment_count }, self.fragments)
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
     BlobId, FragmentAnswer, List, MAX_LIST_LENGTH, Network, Request, Response, Timestamp,
-    ValidatorIndex,
+    ValidatorIndex, VerifiedFragment,
 };
 use certda_net::CallError;
 use futures::future::BoxFuture;
@@ -29,6 +29,9 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// More than `f` late requests include one to an honest validator, so the link is slow, and asking
 /// again would only add to its load.
 const SLOW_LINK_TIMEOUT_FACTOR: u32 = 8;
+/// How long an attempt that cannot succeed still collects fragments for the next. Those from
+/// overloaded validators arrive just after the refusals of the others.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Reader {
     /// Fetches `k` verified fragments for each blob of a non-empty prefix of `blob_ids`, with few
@@ -41,9 +44,30 @@ impl Reader {
         deprioritized: &[ValidatorIndex],
     ) -> Vec<FetchOutcome> {
         let attempt = Attempt::new(self.client.timeout, STRAGGLER_TIMEOUT);
-        Fetch::new(self, blob_ids, max_bytes, deprioritized, attempt)
-            .run()
-            .await
+        let mut fetch = Fetch::new(self, blob_ids, max_bytes, deprioritized, attempt);
+        fetch.add_blobs();
+        let blobs = fetch.run().await.into_iter();
+        blobs.map(|blob| blob.into_outcome().0).collect()
+    }
+
+    /// One attempt at one blob. It starts from `earlier_fragments`, and returns those for the next
+    /// attempt, so that overloaded validators need not serve `k` fragments within one.
+    pub(super) async fn fetch_blob(
+        &self,
+        blob_id: BlobId,
+        earlier_fragments: Vec<VerifiedFragment>,
+        attempt: Attempt,
+    ) -> (FetchOutcome, Vec<VerifiedFragment>) {
+        let blob_ids = [blob_id];
+        let mut fetch = Fetch::new(self, &blob_ids, 0, &[], attempt);
+        fetch.add_blobs();
+        if let Some(blob) = fetch.blobs.first_mut() {
+            blob.restore_fragments(&self.client.network, earlier_fragments);
+        }
+        fetch.run().await.pop().map_or(
+            (FetchOutcome::Unavailable { fragment_count: 0 }, Vec::new()),
+            BlobFetch::into_outcome,
+        )
     }
 }
 
@@ -74,7 +98,7 @@ struct CheckedArrival {
 
 type CallResult = (usize, Result<Response, CallError>);
 
-pub(super) struct Fetch<'a> {
+struct Fetch<'a> {
     reader: &'a Reader,
     /// Shortened when the blobs turn out to exceed `max_bytes`.
     blob_ids: &'a [BlobId],
@@ -94,7 +118,7 @@ pub(super) struct Fetch<'a> {
 }
 
 impl<'a> Fetch<'a> {
-    pub(super) fn new(
+    fn new(
         reader: &'a Reader,
         blob_ids: &'a [BlobId],
         max_bytes: usize,
@@ -119,8 +143,7 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    pub(super) async fn run(mut self) -> Vec<FetchOutcome> {
-        self.add_blobs();
+    async fn run(mut self) -> Vec<BlobFetch> {
         while !self.blobs.iter().all(BlobFetch::is_finished) {
             self.send_requests();
             let arrivals = self.receive_responses().await;
@@ -134,9 +157,13 @@ impl<'a> Fetch<'a> {
                 break;
             }
             self.handle_timeouts(now);
+            if self.blobs.iter().any(BlobFetch::is_draining) {
+                self.attempt.deadline = self.attempt.deadline.min(now + DRAIN_TIMEOUT);
+            }
             self.add_blobs();
         }
-        self.into_outcomes()
+        self.record_results();
+        self.blobs
     }
 
     fn find_largest_size(&self) -> Option<usize> {
@@ -363,7 +390,7 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    fn into_outcomes(self) -> Vec<FetchOutcome> {
+    fn record_results(&self) {
         if let Some(size) = self.find_largest_size() {
             *self.reader.blob_size_estimate.lock() = Some(size);
         }
@@ -373,8 +400,6 @@ impl<'a> Fetch<'a> {
             let ranking = &self.reader.fragment_ranking;
             ranking.record_failure(validator, self.started_at, Failure::NotServed);
         }
-        let blobs = self.blobs.into_iter();
-        blobs.map(BlobFetch::into_outcome).collect()
     }
 }
 

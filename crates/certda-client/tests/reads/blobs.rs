@@ -141,6 +141,39 @@ async fn read_succeeds_when_the_last_needed_fragment_returns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_combines_the_fragments_of_all_its_attempts() {
+    let network = ScriptedNetwork::new(10);
+    let (blob_id, bytes) = network.store_blob(APP_ID, 100);
+    network.set_behavior(0..10, Behavior::CatchingUp);
+    let serve_one_at_a_time = async {
+        for index in 0..4 {
+            network.set_behavior(index..index + 1, Behavior::Honest);
+            sleep(Duration::from_secs(1)).await;
+            network.set_behavior(index..index + 1, Behavior::CatchingUp);
+        }
+    };
+    let reader = network.create_reader();
+    let (result, ()) = tokio::join!(reader.get_blob(blob_id), serve_one_at_a_time);
+    assert_eq!(result.unwrap(), bytes);
+    assert_eq!(network.take_request_counts()[0], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blob_that_its_last_holders_drop_during_the_read_is_not_found() {
+    let network = ScriptedNetwork::new(10);
+    let (blob_id, _) = network.store_blob(APP_ID, 100);
+    network.set_behavior(0..3, Behavior::CatchingUp);
+    network.set_behavior(3..7, Behavior::Deny);
+    let drop_last_fragments = async {
+        sleep(Duration::from_secs(1)).await;
+        network.set_behavior(7..10, Behavior::Deny);
+    };
+    let reader = network.create_reader();
+    let (result, ()) = tokio::join!(reader.get_blob(blob_id), drop_last_fragments);
+    assert_matches!(result, Err(ReadError::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn certified_blob_expires_by_its_timestamp_alone() {
     let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
     let reader = network.create_reader();
