@@ -65,12 +65,33 @@ impl ByteBudget {
 pub struct Reservation(OwnedSemaphorePermit);
 
 impl Reservation {
-    /// Shrinks to the size of `bytes`, and lasts until the last slice of the result is dropped,
+    /// Grows or shrinks to `size` bytes. Never waits, since two holders could wait for each other.
+    pub fn try_resize(&mut self, size: u64) -> bool {
+        let (held_units, required_units) = (self.0.num_permits(), count_units(size) as usize);
+        if required_units <= held_units {
+            drop(self.0.split(held_units - required_units));
+            return true;
+        }
+        let added_units = u32::try_from(required_units - held_units).unwrap_or(u32::MAX);
+        let added = self
+            .0
+            .semaphore()
+            .clone()
+            .try_acquire_many_owned(added_units);
+        added.map(|added| self.0.merge(added)).is_ok()
+    }
+
+    /// Moves all bytes to the result.
+    pub fn take_bytes(&mut self) -> Self {
+        let permit = self.0.split(self.0.num_permits());
+        Self(permit.expect("a permit can be split at its own count"))
+    }
+
+    /// Takes the size of `bytes`, and lasts until the last slice of the result is dropped,
     /// which for a response is when the socket has taken it.
     pub fn attach_to(mut self, bytes: Bytes) -> Bytes {
-        let required_units = count_units(bytes.len() as u64) as usize;
-        let surplus_units = self.0.num_permits().saturating_sub(required_units);
-        drop(self.0.split(surplus_units));
+        // Only a proof's file can be a little larger than the reservation.
+        self.try_resize(bytes.len() as u64);
         Bytes::from_owner(ReservedBytes {
             bytes,
             _reservation: self,

@@ -15,14 +15,17 @@ use certda_client::{
 };
 use certda_core::{AppId, Certificate, CertificateError, Verified};
 use certda_net::{JobClass, sleep_unless_zero};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
 use tokio_util::task::TaskTracker;
 
 /// How long a read waits for its budget before it is refused.
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
-/// What a certificate lookup is charged: the answers of all validators.
+/// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
 const LOOKUP_BYTES: u64 = 256 << 10;
 
 pub struct HeldApp {
@@ -197,20 +200,47 @@ impl GatewayContext {
         (self.lookup_budget.reserve(LOOKUP_BYTES, READ_QUEUE_TIMEOUT)).await
     }
 
-    /// Reserves the size of the largest blob, since a size is known only from the fragments.
-    pub async fn reserve_blob_read(&self) -> Result<Reservation, ApiError> {
-        let size = self.get_max_blob_bytes();
-        self.read_budget.reserve(size, READ_QUEUE_TIMEOUT).await
+    /// Runs `read`, and returns its result with the reservation that covers it.
+    ///
+    /// The reservation grows when a fragment's header gives the size. If the budget lacks that much,
+    /// the read is dropped, waits for the size while it holds nothing, and starts again.
+    pub async fn run_reserved_read<F: Future>(
+        &self,
+        read: impl Fn(Reader) -> F,
+    ) -> Result<(F::Output, Reservation), ApiError> {
+        let mut min_size = LOOKUP_BYTES.min(self.get_max_blob_bytes());
+        loop {
+            let reservation = self
+                .read_budget
+                .reserve(min_size, READ_QUEUE_TIMEOUT)
+                .await?;
+            let reservation = Arc::new(Mutex::new(reservation));
+            let shared_reservation = reservation.clone();
+            let (refusal_sender, mut refused_sizes) = mpsc::channel(1);
+            let reader = self.reader.with_reservation(move |size| {
+                let is_reserved = shared_reservation.lock().try_resize(size.max(min_size));
+                if !is_reserved {
+                    let _ = refusal_sender.try_send(size);
+                }
+                is_reserved
+            });
+            tokio::select! {
+                biased;
+                // Above `min_size`, and the size of the blob, of its proof or the limit, so the loop ends.
+                Some(size) = refused_sizes.recv() => min_size = size,
+                result = read(reader) => return Ok((result, reservation.lock().take_bytes())),
+            }
+        }
     }
 
     /// Runs a read whose bytes count against the read budget until they have been sent.
-    pub async fn run_blob_read(
+    pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
         &self,
-        read: impl Future<Output = Result<Bytes, ReadError>>,
+        read: impl Fn(Reader) -> F,
     ) -> Result<Bytes, ApiError> {
         let start = Instant::now();
-        let reservation = self.reserve_blob_read().await?;
-        let bytes = read.await?;
+        let (result, reservation) = self.run_reserved_read(read).await?;
+        let bytes = result?;
         self.metrics.read_latency.record_since(start);
         self.metrics.retrieved_bytes.inc_by(bytes.len() as u64);
         Ok(reservation.attach_to(bytes))

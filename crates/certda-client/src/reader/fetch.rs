@@ -11,7 +11,7 @@ use super::fragment_check::{
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
-    BlobId, FragmentAnswer, List, MAX_LIST_LENGTH, Network, Request, Response, Timestamp,
+    BlobId, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Network, Request, Response, Timestamp,
     ValidatorIndex, VerifiedFragment,
 };
 use certda_net::CallError;
@@ -149,9 +149,15 @@ impl<'a> Fetch<'a> {
             let arrivals = self.receive_responses().await;
             // Taken before the check, whose duration is not the fault of any validator.
             let now = Instant::now();
+            if !self.resize_reservation(&arrivals) {
+                self.blobs.clear();
+                break;
+            }
             for arrival in self.check_arrivals(arrivals).await {
                 self.handle_arrival(arrival, now);
             }
+            // Releases what invalid answers took.
+            self.resize_reservation(&[]);
             self.drop_excess_blobs();
             if now >= self.attempt.deadline {
                 break;
@@ -307,15 +313,32 @@ impl<'a> Fetch<'a> {
         }
     }
 
+    /// Precedes the check of `arrivals`, because further responses accumulate while it is queued.
+    fn resize_reservation(&self, arrivals: &[Arrival]) -> bool {
+        let Some(resize) = &self.reader.resize_reservation else {
+            return true;
+        };
+        let network = &self.reader.client.network;
+        let max_blob_bytes = network.parameters().max_blob_bytes;
+        let answers = || arrivals.iter().flat_map(|arrival| &arrival.answers);
+        let find_size = |(blob_id, answer): &(Option<BlobId>, FragmentAnswer)| match answer {
+            FragmentAnswer::Found(Fragment { header, .. }) => {
+                (Some(network.codec().compute_blob_id(header)) == *blob_id).then_some(header.size)
+            }
+            _ => None,
+        };
+        let known_size = self.find_largest_size().map(|size| size as u64);
+        resize(match known_size.or_else(|| answers().find_map(find_size)) {
+            Some(size) => size.min(max_blob_bytes),
+            None if is_check_inline(arrivals) => 0,
+            None => max_blob_bytes,
+        })
+    }
+
     async fn check_arrivals(&mut self, arrivals: Vec<Arrival>) -> Vec<CheckedArrival> {
         let client = &self.reader.client;
         let now = client.environment.now();
-        let fragment_bytes: usize = arrivals.iter().map(|arrival| arrival.fragment_bytes).sum();
-        let has_certificate = arrivals
-            .iter()
-            .flat_map(|arrival| &arrival.answers)
-            .any(|(_, answer)| matches!(answer, FragmentAnswer::InvalidEncoding(_)));
-        if fragment_bytes <= MAX_INLINE_CHECK_BYTES && !has_certificate {
+        if is_check_inline(&arrivals) {
             return verify_arrivals(&client.network, now, arrivals);
         }
         self.reader
@@ -401,6 +424,15 @@ impl<'a> Fetch<'a> {
             ranking.record_failure(validator, self.started_at, Failure::NotServed);
         }
     }
+}
+
+fn is_check_inline(arrivals: &[Arrival]) -> bool {
+    let fragment_bytes: usize = arrivals.iter().map(|arrival| arrival.fragment_bytes).sum();
+    let has_certificate = arrivals
+        .iter()
+        .flat_map(|arrival| &arrival.answers)
+        .any(|(_, answer)| matches!(answer, FragmentAnswer::InvalidEncoding(_)));
+    fragment_bytes <= MAX_INLINE_CHECK_BYTES && !has_certificate
 }
 
 /// Stops at the first invalid answer of each response, so a faulty validator costs one failed check.

@@ -69,6 +69,7 @@ pub struct Reader {
     state_ranking: Arc<Ranking>,
     /// The largest blob of the latest fetch, which sizes the first requests of the next.
     blob_size_estimate: Arc<Mutex<Option<usize>>>,
+    resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
 }
 
 impl Reader {
@@ -79,6 +80,17 @@ impl Reader {
             fragment_ranking: Arc::new(Ranking::new(thresholds)),
             state_ranking: Arc::new(Ranking::new(thresholds)),
             blob_size_estimate: Arc::default(),
+            resize_reservation: None,
+        }
+    }
+
+    /// A clone for one blob read, which calls `resize` with the bytes that it is about to hold: none
+    /// until a header that matches the blob id gives the size. If `resize` returns false, the
+    /// attempt drops its fragments and ends. Queued jobs keep `resize` alive after a cancellation.
+    pub fn with_reservation(&self, resize: impl Fn(u64) -> bool + Send + Sync + 'static) -> Self {
+        Self {
+            resize_reservation: Some(Arc::new(resize)),
+            ..self.clone()
         }
     }
 
@@ -97,8 +109,12 @@ impl Reader {
         F: FnOnce(&Network) -> T + Send + 'static,
     {
         let network = self.client.network.clone();
+        let reservation = self.resize_reservation.clone();
         let environment = &self.client.environment;
-        environment.run_job(JobClass::Compute, move || job(&network))
+        environment.run_job(JobClass::Compute, move || {
+            let _reservation = reservation;
+            job(&network)
+        })
     }
 
     pub(crate) fn is_expired(&self, timestamp: Timestamp) -> bool {

@@ -5,6 +5,8 @@ use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::{FetchOutcome, ReadError};
 use certda_core::*;
+use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -171,6 +173,27 @@ async fn blob_that_its_last_holders_drop_during_the_read_is_not_found() {
     let reader = network.create_reader();
     let (result, ()) = tokio::join!(reader.get_blob(blob_id), drop_last_fragments);
     assert_matches!(result, Err(ReadError::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_reserves_only_the_size_in_a_matching_header() {
+    let network = ScriptedNetwork::new(10);
+    let (large_blob_id, _) = network.store_blob(APP_ID, 5000);
+    let (blob_id, _) = network.store_blob(APP_ID, 100);
+    network.set_behavior(0..3, Behavior::WrongSubject);
+    let read_within = async |blob_id, budget_bytes| {
+        let sizes = Arc::new(Mutex::new(vec![0]));
+        let recorded_sizes = sizes.clone();
+        let reader = network.create_reader().with_reservation(move |size| {
+            recorded_sizes.lock().push(size);
+            size <= budget_bytes
+        });
+        let is_read = reader.get_blob(blob_id).await.is_ok();
+        (is_read, sizes.lock().iter().copied().max().unwrap())
+    };
+    assert_eq!(read_within(BlobId([1; 32]), 1000).await, (false, 0));
+    assert_eq!(read_within(blob_id, 1000).await, (true, 100));
+    assert_eq!(read_within(large_blob_id, 1000).await, (false, 5000));
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use axum_extra::extract::WithRejection;
+use certda_client::Reader;
 use certda_core::{Certificate, decode, encode_into, parse_hex};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -127,7 +128,7 @@ pub async fn get_payload(
         Ok(certificate) => certificate,
         Err(error) => return Ok(create_drop_response(DROP_INVALID_CERTIFICATE, error)),
     };
-    let read = context.reader.get_certified_blob(&certificate);
+    let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     match context.run_blob_read(read).await {
         Ok(bytes) => Ok(create_download_response(bytes)),
         Err(error) => match error.reason {

@@ -11,7 +11,7 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum_extra::extract::WithRejection;
-use certda_client::ReadError;
+use certda_client::{ReadError, Reader};
 use certda_core::{Artifact, BlobId};
 use serde::Deserialize;
 use utoipa::{IntoParams, IntoResponses};
@@ -71,7 +71,7 @@ pub async fn get_blob(
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let read = context.reader.get_blob(blob_id);
+    let read = async |reader: Reader| reader.get_blob(blob_id).await;
     let bytes = context.run_blob_read(read).await?;
     Ok(create_blob_response(&headers, blob_id, bytes))
 }
@@ -94,7 +94,7 @@ pub async fn get_block(
     // Two steps, so that a client that polls for a future block reserves no blob memory.
     let lookup = context.reader.get_state(app_id, sequence);
     let certificate = context.run_lookup(lookup).await?;
-    let read = context.reader.get_certified_blob(&certificate);
+    let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     let bytes = context.run_blob_read(read).await?;
     let response = create_blob_response(&headers, certificate.subject.blob_id(), bytes);
     let certificate_hex = encode_certificate_hex(&context, &certificate);
@@ -114,8 +114,9 @@ pub async fn get_invalid_encoding_proof(
     State(context): SharedContext,
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
 ) -> Result<Response, ApiError> {
-    let reservation = context.reserve_blob_read().await?;
-    match context.reader.get_blob(blob_id).await {
+    let read = async |reader: Reader| reader.get_blob(blob_id).await;
+    let (result, reservation) = context.run_reserved_read(read).await?;
+    match result {
         Err(ReadError::InvalidEncoding { proof, .. }) => {
             let artifact = Artifact::InvalidEncodingProof(proof.into_inner());
             let bytes = artifact.to_bytes(context.client.network.id());

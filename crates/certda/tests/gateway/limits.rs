@@ -118,6 +118,43 @@ async fn an_unread_response_counts_against_the_read_budget_until_it_times_out() 
 }
 
 #[tokio::test]
+async fn stalled_reads_do_not_reserve_the_blob_limit() {
+    let network = TestNetwork::start_with("--max-blob-size 8MiB");
+    let gateway =
+        (network.start_gateway("--app-dir apps/app-0 --max-buffered 8MiB --timeout 10m")).await;
+    // The other three must then store the blob.
+    network.run_localnet("kill 3");
+    let bytes = generate_bytes(2 << 20);
+    let blob = expect_json(gateway.put(BLOB_PATH, &bytes)).await;
+    let path = format!("/v1/blobs/{}", get_text(&blob, "blob_id"));
+    // Two validators suffice for a blob, but not for a denial.
+    network.run_localnet("kill 2");
+    let unknown_path = format!("/v1/blobs/{}", "01".repeat(32));
+    let mut stalled_reads = Vec::new();
+    for _ in 0..16 {
+        stalled_reads.push((gateway.begin_request("GET", &unknown_path, "Accept: */*")).await);
+    }
+    gateway
+        .wait_for_metric("buffered_read_bytes", 4 << 20)
+        .await;
+    assert_eq!(expect_bytes(gateway.get(&path)).await, bytes);
+}
+
+#[tokio::test]
+async fn concurrent_reads_that_each_need_the_whole_budget_take_turns() {
+    let network = TestNetwork::start();
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --max-buffered 1MiB")).await;
+    let bytes = generate_bytes(MAX_BLOB_BYTES);
+    let blob = expect_json(gateway.put(BLOB_PATH, &bytes)).await;
+    let path = format!("/v1/blobs/{}", get_text(&blob, "blob_id"));
+    let reads = (0..4).map(|_| expect_bytes(gateway.get(&path)));
+    for retrieved in futures::future::join_all(reads).await {
+        assert_eq!(retrieved, bytes);
+    }
+    gateway.wait_for_metric("buffered_read_bytes", 0).await;
+}
+
+#[tokio::test]
 async fn a_connection_beyond_the_limit_waits_for_a_free_one() {
     let network = TestNetwork::start();
     let gateway = (network.start_gateway("--max-connections 1 --client-timeout 2s")).await;
