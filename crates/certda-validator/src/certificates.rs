@@ -67,7 +67,8 @@ impl Validator {
         account.reserve_certificate()?;
         account.record_submitted_state(&certificate);
         let age_ms = (self.environment.now().0).saturating_sub(certificate.timestamp.0);
-        (self.repair.write_lag).record_submission(Duration::from_millis(age_ms));
+        let (app_id, age) = (certificate.subject.app_id(), Duration::from_millis(age_ms));
+        self.repair.write_lag.record_submission(app_id, age);
         (self.certificates.submitted).push_certificate(account, certificate)
     }
 
