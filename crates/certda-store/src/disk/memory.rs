@@ -31,6 +31,13 @@ pub(super) struct DiskState {
     pub rename_bytes: u64,
     pub writes_until_error: Option<u64>,
     pub is_failing_reads: bool,
+    pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
+}
+
+/// Releases the lock first, so that the hook can write to the disk.
+fn run_lookup_hook(state: &Mutex<DiskState>) {
+    let hook = state.lock().lookup_hook.clone();
+    hook.inspect(|hook| hook());
 }
 
 #[derive(Clone, Default)]
@@ -147,6 +154,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        run_lookup_hook(&self.state);
         let state = self.state.lock();
         let inode = *state
             .content
@@ -348,6 +356,7 @@ impl MemoryHandle {
 
 impl KeyValueIndex for MemoryHandle {
     fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        run_lookup_hook(&self.state);
         let state = self.lock_state()?;
         let entry = state.content.index.get_key_value(key);
         Ok(Self::read_entries(&state, entry.into_iter())?

@@ -127,6 +127,12 @@ impl MemoryDisk {
         self.state.lock().is_failing_reads = is_failing;
     }
 
+    /// Calls `hook` before each lookup of a file or an index key. It stands for another thread
+    /// that runs in the middle of a store's method.
+    pub fn set_lookup_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        self.state.lock().lookup_hook = Some(std::sync::Arc::new(hook));
+    }
+
     pub fn get_file_content(&self, name: &str) -> Option<Vec<u8>> {
         let content = &self.state.lock().content;
         Some(content.files.get(content.inodes.get(name)?)?.bytes.clone())

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, Store};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{sync::Arc, time::Duration};
 
 const RETENTION: Duration = Duration::from_secs(16);
@@ -250,6 +251,40 @@ fn the_first_certificate_overrules_a_clock_that_is_still_ahead() {
     assert_eq!(list_keys(&store), [block.to_key()]);
     // The horizon is below the deleted fragment again, and no vote may rely on that fragment.
     assert_eq!(store.get_recent_fragment(expired.header.blob_id), None);
+}
+
+#[test]
+fn a_first_certificate_committed_during_maintenance_overrules_a_clock_that_is_ahead() {
+    for lookup_index in 0.. {
+        let (fixture, disk) = Fixture::in_memory(Some(RETENTION));
+        let (store, expired) = expire_under_a_fast_clock(&fixture);
+        let elapsed = Duration::from_secs(101);
+        let now = expired.timestamp + elapsed;
+        let block = Block::new(&fixture.network, 1, None, 100, START);
+        // Indexing this fragment makes the next lookup, under whichever lock is taken next. The
+        // certificate is then committed too late for that lock, and indexed under the one after it.
+        let uncertified = Block::new(&fixture.network, 3, None, 100, now);
+        let commits = [
+            vec![uncertified.to_fragment_record()],
+            block.to_records().into(),
+        ];
+        let (store, lookup_count) = (Arc::new(store), Arc::new(AtomicUsize::new(0)));
+        let (weak_store, counter) = (Arc::downgrade(&store), lookup_count.clone());
+        disk.set_lookup_hook(move || {
+            let commit_index = counter
+                .fetch_add(1, Ordering::Relaxed)
+                .checked_sub(lookup_index);
+            if let Some(records) = commit_index.and_then(|index| commits.get(index)) {
+                commit_records(&weak_store.upgrade().unwrap(), records);
+            }
+        });
+        store.maintain_storage(now, elapsed).unwrap();
+        if lookup_count.load(Ordering::Relaxed) < lookup_index + 2 {
+            assert!(lookup_index > 0, "maintenance made no lookup");
+            break;
+        }
+        assert_eq!(list_keys(&store), [block.to_key()], "lookup {lookup_index}");
+    }
 }
 
 #[test]
