@@ -68,10 +68,13 @@ mod tests {
         (2..4).for_each(|index| {
             window.record_batch(ValidatorIndex(index), Duration::from_millis(10))
         });
-        for index in [2, 3].repeat(100) {
-            window.record_batch(ValidatorIndex(index), Duration::from_millis(900));
+        // Every second late batch removes one from the window, down to one after 198.
+        for expected_count in (1..100).rev().chain([1]) {
+            for index in [2, 3] {
+                window.record_batch(ValidatorIndex(index), Duration::from_millis(900));
+            }
+            assert!(window.has_room(expected_count - 1) && !window.has_room(expected_count));
         }
-        assert!(window.has_room(0) && !window.has_room(5));
     }
 
     #[test]
