@@ -14,4 +14,5 @@ consistent broadcast, and totality comes from repair. No rule marked S was weake
 | A refused proposal's fragment is kept (its lock is not) | The other validators may certify the blob, and repair would move 34 times the bytes. A validator that is catching up would otherwise miss 40 s of traffic |
 | A conflicting proposal that is *refused* becomes an equivocation proof, but not a second lock | Otherwise an app that failed over with a stale log could never finish its first header |
 | Apps and validators authenticate inside TLS, by signing the exporter | One mechanism serves validators, apps, and a gateway with many apps on one connection |
+| Voters download the proof of an invalid encoding from the repairer, instead of receiving it with the timestamp (S12) | A large proof could not reach a quorum within one vote window. What a vote means is unchanged. See large-proofs.md |
 | Inventories compare certificates, not blobs | See repair.md |

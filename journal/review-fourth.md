@@ -40,7 +40,7 @@ It found no defect that breaks P1 to P4 with at most f faulty validators, and no
 | `sequence_below_the_head_is_never_not_found` | `Unavailable` in place of `NotFound` with a retention | As strict: one exact result. The old one was wrong, since the head proves that the state exists |
 | `state_is_expired_only_by_a_certificate_and_the_clock` | The same, before the expiry | As strict: it still forbids `Expired` there |
 | Simulation: `healing_not_ready`, `healing_not_converged`. Promise check: `check_recovery`. Scenarios: `Condition::Ready` | Unchanged text, but `ready` is latched | **Weakened**: a backlog that appears after the latch and never drains now passes. The checks of holders and `P1_ready_too_early` are intact. Also require `repair_backlog` 0 at the end |
-| `peers_that_never_finish_large_frames_*` | 27 peers that reconnect in place of 8; a proof must get through | Stricter on progress, **weakened** on memory: no assertion fails if the pool of peer frames is unbounded |
+| `peers_that_never_finish_large_frames_*` | 27 peers that reconnect in place of 8; a proof must get through | Stricter on progress, **weakened** on memory: no assertion fails if the pool of peer frames is unbounded. That pool is gone, and `slow_proof_downloads_are_bounded_*` asserts the bound of its successor |
 | `queueing_shrinks_the_window_and_distance_does_not` | 200 late batches in place of 60 | **Weakened**, with the deliberate change to equal steps that [repair](repair.md) explains |
 | `one_burst_sheds_nothing_and_shedding_ends_by_itself` | Two tests of the new controller | As strict: ten bursts in place of one, and an end within 7 s in place of 15 s |
 | The two tests of shedding ranks | The threshold is set directly | As strict: the same bounds |

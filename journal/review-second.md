@@ -40,8 +40,7 @@ to its end when its future is dropped, which the write-ahead log and `report_loc
 3. A store that sees no certificate for a whole retention period still trusts its first fragment's
    timestamp. A store with lost locks that starts on a completely full disk still needs its operator. Fixed.
 4. Eight dishonest validators can still keep proofs above about 4 MiB from being certified, and each such
-   proof stalls its sender's connection for 10 s. Unfinished frames no longer do that; silent voters still
-   can, for the largest proofs. See [slow-clients.md](slow-clients.md).
+   proof stalls its sender's connection for 10 s. Fixed: see [large-proofs.md](large-proofs.md).
 5. A dishonest validator can fill a peer's disk slowly. `SubmitCertificate` appends a known certificate
    again, and `ProposeInvalidEncoding` appends its fragment again while it withholds the certificate. Only
    the peer's request and byte rates bound this. Fixed.

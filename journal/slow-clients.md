@@ -50,9 +50,5 @@ bandwidth in proportion. Four details matter:
 
 - A reader of fragments above 96 KiB waits its turn among the addresses that want the pool: by calculation
   about 1 s for each 18 attacking addresses, with 2 MiB fragments. After 10 s it gets `overloaded`.
-- Peers that send whole 64 MiB frames as slowly as the lag rule allows hold their share for 5 s, plus the
-  time to check them. Each may do that once a minute, so 33 of them can fail a proof's attempt, and its sender retries.
-- The sender of a large proof has its own limits. It uploads 128 MiB at a time, waits 10 s for each voter, and
-  needs a quorum within the 30 s vote window. By calculation, 33 silent validators make an attempt fail above
-  about 12 MiB, and eight at 64 MiB. Uploading first and asking for votes afterwards would fix both; it needs
-  a new request. Until a proof is certified, readers build it from the fragments.
+
+Peers no longer send large frames: voters download a proof in lists of fragments ([large-proofs.md](large-proofs.md)).
