@@ -11,7 +11,7 @@ use super::submission::{CONGESTED_QUORUM_LATENCY, compute_grace_period, start_su
 use super::vote_request::{Attachments, FIRST_BACKOFF, MAX_BACKOFF, VoteRequest};
 use certda_core::{
     Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response, SignedHeader,
-    Subject, ValidatorIndex, Verified, VoteAggregator,
+    Subject, ValidatorIndex, Verified, VoteAggregator, to_milliseconds,
 };
 use certda_net::{CallError, JobClass};
 use futures::future::BoxFuture;
@@ -142,7 +142,7 @@ impl Dispersal {
                 let is_congested = self.is_congested(quorum_latency);
                 tracing::debug!(
                     app_id = %self.context.app_id,
-                    latency_ms = quorum_latency.as_millis(),
+                    latency_ms = to_milliseconds(quorum_latency),
                     last_signer = (self.round.voters.iter())
                         .rfind(|voter| certificate.signers.contains(**voter))
                         .map(|voter| voter.0),
