@@ -30,7 +30,7 @@ OPTIONS = [
 ]
 
 
-def answer_requests(connection):
+def answer_requests(connection: socket.socket) -> None:
     stream = connection.makefile("rb")
     while header := stream.read(5):
         length, needs_response = struct.unpack("<I?", header)
@@ -39,22 +39,22 @@ def answer_requests(connection):
             connection.sendall(bytes(RESPONSE_BYTES))
 
 
-def run_server():
+def run_server() -> None:
     listener = socket.create_server(ADDRESS, backlog=1024)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     while True:
         threading.Thread(target=answer_requests, args=listener.accept()[:1]).start()
 
 
-def send_frame(connection, length, needs_response):
+def send_frame(connection: socket.socket, length: int, needs_response: bool) -> None:
     connection.sendall(struct.pack("<I?", length, needs_response) + bytes(length))
 
 
-def set_algorithm(connection, algorithm):
+def set_algorithm(connection: socket.socket, algorithm: str) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm.encode())
 
 
-def connect(algorithm):
+def connect(algorithm: str) -> socket.socket:
     connection = socket.socket()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     set_algorithm(connection, algorithm)
@@ -62,14 +62,14 @@ def connect(algorithm):
     return connection
 
 
-def send_without_pacing(connection):
-    """Sends what BBR's pacing holds back, as far as the window allows."""
+def send_without_pacing(connection: socket.socket) -> None:
+    """Tries to send what BBR's pacing holds back. Linux keeps pacing the socket regardless."""
     set_algorithm(connection, "reno")
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     set_algorithm(connection, "bbr")
 
 
-def call(connections, length, is_paced=True):
+def call(connections: list[socket.socket], length: int, is_paced: bool = True) -> None:
     for connection in connections:
         send_frame(connection, length // len(connections), True)
         if not is_paced:
@@ -78,7 +78,7 @@ def call(connections, length, is_paced=True):
         connection.recv(RESPONSE_BYTES, socket.MSG_WAITALL)
 
 
-def restart_bbr(connection):
+def restart_bbr(connection: socket.socket) -> None:
     """Restarts BBR if that raises the pacing rate, which it derives from the current window."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 112)
     mss, rtt_us, cwnd, pacing_rate = struct.unpack_from("=16xI48xI8xI20xQ", info)
@@ -87,7 +87,7 @@ def restart_bbr(connection):
         set_algorithm(connection, "bbr")
 
 
-def run_client(option, first_latencies, latencies):
+def run_client(option: str, first_latencies: list[list[float]], latencies: list[float]) -> None:
     time.sleep(random.random())
     algorithm, _, technique = option.partition("+")
     connections = [connect(algorithm) for _ in range(2 if technique == "split" else 1)]
@@ -112,12 +112,14 @@ def run_client(option, first_latencies, latencies):
                 send_frame(connections[0], 0, False)
 
 
-def get_percentile(samples, percent):
+def get_percentile(samples: list[float], percent: int) -> int:
     return round(sorted(samples)[len(samples) * percent // 100])
 
 
-def run_clients():
-    results = {option: ([[] for _ in range(WARM_UP_REQUEST_COUNT)], []) for option in OPTIONS}
+def run_clients() -> None:
+    results: dict[str, tuple[list[list[float]], list[float]]] = {
+        option: ([[] for _ in range(WARM_UP_REQUEST_COUNT)], []) for option in OPTIONS
+    }
     threads = [
         threading.Thread(target=run_client, args=(option, *results[option]))
         for option in OPTIONS * CLIENTS_PER_OPTION

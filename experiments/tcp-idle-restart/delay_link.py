@@ -20,7 +20,7 @@ IFF_TUN_WITHOUT_PACKET_INFO = 0x1001
 MAX_QUEUE_DELAY_S = 0.5
 
 
-def create_host(name, address):
+def create_host(name: str, address: str) -> int:
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     request = struct.pack("16sH", name.encode(), IFF_TUN_WITHOUT_PACKET_INFO)
     fcntl.ioctl(descriptor, TUNSETIFF, request)
@@ -34,9 +34,11 @@ def create_host(name, address):
     return descriptor
 
 
-def relay_packets(descriptors, options, client):
-    queue = []
-    busy_until = dict.fromkeys(descriptors, 0)
+def relay_packets(
+    descriptors: list[int], options: argparse.Namespace, client: subprocess.Popen[bytes]
+) -> None:
+    queue: list[tuple[float, int, bytes]] = []
+    busy_until = dict.fromkeys(descriptors, 0.0)
     start = time.monotonic()
     partition_start, partition_end = options.partition_s
     while client.poll() is None:
@@ -56,7 +58,7 @@ def relay_packets(descriptors, options, client):
             os.write(*heapq.heappop(queue)[1:])
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rtt-ms", type=float, required=True)
     parser.add_argument("--loss-percent", type=float, default=0, help="in each direction")
@@ -69,7 +71,9 @@ def main():
     processes = []
     try:
         descriptors = [create_host(names[0], "192.0.2.1"), create_host(names[1], "192.0.2.2")]
-        for name, command in zip(names, (options.server_command, options.client_command)):
+        for name, command in zip(
+            names, (options.server_command, options.client_command), strict=True
+        ):
             time.sleep(0.5)
             processes.append(subprocess.Popen(["ip", "netns", "exec", name, *shlex.split(command)]))
         relay_packets(descriptors, options, processes[1])
