@@ -14,14 +14,14 @@ impl Validator {
     /// The list ends with the fragment that takes it past `list_bytes`.
     pub(crate) async fn read_fragments(
         self: &Arc<Self>,
-        blob_ids: Vec<BlobId>,
+        blob_ids: Arc<Vec<BlobId>>,
         list_bytes: usize,
     ) -> Result<Response, Refusal> {
         let validator = self.clone();
         let read = move |store: &Store| {
             let mut answers = Vec::new();
             let mut byte_count = 0;
-            for blob_id in blob_ids {
+            for &blob_id in blob_ids.iter() {
                 let answer = validator.read_fragment_answer(store, blob_id)?;
                 if let FragmentAnswer::Found(fragment) = &answer {
                     byte_count += fragment.data.len();

@@ -1,6 +1,6 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
-use crate::admission::{AppAccount, ConnectionAccount, Reservation, ReservedFrames};
+use crate::admission::{AppAccount, ConnectionAccount, ReadKind, Reservation, ReservedFrames};
 use crate::validator::Validator;
 use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
@@ -224,6 +224,15 @@ impl ValidatorSession {
                     .vote_on_invalid_encoding(peer, header, proof_blob_id, timestamp)
                     .await
             }
+            Request::GetFragments { blob_ids } => {
+                let kind = match blob_ids.0.len() {
+                    0 | 1 => ReadKind::Fragment,
+                    _ => ReadKind::FragmentList,
+                };
+                let blob_ids = Arc::new(blob_ids.0);
+                let read = |list_bytes| validator.read_fragments(blob_ids.clone(), list_bytes);
+                self.run_read(kind, reservation, read).await
+            }
             request => {
                 if let Request::GetStates {
                     app_id,
@@ -233,33 +242,36 @@ impl ValidatorSession {
                 {
                     (validator.wait_for_requested_states(app_id, from, count)).await;
                 }
-                let peer = self.state.lock().peer;
-                let is_bulk = matches!(
-                    request,
-                    Request::GetFragments { .. } | Request::GetProofFragments { .. }
-                );
-                let read = |list_bytes| self.dispatch_read(request.clone(), list_bytes);
-                let admission = &validator.admission;
-                if is_bulk && peer.is_some() {
-                    sleep_unless_zero(admission.overload.compute_read_pause()).await;
-                }
-                admission
-                    .run_read(peer, &self.connection, is_bulk, reservation, read)
-                    .await
+                let kind = match request {
+                    Request::GetProofFragments { .. } => ReadKind::FragmentList,
+                    _ => ReadKind::Metadata,
+                };
+                let read = |list_bytes| self.dispatch_read(&request, list_bytes);
+                self.run_read(kind, reservation, read).await
             }
         }
     }
 
+    async fn run_read<F: Future<Output = Result<Response, Refusal>>>(
+        &self,
+        kind: ReadKind,
+        reservation: &Reservation,
+        read: impl Fn(usize) -> F + Sync,
+    ) -> Result<Response, Refusal> {
+        let (peer, admission) = (self.state.lock().peer, &self.validator.admission);
+        if kind != ReadKind::Metadata && peer.is_some() {
+            sleep_unless_zero(admission.overload.compute_read_pause()).await;
+        }
+        (admission.run_read(peer, &self.connection, kind, reservation, read)).await
+    }
+
     async fn dispatch_read(
         &self,
-        request: Request,
+        request: &Request,
         list_bytes: usize,
     ) -> Result<Response, Refusal> {
         let validator = &self.validator;
-        match request {
-            Request::GetFragments { blob_ids } => {
-                validator.read_fragments(blob_ids.0, list_bytes).await
-            }
+        match *request {
             Request::GetStates {
                 app_id,
                 from,
@@ -271,10 +283,12 @@ impl ValidatorSession {
             Request::ListCertificateKeys { after, until } => {
                 validator.list_certificate_keys(after, until).await
             }
-            Request::GetCertificates { keys } => validator.read_certificates(keys.0).await,
-            request => {
+            Request::GetCertificates { ref keys } => {
+                validator.read_certificates(keys.0.clone()).await
+            }
+            _ => {
                 self.get_peer().await?;
-                match request {
+                match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
                     Request::ListUncertified { after_position } => {
                         validator.list_uncertified(after_position).await
@@ -283,7 +297,9 @@ impl ValidatorSession {
                         proof_blob_id,
                         offset,
                     } => validator.read_proof_fragments(proof_blob_id, offset, list_bytes),
-                    Request::GetPromises { blob_ids } => validator.read_promises(blob_ids.0).await,
+                    Request::GetPromises { ref blob_ids } => {
+                        validator.read_promises(blob_ids.0.clone()).await
+                    }
                     _ => Err(Refusal::MalformedRequest {
                         cause: "the request is not a read".to_owned(),
                     }),

@@ -1,6 +1,7 @@
 //! What one connection has buffered, and how far its client lags in sending or taking those bytes.
 
 use super::budget::ByteBudget;
+use super::read_throttle::ReadThrottle;
 use certda_core::Refusal;
 use certda_net::ClientProgress;
 use futures::task::AtomicWaker;
@@ -31,6 +32,7 @@ pub(crate) struct ConnectionAccount {
     /// Gives the connection one entry in its lane's queue for bulk reads.
     pub(super) lane_turn: tokio::sync::Mutex<()>,
     pub(super) large_responses: ByteBudget,
+    pub(super) throttle: ReadThrottle,
     /// Has no permits. An eviction closes it.
     eviction: Semaphore,
     waker: AtomicWaker,
@@ -62,6 +64,7 @@ impl ConnectionAccount {
             metadata_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             lane_turn: tokio::sync::Mutex::default(),
             large_responses: ByteBudget::new(LARGE_RESPONSE_BUDGET_BYTES),
+            throttle: ReadThrottle::default(),
             eviction: Semaphore::new(0),
             waker: AtomicWaker::new(),
             state: Mutex::default(),

@@ -11,11 +11,13 @@ mod buffer_pool;
 mod connection;
 mod overload;
 mod read_lanes;
+mod read_throttle;
 
 pub(crate) use account::AppAccount;
 pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
+pub(crate) use read_lanes::ReadKind;
 
 use crate::config::Limits;
 use budget::{ByteBudget, acquire_permits};
@@ -165,6 +167,7 @@ impl Admission {
         connection: &Arc<ConnectionAccount>,
         reservation: &Reservation,
     ) {
+        read_throttle::wait_for_next_batch(connection).await;
         reserve_sender_memory(&connection.anonymous_frames, reservation).await;
         let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
         reservation.hold_buffer(self.small_buffers.reserve_buffer(connection, byte_count));

@@ -6,6 +6,7 @@
 
 use super::budget::{ByteBudget, Reservation, acquire_permits};
 use super::connection::{ConnectionAccount, LARGE_RESPONSE_BUDGET_BYTES};
+use super::read_throttle::{ThrottledLists, ThrottledTurn};
 use super::{Admission, PENALTY_COST};
 use crate::config::Limits;
 use certda_core::{FRAGMENT_LIST_BYTES, Refusal, Response, ValidatorIndex, hash_with_domain};
@@ -36,6 +37,9 @@ const PEER_WAITING_RESPONSE_COUNT: usize = 16;
 const METADATA_BYTES_PER_REQUEST: usize = 2 << 10;
 const READ_BURST: Duration = Duration::from_millis(250);
 const BURST_BESIDE_WRITES: Duration = Duration::from_millis(100);
+/// While apps write, a list takes at most 10 ms of the readers' rate. Lists are charged after they
+/// are read, so longer ones would let the first reads of a flood fill the uplink.
+const MIN_LISTS_PER_SECOND: u64 = 100;
 /// A read delays votes about as much as this many more bytes in its response.
 const REQUEST_COST_BYTES: u64 = 4 << 10;
 /// Readers may always take this multiple of the fragment bytes being written, which a small
@@ -45,13 +49,22 @@ const READ_BYTES_PER_WRITTEN_BYTE: u64 = 4;
 const PENALTIES_PER_SECOND: u64 = 1000;
 /// A reader has asked others by then. Serving abandoned reads in order would make every later one
 /// late too.
-const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The list size that needs no share of the pool of large responses, unless one fragment does.
 const SHORT_LIST_BYTES: usize = 32 << 10;
 const SMALL_RESPONSE_BYTES: usize = 96 << 10;
 /// While that pool is half full, a connection must have moved this many bytes for each buffered one.
 const MOVED_BYTES_PER_BUFFERED_BYTE: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadKind {
+    Metadata,
+    /// Never waits among the throttled lists. Such reads arrive at their users' rate, so readers
+    /// that an overload had throttled would not catch up after it.
+    Fragment,
+    FragmentList,
+}
 
 /// The reads of one peer, or of one group of source addresses.
 pub(super) struct Lane {
@@ -68,6 +81,7 @@ pub(super) struct ClientLanes {
     lane_key: [u8; 32],
     rates: Rates,
     bulk_reads: Semaphore,
+    throttled_lists: ThrottledLists,
     min_bytes_per_second_beside_writes: u64,
     rate_beside_writes: Mutex<RateLimiter>,
     penalties: Mutex<RateLimiter>,
@@ -121,6 +135,7 @@ impl ClientLanes {
             lane_key,
             rates: Rates::new(requests, bytes),
             bulk_reads: Semaphore::new(CLIENT_BULK_READ_COUNT),
+            throttled_lists: ThrottledLists::default(),
             min_bytes_per_second_beside_writes: limits.read_bytes_per_second_beside_writes.as_u64(),
             rate_beside_writes: Mutex::new(RateLimiter::new(0, BURST_BESIDE_WRITES)),
             penalties: Mutex::new(RateLimiter::new(PENALTIES_PER_SECOND, READ_BURST)),
@@ -132,12 +147,17 @@ impl ClientLanes {
         &'a self,
         lane: &'a Lane,
         connection: &ConnectionAccount,
-    ) -> [Option<SemaphorePermit<'a>>; 2] {
+        kind: ReadKind,
+    ) -> ([Option<SemaphorePermit<'a>>; 2], Option<ThrottledTurn<'a>>) {
         let _turn = connection.lane_turn.lock().await;
-        [
+        let is_throttled = kind == ReadKind::FragmentList && connection.throttle.is_active();
+        let throttled_turn =
+            OptionFuture::from(is_throttled.then(|| self.throttled_lists.wait_for_turn())).await;
+        let permits = [
             lane.bulk_reads.acquire().await.ok(),
             self.bulk_reads.acquire().await.ok(),
-        ]
+        ];
+        (permits, throttled_turn)
     }
 
     pub fn get_lane_index(&self, source: IpAddr) -> usize {
@@ -171,19 +191,27 @@ impl Admission {
         &self,
         peer: Option<ValidatorIndex>,
         connection: &Arc<ConnectionAccount>,
-        is_bulk: bool,
+        kind: ReadKind,
         reservation: &Reservation,
         read: impl Fn(usize) -> F + Sync,
     ) -> Result<Response, Refusal> {
+        let is_bulk = kind != ReadKind::Metadata;
+        let tracked_read = is_bulk.then(|| connection.throttle.track_read());
         let reads = if is_bulk {
             &connection.fragment_reads
         } else {
             &connection.metadata_reads
         };
         let permit = connection.wait_in_queue(READ_QUEUE_TIMEOUT, acquire_permits(reads, 1));
-        reservation.hold(permit.await?);
+        let permit = permit.await;
+        if let Some(tracked_read) = &tracked_read
+            && self.get_rate_beside_writes().is_some()
+        {
+            tracked_read.report_dequeue();
+        }
+        reservation.hold(permit?);
         let Some(peer) = peer else {
-            return (self.run_client_read(connection, is_bulk, reservation, read)).await;
+            return (self.run_client_read(connection, kind, reservation, read)).await;
         };
         let account = self.get_peer_account(peer)?;
         let _bulk_permit =
@@ -209,10 +237,11 @@ impl Admission {
     async fn run_client_read<F: Future<Output = Result<Response, Refusal>>>(
         &self,
         connection: &Arc<ConnectionAccount>,
-        is_bulk: bool,
+        kind: ReadKind,
         reservation: &Reservation,
         read: impl Fn(usize) -> F + Sync,
     ) -> Result<Response, Refusal> {
+        let is_bulk = kind != ReadKind::Metadata;
         let (lane, queue_turn) =
             &self.clients.lanes[self.clients.get_lane_index(connection.source)];
         let request_count = 1 + (reservation.frame_bytes / METADATA_BYTES_PER_REQUEST) as u64;
@@ -221,12 +250,12 @@ impl Admission {
             let wait_for_turn = async {
                 sleep_unless_zero(lane.rates.charge(request_count, 0)).await;
                 if is_bulk {
-                    self.clients.start_bulk_read(lane, connection).await
+                    self.clients.start_bulk_read(lane, connection, kind).await
                 } else {
-                    [lane.metadata_reads.acquire().await.ok(), None]
+                    ([lane.metadata_reads.acquire().await.ok(), None], None)
                 }
             };
-            let permits = connection
+            let (permits, throttled_turn) = connection
                 .wait_in_queue(READ_QUEUE_TIMEOUT, wait_for_turn)
                 .await?;
             // The permits bound the debt that one lane can put ahead of the others.
@@ -234,13 +263,16 @@ impl Admission {
             sleep_unless_zero(delay).await;
             // A head must not wait for metadata reads that the disk has stalled.
             let _bulk_permits = is_bulk.then_some(permits);
-            let list_bytes = if delay.is_zero() {
-                self.select_list_bytes(connection)
+            let list_bytes = if delay.is_zero() && throttled_turn.is_none() {
+                (self.select_list_bytes(connection)).min(self.get_max_list_bytes())
             } else {
                 SHORT_LIST_BYTES
             };
             let response = read(list_bytes.min(max_list_bytes)).await?;
             let byte_count = self.charge_response(lane, is_bulk, &response);
+            if let Some((turn, rate)) = throttled_turn.zip(self.get_rate_beside_writes()) {
+                turn.charge_response(request_count * REQUEST_COST_BYTES + byte_count as u64, rate);
+            }
             Ok::<_, Refusal>((response, byte_count))
         };
         let (mut response, byte_count) = read_in_turn(FRAGMENT_LIST_BYTES).await?;
@@ -288,6 +320,18 @@ impl Admission {
             .clamp(SHORT_LIST_BYTES, FRAGMENT_LIST_BYTES)
     }
 
+    fn get_max_list_bytes(&self) -> usize {
+        (self.get_rate_beside_writes())
+            .and_then(|rate| usize::try_from(rate / MIN_LISTS_PER_SECOND).ok())
+            .map_or(FRAGMENT_LIST_BYTES, |bytes| bytes.max(SHORT_LIST_BYTES))
+    }
+
+    /// The bytes a second for all readers together, or `None` if no app is writing.
+    fn get_rate_beside_writes(&self) -> Option<u64> {
+        let rate = READ_BYTES_PER_WRITTEN_BYTE * self.overload.get_write_rate()?;
+        Some((rate.max(self.clients.min_bytes_per_second_beside_writes)).max(1))
+    }
+
     /// Returns the size of `response`.
     fn charge_response(&self, lane: &Lane, is_bulk: bool, response: &Response) -> usize {
         let byte_count = measure_response(response);
@@ -301,15 +345,11 @@ impl Admission {
     /// Returns the delay that was due before the charge.
     fn charge_all_lanes(&self, request_count: u64, byte_count: usize) -> Duration {
         let delay = self.clients.rates.charge(request_count, byte_count);
-        let Some(written_bytes_per_second) = self.overload.get_write_rate() else {
+        let Some(bytes_per_second) = self.get_rate_beside_writes() else {
             return delay;
         };
         let mut limiter = self.clients.rate_beside_writes.lock();
-        limiter.set_rate(
-            (READ_BYTES_PER_WRITTEN_BYTE * written_bytes_per_second)
-                .max(self.clients.min_bytes_per_second_beside_writes)
-                .max(1),
-        );
+        limiter.set_rate(bytes_per_second);
         let cost = request_count * REQUEST_COST_BYTES + byte_count as u64;
         delay.max(limiter.charge(cost, Instant::now()))
     }
