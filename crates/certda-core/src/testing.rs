@@ -1,6 +1,10 @@
-//! Networks for tests and benchmarks. Anyone can compute their secret keys.
+//! Networks and messages for tests and benchmarks. Anyone can compute these secret keys.
 
-use crate::{Ed25519SecretKey, Network, Parameters, ValidatorKeys};
+use crate::{
+    AppId, BlobHeader, Ed25519SecretKey, Fragment, FragmentIndex, MerkleHash, Network, Parameters,
+    ValidatorKeys,
+};
+use bytes::Bytes;
 use std::sync::Arc;
 
 pub fn create_validator_keys(index: u8) -> ValidatorKeys {
@@ -31,4 +35,18 @@ pub fn create_network_with_retention(
         ..Parameters::default()
     };
     create_network(validator_count, parameters)
+}
+
+/// Carries `data` where nothing verifies it. It belongs to no blob.
+pub fn create_placeholder_fragment(data: impl Into<Bytes>) -> Fragment {
+    Fragment {
+        header: BlobHeader {
+            app_id: AppId::ZERO,
+            size: 0,
+            merkle_root: MerkleHash::ZERO,
+        },
+        index: FragmentIndex(0),
+        merkle_path: Vec::new(),
+        data: data.into(),
+    }
 }

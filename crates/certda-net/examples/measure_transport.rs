@@ -53,16 +53,7 @@ impl Session for Responder {
 }
 
 fn create_request(length: usize) -> Request {
-    let fragment = Fragment {
-        header: BlobHeader {
-            app_id: AppId::ZERO,
-            size: 0,
-            merkle_root: MerkleHash::ZERO,
-        },
-        index: FragmentIndex(0),
-        merkle_path: Vec::new(),
-        data: vec![1; length - 100].into(),
-    };
+    let fragment = testing::create_placeholder_fragment(vec![1; length - 100]);
     Request::StoreFragments {
         fragments: List(vec![fragment]),
     }

@@ -1,5 +1,6 @@
 //! A network of four servers with a scripted service.
 
+pub use certda_core::testing::{create_admin_key, create_validator_keys};
 use certda_core::*;
 use certda_net::*;
 use futures::FutureExt;
@@ -15,14 +16,6 @@ use tokio::task::JoinHandle;
 
 pub const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 pub const MAX_FRAME_BYTES: usize = 40 << 20;
-
-pub fn create_validator_keys(index: u8) -> ValidatorKeys {
-    ValidatorKeys::from_seed([index; 32])
-}
-
-pub fn create_admin_key() -> Ed25519SecretKey {
-    Ed25519SecretKey::from_seed([200; 32])
-}
 
 /// Owns the listeners of a network, so that every address in it belongs to this test.
 pub fn create_network() -> (Arc<Network>, Vec<Server>) {
@@ -257,16 +250,8 @@ pub fn create_numbered_request(sequence: u16) -> Request {
 
 /// Returns a request with a fragment of `length` bytes, and the expected response.
 pub fn create_echo_request(length: usize) -> (Request, Response) {
-    let fragments = vec![Fragment {
-        header: BlobHeader {
-            app_id: AppId::ZERO,
-            size: 0,
-            merkle_root: MerkleHash::ZERO,
-        },
-        index: FragmentIndex(0),
-        merkle_path: Vec::new(),
-        data: (0..251).cycle().take(length).collect::<Vec<u8>>().into(),
-    }];
+    let data: Vec<u8> = (0..251).cycle().take(length).collect();
+    let fragments = vec![testing::create_placeholder_fragment(data)];
     let response = create_echo_response(fragments.clone());
     (
         Request::StoreFragments {

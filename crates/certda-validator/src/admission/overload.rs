@@ -177,13 +177,17 @@ impl OverloadControl {
     }
 
     pub async fn run_controller(&self, environment: &SharedEnvironment) {
+        self.run_probes(|| pass_run_queues(environment)).await;
+    }
+
+    async fn run_probes<F: Future<Output = ()>>(&self, run_probe: impl Fn() -> F) {
         loop {
             let due_at = Instant::now() + CONTROL_INTERVAL;
             self.0.lock().probe_due_at = Some(due_at);
             sleep_until(due_at).await;
             let mut scheduling_delay = Duration::ZERO;
             if self.0.lock().proposal_count >= MIN_QUEUE_LENGTH {
-                pass_run_queues(environment).await;
+                run_probe().await;
                 scheduling_delay = due_at.elapsed();
             }
             self.0.lock().run_control_step(scheduling_delay);
@@ -254,33 +258,11 @@ mod tests {
         control
     }
 
-    /// Runs every job at once.
-    struct InlineEnvironment;
-
-    impl certda_net::Environment for InlineEnvironment {
-        fn now(&self) -> Timestamp {
-            Timestamp(0)
-        }
-
-        fn generate_seed(&self) -> [u8; 32] {
-            [0; 32]
-        }
-
-        fn spawn_task(&self, task: futures::future::BoxFuture<'static, ()>) {
-            tokio::spawn(task);
-        }
-
-        fn spawn_job(&self, _: JobClass, job: Box<dyn FnOnce() + Send>) {
-            job();
-        }
-    }
-
     /// Runs the controller for `duration` while `app_count` proposals are undecided.
     async fn run_with_queue(control: &OverloadControl, app_count: u8, duration: Duration) {
         let admit_proposal = |app| control.admit_proposal(AppId([app; 32]), Timestamp(0), 0);
         let _queue: Vec<_> = (0..app_count).map(admit_proposal).collect();
-        let environment: SharedEnvironment = std::sync::Arc::new(InlineEnvironment);
-        let _ = timeout(duration, control.run_controller(&environment)).await;
+        let _ = timeout(duration, control.run_probes(|| async {})).await;
     }
 
     fn list_admitted(control: &OverloadControl, now: Timestamp) -> BTreeSet<AppId> {

@@ -1,12 +1,8 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
 use super::*;
-use bytes::Bytes;
-use certda_core::testing::{create_admin_key, create_network};
-use certda_core::{
-    BlobHeader, FRAGMENT_LIST_BYTES, Fragment, FragmentAnswer, FragmentIndex, List, MerkleHash,
-    Parameters, Response, Timestamp,
-};
+use certda_core::testing::{create_admin_key, create_network, create_placeholder_fragment};
+use certda_core::{FRAGMENT_LIST_BYTES, FragmentAnswer, List, Parameters, Response, Timestamp};
 use certda_net::ClientProgress;
 use futures::future::join_all;
 use std::future::poll_fn;
@@ -56,16 +52,9 @@ async fn read_fragments(
     connection: &Arc<ConnectionAccount>,
     fragment_bytes: usize,
 ) -> Result<(usize, Reservation), Refusal> {
-    let answer = FragmentAnswer::Found(Fragment {
-        header: BlobHeader {
-            app_id: AppId::ZERO,
-            size: 0,
-            merkle_root: MerkleHash::ZERO,
-        },
-        index: FragmentIndex(0),
-        merkle_path: Vec::new(),
-        data: Bytes::from_static(&FRAGMENT_DATA[..fragment_bytes]),
-    });
+    let answer = FragmentAnswer::Found(create_placeholder_fragment(
+        &FRAGMENT_DATA[..fragment_bytes],
+    ));
     let read = |list_bytes| {
         let answers = vec![answer.clone(); list_bytes / fragment_bytes + 1];
         async { Ok(Response::Fragments(List(answers))) }
