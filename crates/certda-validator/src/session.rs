@@ -198,6 +198,7 @@ impl ValidatorSession {
         reservation: &Reservation,
     ) -> Result<Response, Refusal> {
         let validator = &self.validator;
+        (validator.admission.backlog).admit_read(&self.reserved_frames, reservation)?;
         match request {
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;

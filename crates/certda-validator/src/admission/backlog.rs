@@ -5,6 +5,7 @@
 
 use super::budget::{ByteBudget, Reservation, acquire_permits};
 use super::{REQUEST_OVERHEAD_BYTES, SMALL_FRAME_BYTES};
+use certda_core::Refusal;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
@@ -15,17 +16,24 @@ const RESERVED_FRAMES_PER_APP: usize = 2;
 const SHARED_BACKLOG_BYTES: u32 = 8 << 20;
 
 /// The frames of one connection that need no shared memory, so that no other app can block it.
-pub(crate) struct ReservedFrames(Arc<Semaphore>);
+pub(crate) struct ReservedFrames {
+    proposals: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+}
 
 impl Default for ReservedFrames {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(0)))
+        Self {
+            proposals: Arc::new(Semaphore::new(0)),
+            reads: Arc::new(Semaphore::new(0)),
+        }
     }
 }
 
 impl ReservedFrames {
     pub fn add_app(&self) {
-        self.0.add_permits(RESERVED_FRAMES_PER_APP);
+        self.proposals.add_permits(RESERVED_FRAMES_PER_APP);
+        self.reads.add_permits(RESERVED_FRAMES_PER_APP);
     }
 }
 
@@ -40,11 +48,30 @@ impl Default for Backlog {
 impl Backlog {
     pub async fn admit_frame(&self, reserved: &ReservedFrames, reservation: &Reservation) {
         if (MIN_PROPOSAL_BYTES..=SMALL_FRAME_BYTES).contains(&reservation.frame_bytes) {
-            reservation.hold(tokio::select! {
+            tokio::select! {
                 biased;
-                permit = acquire_permits(&reserved.0, 1) => permit,
-                permit = self.0.acquire(reservation.frame_bytes + REQUEST_OVERHEAD_BYTES) => permit,
-            });
+                permit = acquire_permits(&reserved.proposals, 1) => {
+                    *reservation.proposal_permit.lock() = Some(permit);
+                }
+                permit = self.0.acquire(reservation.frame_bytes + REQUEST_OVERHEAD_BYTES) => {
+                    reservation.hold(permit);
+                }
+            }
         }
+    }
+
+    /// Frees the proposal's reservation that a read's frame took before its type was known. A read
+    /// may wait for seconds, so it is refused if it has no other memory.
+    pub fn admit_read(
+        &self,
+        reserved: &ReservedFrames,
+        reservation: &Reservation,
+    ) -> Result<(), Refusal> {
+        if reservation.proposal_permit.lock().take().is_some() {
+            let permit = (reserved.reads.clone().try_acquire_owned().ok())
+                .or_else(|| (self.0).try_acquire(reservation.frame_bytes + REQUEST_OVERHEAD_BYTES));
+            reservation.hold(permit.ok_or(Refusal::Overloaded)?);
+        }
+        Ok(())
     }
 }

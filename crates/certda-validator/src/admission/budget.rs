@@ -57,6 +57,8 @@ pub(crate) async fn acquire_permits(
 #[derive(Default)]
 pub(crate) struct Reservation {
     pub frame_bytes: usize,
+    /// One of the connection's reserved frames for proposals, which a read gives back.
+    pub(super) proposal_permit: Mutex<Option<OwnedSemaphorePermit>>,
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
     buffers: Mutex<Vec<BufferPermit>>,
 }

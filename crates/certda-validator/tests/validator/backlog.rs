@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_net::{Environment, Permit};
+use certda_net::{Environment, JobClass, Permit};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -18,9 +18,8 @@ async fn admit_frame(app: &App) -> Option<Permit> {
     )
 }
 
-#[tokio::test(start_paused = true)]
-async fn unfinished_proposals_are_bounded_and_block_no_other_app() {
-    let fixture = Fixture::start(Parameters::default()).await;
+/// Takes the shared backlog with the unfinished frames of 30 apps.
+async fn fill_backlog(fixture: &Fixture) -> Vec<Permit> {
     let mut permits = Vec::new();
     for seed in 1..=30 {
         let app = fixture.connect_app(seed).await;
@@ -28,6 +27,13 @@ async fn unfinished_proposals_are_bounded_and_block_no_other_app() {
             permits.push(permit);
         }
     }
+    permits
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_proposals_are_bounded_and_block_no_other_app() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let permits = fill_backlog(&fixture).await;
     assert!(
         permits.len() * FRAME_BYTES < 10 << 20,
         "{} frames",
@@ -39,5 +45,34 @@ async fn unfinished_proposals_are_bounded_and_block_no_other_app() {
         let fragment = app.encode_blob(size).get_fragment(VALIDATOR);
         let response = app.propose_fragment(fragment, fixture.host.now()).await;
         assert!(matches!(response.await.unwrap(), Response::Vote { .. }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_reads_are_bounded_and_leave_the_reserved_frames_to_proposals() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let _permits = fill_backlog(&fixture).await;
+    let app = fixture.connect_app(31).await;
+    fixture.host.hold_jobs(JobClass::Read);
+    let propose_after_reads = async {
+        let mut reads = Vec::new();
+        for _ in 0..10 {
+            let blob_ids = List(vec![BlobId::ZERO; MAX_LIST_LENGTH]);
+            reads.push(send_request(&app.session, Request::GetFragments { blob_ids }).await);
+        }
+        let fragment = app.encode_blob(FRAME_BYTES).get_fragment(VALIDATOR);
+        let vote = app.propose_fragment(fragment, fixture.host.now()).await;
+        (reads, vote.await.unwrap())
+    };
+    let result = timeout(Duration::from_secs(1), propose_after_reads).await;
+    let (reads, vote) = result.expect("the reads must not block the connection");
+    assert!(matches!(vote, Response::Vote { .. }), "{vote:?}");
+
+    fixture.host.release_jobs();
+    for (index, read) in reads.into_iter().enumerate() {
+        match read.await.unwrap() {
+            Response::Fragments(_) if index < 2 => {}
+            response => assert!(index >= 2 && response == Response::Refused(Refusal::Overloaded)),
+        }
     }
 }
