@@ -463,7 +463,14 @@ async fn a_client_read_does_not_queue_behind_the_reads_of_all_repairers() {
             sleep(READ_DURATION).await;
             Ok(Response::Done)
         };
-        (admission.run_read(peer, connection, true, &Reservation::new(0), read)).await
+        (admission.run_read(
+            peer,
+            connection,
+            ReadKind::FragmentList,
+            &Reservation::new(0),
+            read,
+        ))
+        .await
     };
     let repair_reads = join_all((0..28 * 4).map(async |index| {
         let peer = Some(ValidatorIndex(index % 28));
