@@ -57,6 +57,8 @@ pub(super) struct ChainCursor {
     has_reported_equivocation: bool,
     /// Whether a header was locked at `end_sequence`. Its write may have returned already.
     has_pending_state: bool,
+    /// Ends the replay once the states before it are delivered.
+    broken_link: Option<BrokenLink>,
 }
 
 impl ChainCursor {
@@ -75,11 +77,15 @@ impl ChainCursor {
             quorum_asked_at: None,
             has_reported_equivocation: false,
             has_pending_state: false,
+            broken_link: None,
         }
     }
 
     /// The next events, or `None` at the end of the replay.
     pub async fn read_events(&mut self) -> Result<Option<Vec<ChainEvent>>, ReplayError> {
+        if let Some(link) = self.broken_link.take() {
+            return Err(link.into());
+        }
         let is_past_to = self.options.to.is_some_and(|to| self.next_sequence > to);
         let result = match self.quorum_asked_at {
             None => self.read_head().await,
@@ -156,7 +162,7 @@ impl ChainCursor {
                         states.extend(later_states);
                     }
                 }
-                self.append_states(states)
+                Ok(self.append_states(states))
             }
             StateRange::Expired(certificate) => {
                 self.previous = certificate.subject.state_header().copied();
@@ -173,7 +179,7 @@ impl ChainCursor {
     async fn read_pending_state(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
         self.has_pending_state = false;
         match self.reader.get_state(self.app_id, self.next_sequence).await {
-            Ok(state) => self.append_states(vec![state]),
+            Ok(state) => Ok(self.append_states(vec![state])),
             Err(ReadError::Pending | ReadError::NotFound) => Ok(Vec::new()),
             Err(error) => Err(self.locate_error(error)),
         }
@@ -186,24 +192,28 @@ impl ChainCursor {
             .reader
             .probe_states(self.app_id, self.next_sequence, count);
         match probe.await {
-            Some(states) => self.append_states(states),
+            Some(states) => Ok(self.append_states(states)),
             None => Ok(Vec::new()),
         }
     }
 
-    fn append_states(
-        &mut self,
-        states: Vec<Verified<Certificate>>,
-    ) -> Result<Vec<ChainEvent>, ReplayError> {
-        for header in states
+    /// Takes the prefix of `states` that continues the chain.
+    fn append_states(&mut self, mut states: Vec<Verified<Certificate>>) -> Vec<ChainEvent> {
+        let headers = states
             .iter()
-            .filter_map(|state| state.subject.state_header())
-        {
-            check_link(self.previous.as_ref(), header)?;
+            .filter_map(|state| state.subject.state_header());
+        let mut linked_count = 0;
+        for header in headers {
+            if let Err(link) = check_link(self.previous.as_ref(), header) {
+                self.broken_link = Some(link);
+                break;
+            }
+            linked_count += 1;
             self.previous = Some(*header);
             self.next_sequence = header.sequence.saturating_add(1);
         }
-        Ok(vec![ChainEvent::States(states)])
+        states.truncate(linked_count);
+        vec![ChainEvent::States(states)]
     }
 
     fn get_sequence_limit(&self) -> u64 {

@@ -259,7 +259,7 @@ async fn replay_stops_at_a_header_that_does_not_link() {
     network.update_all(|validator| validator.store_certificate(&unlinked));
     assert_eq!(
         describe_replay(&network, app_id, select_range(0, None)).await,
-        "broken_link:2"
+        "block:0 block:1 broken_link:2"
     );
 }
 
