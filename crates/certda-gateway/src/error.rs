@@ -137,6 +137,9 @@ impl From<WriteError> for ApiError {
                 ..Reason::SequenceGap.with_message(error)
             },
             WriteError::Read(error) => error.into(),
+            WriteError::PendingUnrecoverable { .. } if error.is_retryable() => {
+                Reason::Unavailable.with_message(error)
+            }
             WriteError::PendingUnrecoverable { .. } | WriteError::Equivocated { .. } => {
                 Reason::SequenceBlocked.with_message(error)
             }

@@ -65,9 +65,8 @@ impl ExitReason {
 
     fn from_write_error(error: &WriteError) -> Self {
         match error {
-            WriteError::NoQuorum { .. }
-            | WriteError::Timeout { .. }
-            | WriteError::DirectoryLocked { .. } => Self::Unavailable,
+            _ if error.is_retryable() => Self::Unavailable,
+            WriteError::DirectoryLocked { .. } => Self::Unavailable,
             WriteError::Conflict { .. } | WriteError::Equivocated { .. } => Self::Conflict,
             WriteError::WrongBlobCertificate { .. } => Self::Invalid,
             WriteError::Read(error) => Self::from_read_error(error),

@@ -88,6 +88,10 @@ impl WriteError {
             Self::NoQuorum { .. }
                 | Self::Timeout { .. }
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)
+                | Self::PendingUnrecoverable {
+                    cause: ReadError::Unavailable { .. },
+                    ..
+                }
         )
     }
 }

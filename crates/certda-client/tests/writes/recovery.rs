@@ -127,6 +127,23 @@ async fn a_lock_on_one_slow_validator_stops_a_writer_without_its_blob() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_locked_blob_that_an_outage_hides_is_retryable() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_post(&cluster, writer, 1, 0..1).await;
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let max_faulty = (ALL.end - 1) / 3;
+    cluster.set_fault(ALL.end - max_faulty..ALL.end, Fault::Unreachable);
+    let error = post_block(&writer, 2).await.unwrap_err();
+    assert_matches!(error, WriteError::PendingUnrecoverable { .. });
+    assert!(error.is_retryable());
+    cluster.clear_faults();
+    let error = post_block(&writer, 2).await.unwrap_err();
+    assert_matches!(error, WriteError::PendingUnrecoverable { .. });
+    assert!(!error.is_retryable());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_logged_header_yields_to_one_that_validators_have_locked_or_certified() {
     for is_certified in [false, true] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
