@@ -93,6 +93,9 @@ fn open_slot_file(path: &Path, directory: &File) -> io::Result<File> {
         file.write_all_at(&vec![0; PREALLOCATED_BYTES], 0)?;
     }
     file.sync_data()?;
+    // After a failed sync Linux keeps the unwritten pages as clean ones, so reads must go to the disk.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     directory.sync_all()?;
     Ok(file)
 }
