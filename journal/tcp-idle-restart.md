@@ -70,3 +70,19 @@ frames from the padding on, so it sends none.
 
 With all 20 connections on 10 Mbit/s at RTT 100, both strategies gave a p50 of 115 ms. At 1 Mbit/s, 2.6
 times overloaded and with 0.5 s of queue, every request completed and no connection was closed.
+
+## The remaining 0.09 round trips
+
+In five regions the p99 was the quorum RTT plus 42 to 55 ms, and pacing accounted for 11 to 21 ms of that. Two more options,
+in one run for each column, on a machine shared with builds:
+
+| Option | RTT 100, p50 | RTT 200, p50 | RTT 230, p50 | RTT 200, 1% loss, p50 / p67 / p80 | First request, RTT 200 |
+|---|---|---|---|---|---|
+| BBR restarted | 109 | 218 | 251 | 218 / 218 / 219 | 401 |
+| ... and switched to Reno for a push after each write | 109 | 218 | 250 | 218 / 218 / 218 | 401 |
+| ... after 12, 24, 48 and 48 KiB of padding, a second apart | 105 | 209 | 241 | 210 / 218 / 218 | 210 |
+
+- **Wrong guess:** that leaving BBR ends a socket's pacing. The latency did not change, so Linux evidently keeps pacing a socket that has used BBR.
+- **Padding in stages** was adopted. With one fragment a second BBR's window settles near 45 segments, but it keeps a larger one that it has
+  once used. Each stage fits in the window that the earlier ones left. It costs 132 KiB once on each distant connection, and a request that
+  arrives during a stage waits for up to a third of a round trip. A loss takes the gain away until the next connection.
