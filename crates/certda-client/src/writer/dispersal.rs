@@ -7,7 +7,7 @@
 use super::WriteError;
 use super::clock_offset::ClockOffset;
 use super::context::Context;
-use super::submission::{CONGESTED_QUORUM_LATENCY, compute_grace_period, start_submission};
+use super::submission::{compute_grace_period, start_submission};
 use super::vote_request::{Attachments, FIRST_BACKOFF, MAX_BACKOFF, VoteRequest};
 use certda_core::{
     Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response, SignedHeader,
@@ -139,7 +139,7 @@ impl Dispersal {
                 .await;
             let quorum_latency = self.round.started_at.elapsed();
             if let Some(certificate) = self.check_quorum(deadline).await {
-                let is_congested = self.is_congested(quorum_latency);
+                let is_congested = self.is_congested();
                 tracing::debug!(
                     app_id = %self.context.app_id,
                     latency_ms = to_milliseconds(quorum_latency),
@@ -172,9 +172,8 @@ impl Dispersal {
     }
 
     /// More than `f` reports of congestion include an honest one.
-    fn is_congested(&self, quorum_latency: Duration) -> bool {
-        quorum_latency >= CONGESTED_QUORUM_LATENCY
-            || self.round.congested_validators.len() > self.context.thresholds().max_faulty()
+    fn is_congested(&self) -> bool {
+        self.round.congested_validators.len() > self.context.thresholds().max_faulty()
     }
 
     /// Sends the requests that are due, then handles the next answers. Returns by `deadline`.
@@ -283,7 +282,7 @@ impl Dispersal {
         }
         if trusted_vote_count < quorum {
             let latency = self.round.started_at.elapsed();
-            let grace_period = compute_grace_period(latency, self.is_congested(latency));
+            let grace_period = compute_grace_period(latency, self.is_congested());
             let (now, round) = (Instant::now(), &mut self.round);
             let check_at = *round.suspect_check_at.get_or_insert(now + grace_period);
             let is_waiting = !self.requests.iter().all(VoteRequest::has_answered);

@@ -21,8 +21,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// No distance explains a slower quorum, so the validators are taken to be short of CPU.
-pub(super) const CONGESTED_QUORUM_LATENCY: Duration = Duration::from_millis(300);
 /// How long after the quorum uploads are retried, and a blob certificate waits for a state
 /// certificate that makes it redundant.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);

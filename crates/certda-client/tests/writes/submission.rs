@@ -47,20 +47,6 @@ async fn consecutive_proposals_carry_the_certificate_in_place_of_a_submission() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_slow_quorum_the_next_proposal_waits_for_the_fullest_certificate() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    let round_trip = Duration::from_millis(400);
-    cluster.map_validators(ALL, |validator| validator.round_trip = round_trip);
-    cluster.map_validators(0..2, |validator| validator.round_trip = 2 * round_trip);
-    for block_number in 0..3 {
-        post_block(&writer, block_number).await.unwrap();
-    }
-    sleep(2 * BLOCK_INTERVAL).await;
-    assert_eq!(list_signer_counts(&cluster, 3), [7, 7, 7]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_report_congestion() {
     for (congested_validators, expected_counts) in [(2..4, [5, 5, 7]), (2..5, [7, 7, 7])] {
         let cluster = Cluster::new();
@@ -75,6 +61,19 @@ async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_repo
         sleep(BLOCK_INTERVAL).await;
         assert_eq!(list_signer_counts(&cluster, 3), expected_counts);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn distance_alone_does_not_make_a_proposal_wait() {
+    let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(320));
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| validator.round_trip = round_trip);
+    cluster.map_validators(0..2, |validator| validator.round_trip = 2 * round_trip);
+    let started_at = Instant::now();
+    for block_number in 0..3 {
+        post_block(&writer, block_number).await.unwrap();
+    }
+    assert_eq!(started_at.elapsed(), 3 * round_trip);
 }
 
 #[tokio::test(start_paused = true)]
