@@ -180,6 +180,11 @@ impl Default for PeerResponses {
     }
 }
 
+/// In the units of the readers' rate beside writes.
+fn compute_cost(request_count: u64, byte_count: usize) -> u64 {
+    request_count * REQUEST_COST_BYTES + byte_count as u64
+}
+
 fn measure_response(response: &Response) -> usize {
     borsh::object_length(response).unwrap_or(0)
 }
@@ -270,8 +275,8 @@ impl Admission {
             };
             let response = read(list_bytes.min(max_list_bytes)).await?;
             let byte_count = self.charge_response(lane, is_bulk, &response);
-            if let Some((turn, rate)) = throttled_turn.zip(self.get_rate_beside_writes()) {
-                turn.charge_response(request_count * REQUEST_COST_BYTES + byte_count as u64, rate);
+            if kind == ReadKind::FragmentList {
+                self.charge_list(throttled_turn, compute_cost(request_count, byte_count));
             }
             Ok::<_, Refusal>((response, byte_count))
         };
@@ -332,6 +337,18 @@ impl Admission {
         Some((rate.max(self.clients.min_bytes_per_second_beside_writes)).max(1))
     }
 
+    /// Charges a fragment list for what only a flood adds to its cost.
+    fn charge_list(&self, throttled_turn: Option<ThrottledTurn<'_>>, cost_bytes: u64) {
+        match (self.get_rate_beside_writes(), throttled_turn) {
+            (Some(rate), Some(turn)) => turn.charge_response(cost_bytes, rate),
+            (Some(_), None) => {
+                let surcharge = self.clients.throttled_lists.compute_surcharge(cost_bytes);
+                (self.clients.rate_beside_writes.lock()).charge(surcharge, Instant::now());
+            }
+            (None, _) => {}
+        }
+    }
+
     /// Returns the size of `response`.
     fn charge_response(&self, lane: &Lane, is_bulk: bool, response: &Response) -> usize {
         let byte_count = measure_response(response);
@@ -350,7 +367,7 @@ impl Admission {
         };
         let mut limiter = self.clients.rate_beside_writes.lock();
         limiter.set_rate(bytes_per_second);
-        let cost = request_count * REQUEST_COST_BYTES + byte_count as u64;
+        let cost = compute_cost(request_count, byte_count);
         delay.max(limiter.charge(cost, Instant::now()))
     }
 

@@ -23,6 +23,12 @@ const THROTTLE_DURATION: Duration = Duration::from_secs(5);
 const BATCH_BYTES: usize = 96 << 10;
 /// All throttled connections together get this fraction of the readers' rate for their lists.
 const RATE_DIVISOR: u64 = 4;
+/// Beside throttled lists, the other lists cost this many times their size, which gives them about
+/// a quarter of the rate too. Otherwise the last connections of a flood would never become late, and
+/// would take all that the throttled ones leave.
+const LIST_COST_FACTOR: u64 = 3;
+/// That factor applies for this long after a throttled list.
+const LIST_COST_DURATION: Duration = Duration::from_secs(1);
 
 /// Decides whether one connection is throttled.
 #[derive(Default)]
@@ -72,21 +78,35 @@ impl Drop for TrackedRead<'_> {
 }
 
 /// The queue in which the fragment lists of throttled connections are served, one at a time.
-pub(super) struct ThrottledLists(Mutex<RateLimiter>);
+pub(super) struct ThrottledLists {
+    limiter: Mutex<RateLimiter>,
+    last_turn_at: parking_lot::Mutex<Option<Instant>>,
+}
 
 pub(super) struct ThrottledTurn<'a>(MutexGuard<'a, RateLimiter>);
 
 impl Default for ThrottledLists {
     fn default() -> Self {
-        Self(Mutex::new(RateLimiter::new(1, Duration::ZERO)))
+        Self {
+            limiter: Mutex::new(RateLimiter::new(1, Duration::ZERO)),
+            last_turn_at: parking_lot::Mutex::default(),
+        }
     }
 }
 
 impl ThrottledLists {
     pub async fn wait_for_turn(&self) -> ThrottledTurn<'_> {
-        let limiter = self.0.lock().await;
+        let limiter = self.limiter.lock().await;
         sleep_unless_zero(limiter.get_delay(Instant::now())).await;
+        *self.last_turn_at.lock() = Some(Instant::now());
         ThrottledTurn(limiter)
+    }
+
+    /// What a list that is not throttled pays on top of its `cost_bytes`.
+    pub fn compute_surcharge(&self, cost_bytes: u64) -> u64 {
+        let is_flooded =
+            (self.last_turn_at.lock()).is_some_and(|at| at.elapsed() < LIST_COST_DURATION);
+        u64::from(is_flooded) * (LIST_COST_FACTOR - 1) * cost_bytes
     }
 }
 

@@ -1,5 +1,7 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
+mod read_floods;
+
 use super::*;
 use certda_core::testing::{create_admin_key, create_network, create_placeholder_fragment};
 use certda_core::{FRAGMENT_LIST_BYTES, FragmentAnswer, List, Parameters, Response, Timestamp};
@@ -8,8 +10,7 @@ use futures::future::join_all;
 use std::future::poll_fn;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const NOMINAL_FRAGMENT_BYTES: usize = 15_424;
 const LARGE_FRAGMENT_BYTES: usize = 2 << 20;
@@ -221,109 +222,6 @@ async fn slow_proof_downloads_are_bounded_and_take_turns() {
         admission.reserve_proof_buffer(PROOF_BYTES),
     );
     assert!(buffer.await.unwrap().is_some());
-}
-
-/// Makes the readers' rate beside writes apply.
-fn spawn_writer(admission: &Arc<Admission>) {
-    let admission = admission.clone();
-    tokio::spawn(async move {
-        loop {
-            drop((admission.overload).admit_proposal(AppId::ZERO, Timestamp(0), 0));
-            sleep(Duration::from_millis(500)).await;
-        }
-    });
-}
-
-#[derive(Default)]
-struct FloodCounts {
-    frame_count: AtomicUsize,
-    served_bytes: AtomicUsize,
-}
-
-/// Offers 3,000 list reads a second on 60 anonymous connections, without waiting for responses.
-fn spawn_read_flood(admission: &Arc<Admission>) -> (JoinSet<()>, Arc<FloodCounts>) {
-    let (mut tasks, counts) = (JoinSet::new(), Arc::new(FloodCounts::default()));
-    for index in 0..60 {
-        let (admission, counts) = (admission.clone(), counts.clone());
-        tasks.spawn(async move {
-            let connection = open_connection(1 + index % 15);
-            let mut ticks = interval(Duration::from_millis(20));
-            loop {
-                ticks.tick().await;
-                let frame = Reservation::new(2 << 10);
-                (admission.reserve_anonymous_frame(&connection, &frame)).await;
-                counts.frame_count.fetch_add(1, Ordering::Relaxed);
-                let (admission, connection, counts) =
-                    (admission.clone(), connection.clone(), counts.clone());
-                tokio::spawn(async move {
-                    let result = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-                    let byte_count = result.await.map_or(0, |(byte_count, _)| byte_count);
-                    counts.served_bytes.fetch_add(byte_count, Ordering::Relaxed);
-                    drop(frame);
-                });
-            }
-        });
-    }
-    (tasks, counts)
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_read_flood_is_throttled_and_leaves_most_of_the_rate_to_another_reader() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    let (_tasks, counts) = spawn_read_flood(&admission);
-    sleep(Duration::from_secs(4)).await;
-    counts.frame_count.store(0, Ordering::Relaxed);
-    counts.served_bytes.store(0, Ordering::Relaxed);
-    let (connection, started_at, mut total_bytes) = (open_connection(0), Instant::now(), 0);
-    while started_at.elapsed() < Duration::from_secs(10) {
-        let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-        total_bytes += response.await.unwrap().0;
-    }
-    let frame_count = counts.frame_count.load(Ordering::Relaxed);
-    assert!(frame_count < 10_000, "{frame_count} of 30,000 frames read");
-    let served_bytes = counts.served_bytes.load(Ordering::Relaxed);
-    assert!((1..60 << 20).contains(&served_bytes), "{served_bytes}");
-    assert!(total_bytes > 140 << 20, "{total_bytes}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replay_beside_a_flood_is_not_throttled_and_a_reader_that_stops_flooding_recovers() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    let connection = open_connection(0);
-    let measure_replay_bytes = async |batch_count| {
-        let started_at = Instant::now();
-        let read_batches = async |_| {
-            let mut total_bytes = 0;
-            while started_at.elapsed() < Duration::from_secs(10) {
-                let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-                total_bytes += response.await.map_or(0, |(byte_count, _)| byte_count);
-            }
-            total_bytes
-        };
-        let byte_counts = join_all((0..batch_count).map(read_batches)).await;
-        byte_counts.iter().sum::<usize>()
-    };
-    let flood = spawn_read_flood(&admission);
-    let byte_count = measure_replay_bytes(64).await;
-    assert!(byte_count > 120 << 20, "{byte_count}");
-    assert!(!connection.throttle.is_active());
-
-    drop(flood);
-    measure_replay_bytes(1000).await;
-    assert!(connection.throttle.is_active());
-    measure_replay_bytes(64).await;
-    assert!(!connection.throttle.is_active());
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_first_lists_beside_writes_are_short_too() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    sleep(Duration::from_secs(1)).await;
-    let response = read_fragments(&admission, &open_connection(0), NOMINAL_FRAGMENT_BYTES).await;
-    assert!(response.unwrap().0 < 300 << 10);
 }
 
 #[tokio::test(start_paused = true)]
