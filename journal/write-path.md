@@ -146,12 +146,35 @@ T6's 1.5 would leave under 80 us for everything else.
 
 The two-call flow adds a vote, a commit and a round of messages. At 300 apps it takes all 32 cores: one run of 15 s had a p99 of 197 ms,
 and one of 180 s had a backlog from its first second and certified half of its blocks. In that backlog the client's CPU rose from 19 to 35 ms a
-certified block. We suspect that blobs leave the writer's cache before their state is posted, and did not confirm it.
+certified block. One cause is fixed in the third round, below.
 
 On separate machines a validator takes 1.1 ms a block at nominal load and 0.74 ms at 900 blocks a second. With a commit interval of 2 ms, nearly every
 block has its own wake-ups and sync. We kept that, because 8 ms costs 7 ms of latency (overload.md).
 
 With 33 validators out, the slowest of the other 67 sets the latency, and T4 was missed on separate machines by up to 15%. In five regions the p99 with 33
-killed was 306 to 520 ms, against 222 to 288 ms on other machines and older code. We did not find out whether the machines or the code cause that.
+killed was 306 to 520 ms, against 222 to 288 ms on other machines and older code. [tail-latency.md](tail-latency.md) has the profile.
 
 Each app still pays about 60 pairing checks, once, to find 33 invalid votes. On one machine that is a backlog of about 5 s.
+
+## Third round
+
+Each against its parent, alternately, three runs of 20 s on an idle 32-core machine without AVX-512.
+
+| Change | Load | Figure | Parent | With it |
+|---|---|---|---|---|
+| `post_state` takes its blob from the cache before it waits for earlier states (`7f47c74`) | Two calls, 450 apps, 128 KiB: an overload | Failed of 9,000 | 3,231, 2,326, 1,815 | 1,718, 842, 80 |
+| | | Client, ms a certified block | 35.5, 30.4, 28.3 | 25.9, 22.7, 20.3 |
+| Only the validators' flag counts as congestion, and no longer a quorum of 300 ms | Liars | p50, ms | 715, 621, 117 | 533, 94, 65 |
+| | | p99, ms | 1,671, 1,337, 1,364 | 1,434, 1,439, 1,375 |
+
+The second change makes no measurable difference there. Its gain is on distant links: in virtual time, three back-to-back posts with a quorum RTT of
+320 ms took 1,600 ms before it, and take 960 ms. **Wrong guess:** that this rule explained the five-region tail. An app that posts once a second has
+submitted its certificate long before its next proposal.
+
+**Two calls still lose throughput in an overload.** Blob posts are concurrent and states are serial, so the blobs run ahead. A blob certificate
+that no state follows within a second is submitted and checked too, and the late states are checked in short urgent batches. One profile of that load, in
+shares of the validators' CPU: signing and messages 46%, urgent batches 25%, background batches and repair 22%, index reads 6%. Peers exchanged 2.1 bytes for each
+byte of payload. Holding the blob certificate while its state waits would remove at most the background share, and delays the repair of a certified blob, so it was not built.
+
+At 250 apps, field multiplication in blst alone is over 40% of the machine. The only large gain left is to sign eight votes at once with AVX-512 IFMA.
+No maintained library does that for BLS12-381, and we did not want the vote key in arithmetic of our own.
