@@ -12,9 +12,10 @@ the alternatives.
   each take a part of the budget and all fail. Only chunked bodies grow, by doubling.
 - **Three budgets.** With one, anonymous readers starve writers, and an app whose chain is blocked fills it with
   retries. Reads and writes are separate, and each app gets a quarter of the write budget.
-- **A read reserves the largest blob**, because a blob id does not reveal a size, and shrinks once the size is
-  known. The cost is 16 fetches at a time by default. Fetching one fragment first would lift that limit and add
-  a round trip to every read; it was not built.
+- **A read reserves 256 KiB, and grows when a header that matches the blob id gives the size.** It first reserved the
+  largest blob, so 16 stalled reads held up all others. Fetching one fragment first would add a round trip to every read, and
+  waiting to grow could deadlock. So a read that cannot grow drops its fragments, waits with nothing held, and starts again.
+  Reads of a large blob that has some fragments, but fewer than `k`, still hold its size until their timeout.
 - **The reservation lives in the response's `Bytes`**, so it ends when the socket has taken the last byte, not
   when the handler returns. That needs vectored writes: otherwise hyper copies the body and frees it at once.
 - **Slow clients.** An idle timeout lets one byte every 29 s hold 64 MiB forever, and a total timeout cuts off

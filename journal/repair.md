@@ -166,6 +166,9 @@ Fixed grace periods of 2 and 3 s made a validator that lags behind its apps fetc
 queued for it, at 35 times the bytes. In the simulation, with an app's messages held for 5 s at a time, 130 blobs were repaired needlessly
 in one such period, and none with grace periods that follow the lag. The effect on a one-machine backlog was not measured here.
 
+The lag was first one average over all submissions, which one app could raise by resubmitting old certificates. Sampling after
+verification would not help, since those are valid. It is now the lower median of the averages of the apps that submitted in the last 30 s.
+
 ## `ready`
 
 `ready` meant an empty backlog at that instant, so any missed write ended it for a second. It now holds from the first empty backlog after a

@@ -15,6 +15,7 @@ it miss a state, or make it hang? Finding 4 came from a measurement, the others 
 | 5 | With `--all --to N`, an app that was shorter than N when listed was replayed to its later head, past N. With `--from` above an app's head, the app was skipped with its equivocation | The replay itself cuts the range (`stop_at_head`) | `replay_that_stops_at_the_head_...`, `replay_saves_proofs_of_a_dishonest_app_and_goes_on` |
 | 6 | `verify-export` counted entries of `invalid_sequences` outside the exported range as proven findings, so an edited manifest could accuse an app | It rejects the manifest | `export_resumes_after_a_kill_and_reveals_tampering_offline` |
 | 7 | A forged range of certificates was bisected, up to one pairing each, though one forgery discards it | One check for the range | `replay_returns_every_block_in_order_beside_any_fault` covers the result, not the cost |
+| 8 | A broken link ended the replay without the valid blocks of the same range | They are delivered first | `replay_stops_at_a_header_that_does_not_link` |
 
 For finding 1, two existing tests expected `NotFound` below the head. They now require `Unavailable`, with the
 same set-up. The price: if every validator that saw a range expire has been replaced, a read of that range
@@ -39,8 +40,8 @@ stays, and docs/sdk.md points to the calls that have a certificate.
 ## Open
 
 - Timestamps of consecutive states can be out of order by the vote window. A later expired certificate can
-  thus stand for a state that has up to 35 s of retention left, if no validator serves it.
-- A broken link ends the replay without the valid blocks of the same range. It takes more than f faults.
+  thus stand for a state that has up to 35 s of retention left, if no validator serves it. Requiring that margin is no
+  fix: validators keep only their latest expired state, which under a short retention never gets that old.
 - In the availability check, a liar that answers each batch just within the timeout slows it to 64 blobs in
   5 s, and forged certificates cost one pairing check each. Both end, and change no count.
 - With more than f validators that falsely claim a complete inventory, lost blobs are still unlisted.

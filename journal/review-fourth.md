@@ -60,6 +60,6 @@ All 16 mutation patches still apply. Whether each is still caught needs a run. T
 
 ## Outcome
 
-Finding 1 is fixed in `6f9fc02`, by one lock for both steps. It has no regression test, because the store has no hook between two
-locks of one call. Finding 2 is corrected in the runbook and the metric's text. The simulation and the scenarios require an empty repair
-backlog again. Findings 3 and 4, and the two weakened unit tests, stay open.
+Finding 1 is fixed in `6f9fc02`, by one lock for both steps. Its regression test commits from a hook of the in-memory disk, and
+fails on the old code. Finding 3 is fixed by a median over apps, and the window's test asserts every step. Finding 2 is corrected in the runbook and the metric's text. The simulation and the scenarios require an empty repair
+backlog again. Finding 4 and the weakened test of peers' frames stay open.

@@ -76,3 +76,9 @@ All from reading.
 4. After a failed sync of the write-ahead log and a restart without a reboot, the page cache can show a
    record that is not on disk. The writer also asks the validators for its pending proposal.
 5. `PendingUnrecoverable` is status 409 and exit code 1 even when its cause is an outage.
+
+## Outcome
+
+1 and 2 are fixed: a read reserves the size in a verified header, and its queued jobs hold the reservation. The second has no test of its own.
+4 is fixed on Linux by dropping the log's cached pages when it is opened. It has no test, which would need a failing device.
+5 is status 503 and exit code 3 when the blob is `Unavailable`. 3 stays.
