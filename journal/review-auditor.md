@@ -39,9 +39,9 @@ stays, and docs/sdk.md points to the calls that have a certificate.
 
 ## Open
 
-- Timestamps of consecutive states can be out of order by the vote window. A later expired certificate can
-  thus stand for a state that has up to 35 s of retention left, if no validator serves it. Requiring that margin is no
-  fix: validators keep only their latest expired state, which under a short retention never gets that old.
+- Timestamps of consecutive states can be out of order by the vote window, so a replay's expired range can contain a state with up to
+  35 s of retention left. A read of that state no longer reports `Expired`: within that margin it also needs q complete histories that
+  lack the state. The margin alone was no fix, since under a short retention a validator's latest expired state never gets that old.
 - In the availability check, a liar that answers each batch just within the timeout slows it to 64 blobs in
   5 s, and forged certificates cost one pairing check each. Both end, and change no count.
 - With more than f validators that falsely claim a complete inventory, lost blobs are still unlisted.

@@ -218,7 +218,7 @@ impl Absence {
         }
     }
 
-    /// Returns whether this answer completes a quorum of current answers.
+    /// Returns whether this answer completes a quorum of current answers, or of denials.
     fn add_answer(
         &mut self,
         validator: ValidatorIndex,
@@ -234,7 +234,7 @@ impl Absence {
         self.states.push((validator, answer.app_state));
         self.last_expired
             .extend(answer.last_expired.map(|expired| (validator, expired)));
-        is_current && self.current_count == quorum
+        (is_current && self.current_count == quorum) || (is_denial && self.denial_count == quorum)
     }
 
     fn determine_result(&self, network: &Network, now: Timestamp) -> Explanation {
@@ -256,12 +256,20 @@ impl Absence {
         }
     }
 
+    /// An app can date a state before its predecessor, by up to the width of the vote window. So a
+    /// later state that has only just expired counts only if a quorum's histories lack the requested one.
     fn find_expired_range(
         &self,
         verifier: &mut ClaimVerifier,
         network: &Network,
         now: Timestamp,
     ) -> Option<StateRange> {
+        let parameters = network.parameters();
+        let checked_time = if self.denial_count >= network.thresholds().quorum() {
+            now
+        } else {
+            now - parameters.vote_window - parameters.clock_allowance
+        };
         let states = self.states.iter();
         let heads =
             states.filter_map(|(validator, state)| Some((*validator, state.head.as_ref()?)));
@@ -270,7 +278,7 @@ impl Absence {
             .chain(last_expired.map(|(validator, certificate)| (*validator, certificate)))
             .filter(|(_, certificate)| {
                 get_sequence(self.app_id, certificate) >= Some(self.sequence)
-                    && network.parameters().is_expired(certificate.timestamp, now)
+                    && parameters.is_expired(certificate.timestamp, checked_time)
             });
         let certificate = verifier.find_highest_state(self.app_id, candidates.collect());
         certificate.map(StateRange::Expired)

@@ -203,6 +203,27 @@ async fn state_is_expired_only_by_a_certificate_and_the_clock() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn state_is_not_expired_because_its_successor_has_an_earlier_timestamp() {
+    let network = ScriptedNetwork::with_retention(10, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let first = network.create_header(app_id, BlobId::ZERO);
+    let second = StateHeader::new_successor(app_id, Some(&first), BlobId::ZERO, StateRoot::ZERO);
+    let second = network.certify_subject(Subject::State(second));
+    sleep(Duration::from_secs(20)).await;
+    let first = network.certify_subject(Subject::State(first));
+    network.update_all(|validator| validator.store_certificate(&second));
+    network.update_validators(7..10, |validator| {
+        validator.store_certificate(&first);
+        validator.behavior = Behavior::Slow;
+    });
+    network.set_behavior(0..3, Behavior::Deny);
+    sleep(RETENTION - Duration::from_secs(19)).await;
+    let client = network.create_reader().client().clone();
+    let reader = certda_client::Reader::new(client.with_timeout(Duration::from_secs(30)));
+    assert_eq!(reader.get_state(app_id, 0).await.unwrap(), first);
+}
+
 /// Validators that were replaced after the expiry have no expired certificate, and answer first.
 #[tokio::test(start_paused = true)]
 async fn state_is_expired_if_only_the_slowest_validator_can_show_it() {
