@@ -137,5 +137,70 @@ One run each; docs/performance.md has the tables. The p99 at 900 blocks a second
 With a 5 s timeout, 850, 730 and 420 blocks a second were certified of 1,500, 2,100 and 3,000 offered. Validators received 4.7 to 5.2 times the
 certified payload, in place of 3.1, so over a third of their work was for calls that timed out. Shedding at 1 s of delay is too late for such a timeout.
 
-Run one at a time, only the read flood passed T13's limit, with a p99 of 73 to 231 ms. Validators refused nearly all of its requests, so the limit on
-read bytes is not what is missing. We did not profile it; the cost of reading and refusing 3,000 requests a second is the next thing to measure.
+Run one at a time, only the read flood passed T13's limit, with a p99 of 73 to 231 ms.
+
+## The read flood
+
+These runs: 4 validators on loopback, each with two workers pinned to one core, 300 blocks/s of 30 KiB, and 15 flood processes with
+their own addresses, each `flood --kind reads --rate 200 --connections 4 --duration 9s`. So a validator gets what it got on 100 machines.
+**Other work shared the cores, and latencies differed more between runs than between versions.** Bytes, packets and refusals were steady.
+
+### What it cost
+
+The generator was not the direct cause: on 100 machines it had its own 15 hosts, and the median rose too, from 18 to 50-86 ms, and
+to 182 ms in the first full second. Whether it took CPU from other VMs of the same hardware is not known.
+
+| Load on one validator, old code, one run each | Cores | Disk reads | Refusals a second |
+|---|---|---|---|
+| Writes alone | 0.24 | | |
+| + 480 requests a second, which are nearly all served | 0.39 | 28 MB/s | 0 |
+| + 3,000 | 0.51 | 29 MB/s | 2,500 |
+
+- **Wrong guess: nearly all is refused, so serving is not the cost.** It was half. The 440 served requests a second took the readers' whole rate:
+  1,300 direct reads on the disk that syncs, and 22 MB/s to send, at 310 us a list. The honest readers of T9 take a third of that.
+- A refusal cost about 50 us. Each request arrived alone and timed out alone: two wake-ups and two packets. In `perf` the scheduler had 20% of the
+  samples, `pread` 11%, `futex` 7%, `epoll_wait` 6% and `sendmsg` 5%. TLS and the store's lookups hardly showed, and a request spawns no task.
+- The waiting requests overflowed their pool, so about 18 connections a second were evicted and came back with a new handshake.
+- Lists are charged after they are read, so by calculation a flood began with eight of 1 MiB on each validator.
+
+Together that was 34 MB/s and 7,100 packets a second, against 5 MB/s and 1,550. On separate machines 21 MB/s had cost the tunnel 30% of both
+cores, so we infer that the flood saturated them. Loopback does not reproduce that.
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| Only stop reading the socket | Not built: the flood becomes a reader that always has a request waiting, and still takes the whole rate |
+| A lower rate for all readers | Not built: by calculation T9 needs 15 of the 25 MB/s |
+| Throttle on delay alone | Dropped: a replay has up to 64 reads in flight, and would be throttled by a flood that starts beside it |
+| **Throttle a connection with over 64 reads that wait over 1 s** | Chosen. It is read in batches, and all throttled lists share a quarter of the rate |
+| The same, with the rest of the rate free for other lists | Failed in a test: four connections that joined late never became late, and took 19 MB/s. Beside throttled lists, others now cost three times their size |
+
+Lists beside writes are also capped at 10 ms of the rate. Requests for one blob never wait among the throttled lists: they come at their users'
+rate, so readers that an overload had throttled would never catch up.
+
+Three runs each, alternately, from the flood's fourth second on. The old code is `9f9b994`, and the new one has other changes of that hour too.
+
+| On one validator | No flood | Old | New |
+|---|---|---|---|
+| Cores added by the flood | | 0.29, 0.30, 0.19 (starved of CPU) | 0.18, 0.12, 0.22 |
+| Disk reads, MB/s | 0.5 | 27, 28, 32 | 11, 11, 11 |
+| Network, both directions, MB/s | 5 | 34, 34, 35 | 14, 15, 14 |
+| Packets a second | 1,550 | 7,100, 7,100, 7,000 | 3,900, 4,200, 4,100 |
+| Refusals a second | | 2,700, 2,600, 1,800 | 1,000, 1,100, 1,100 |
+| Writes' p99 in the median second, ms | 11 to 14, mostly | 16, 21, 200 | 14, 42, 12 |
+
+| Honest readers beside the writes | Old | New |
+|---|---|---|
+| `audit replay --all`, no flood, three runs | 1.28, 1.53, 1.42 s | 1.45, 1.32, 1.34 s |
+| 500 reads a second from one address beside the flood, one run | 1,760 of 6,491 failed; p50 7.1 s | None failed; p50 16 ms, p99 5.1 s |
+| The same with a replay, one run | 1,990 failed; p50 7.5 s; replay 12 s | None failed; p50 3.4 s; replay 8 s |
+
+### What remains
+
+- **T13 is not shown for reads.** The flood's bytes fell to a third and its packets and CPU to about half, but it has not run on separate machines again.
+- A flood takes the whole rate for its first two seconds, until its queues are long and late.
+- A flood of requests for one blob each still takes the whole rate: 26 MB/s and 0.30 cores, against 0.36 before, in one run each. So do readers that
+  keep within 64 reads. Only the rate bounds their cost, and on machines like those it may be too high. It cannot be set below four times the written bytes.
+- An app's connection is never read in batches, because it carries proposals.
+- A served fragment costs about 100 us. The largest part is the direct read, and the hand-over to its thread and back.

@@ -62,4 +62,6 @@ All 16 mutation patches still apply. Whether each is still caught needs a run. T
 
 Finding 1 is fixed in `6f9fc02`, by one lock for both steps. Its regression test commits from a hook of the in-memory disk, and
 fails on the old code. Finding 3 is fixed by a median over apps, and the window's test asserts every step. Finding 2 is corrected in the runbook and the metric's text. The simulation and the scenarios require an empty repair
-backlog again. Finding 4 and the weakened test of peers' frames stay open.
+backlog again. Finding 4 was real: with the shared backlog full, a test's queued reads blocked their connection. A read now exchanges
+the reserved frame for one of two that are for reads, or for shared memory, and is refused if there is neither. The pool of peers' frames became
+one of downloaded proofs. `slow_proof_downloads_are_bounded_and_take_turns` asserts exactly 8 holders, and fails with 27 if the pool is 4 GiB.
