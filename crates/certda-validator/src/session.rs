@@ -244,7 +244,11 @@ impl ValidatorSession {
                     (validator.wait_for_requested_states(app_id, from, count)).await;
                 }
                 let kind = match request {
-                    Request::GetProofFragments { .. } => ReadKind::FragmentList,
+                    Request::GetProofFragments { .. } => {
+                        // Checked first, so that a client's penalty holds no permit for bulk reads.
+                        self.get_peer().await?;
+                        ReadKind::FragmentList
+                    }
                     _ => ReadKind::Metadata,
                 };
                 let read = |list_bytes| self.dispatch_read(&request, list_bytes);

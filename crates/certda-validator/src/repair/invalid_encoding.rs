@@ -30,7 +30,7 @@ const EXPECTED_BYTES_PER_SECOND: u64 = 128 << 20;
 /// A deferral is a random multiple of the expected duration, so that the deferred do not start together.
 const MAX_DEFERRAL_FACTOR: u8 = 8;
 /// Voters may never learn of a blob without a certificate, so its proof is given up after this time
-/// plus that of the uploads at the minimum rate.
+/// plus that of the uploads at the minimum rate, or as soon as a certified blob's proof is waiting.
 const UNCERTIFIED_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 
@@ -53,6 +53,10 @@ struct QueuedProof {
 impl ProofQueue {
     pub fn contains_blob(&self, blob_id: &BlobId) -> bool {
         self.entries.lock().contains_key(blob_id)
+    }
+
+    fn contains_certified_blob(&self) -> bool {
+        self.entries.lock().values().any(|entry| entry.is_certified)
     }
 
     fn try_insert(&self, blob_id: BlobId, proof: QueuedProof) -> bool {
@@ -202,7 +206,7 @@ impl Validator {
         let upload_duration = self.compute_upload_duration(header.size, MIN_BYTES_PER_SECOND);
         let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
         let mut interval = MIN_ROUND_INTERVAL;
-        while Instant::now() < deadline || self.has_uncovered_certificate(blob_id).await? {
+        loop {
             if let Some(certificate) = self.run_voting_round(header, subject).await? {
                 tracing::warn!(app_id = %header.app_id, %blob_id, "certified an invalid encoding");
                 self.metrics.invalid_encodings.inc();
@@ -212,10 +216,15 @@ impl Validator {
                 }
                 return Ok(certificate.into_inner());
             }
+            // The queue includes this blob, so one whose certificate has expired ends here too.
+            if (Instant::now() >= deadline || self.repair.proof_queue.contains_certified_blob())
+                && !self.has_uncovered_certificate(blob_id).await?
+            {
+                return Err(Refusal::Overloaded);
+            }
             sleep(interval).await;
             interval = MAX_ROUND_INTERVAL.min(2 * interval);
         }
-        Err(Refusal::Overloaded)
     }
 
     /// Asks all validators for their votes at the current time. One that lacks the proof starts to

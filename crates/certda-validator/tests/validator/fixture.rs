@@ -20,8 +20,8 @@ const BINDING: ChannelBinding = [0; 32];
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// The validator's environment and peers. The peers answer catch-up queries, serve `proof`, and
-/// answer nothing else.
+/// The validator's environment and peers. The peers answer catch-up queries, serve `proof` and
+/// `peer_fragments`, and answer nothing else.
 pub struct Host {
     started_at: Instant,
     held_jobs: Mutex<Option<(JobClass, Vec<Job>)>>,
@@ -30,6 +30,9 @@ pub struct Host {
     /// The number of apps in each answer so far.
     pub answer_lengths: Mutex<Vec<usize>>,
     pub proof: Mutex<ServedProof>,
+    pub peer_fragments: Mutex<BTreeMap<(ValidatorIndex, BlobId), Fragment>>,
+    /// The invalid blob of each proposal that the validator has sent.
+    pub proposed_headers: Mutex<Vec<BlobHeader>>,
 }
 
 /// Served one fragment a request, whatever proof is requested.
@@ -88,9 +91,18 @@ impl Transport for Host {
 
     fn call(
         &self,
-        _: ValidatorIndex,
+        peer: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::ProposeInvalidEncoding { header, .. } = request {
+            self.proposed_headers.lock().push(*header);
+        }
+        if let Request::GetFragments { blob_ids } = request
+            && let Some(fragment) = self.peer_fragments.lock().get(&(peer, blob_ids.0[0]))
+        {
+            let answer = FragmentAnswer::Found(fragment.clone());
+            return ready(Ok(Response::Fragments(List(vec![answer])))).boxed();
+        }
         if let Request::GetProofFragments { offset, .. } = request {
             let mut proof = self.proof.lock();
             proof.request_count += 1;
@@ -134,6 +146,8 @@ impl Fixture {
             peer_apps: Mutex::default(),
             answer_lengths: Mutex::default(),
             proof: Mutex::default(),
+            peer_fragments: Mutex::default(),
+            proposed_headers: Mutex::default(),
         });
         let validator = Validator::start(ValidatorSetup {
             network: network.clone(),

@@ -1,10 +1,10 @@
-//! Votes for the proof of an invalid encoding.
+//! Proposals of, and votes for, the proof of an invalid encoding.
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_net::Environment;
+use certda_net::{Environment, Service};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 async fn post_fragments(fixture: &Fixture, app: &App, fragments: &[Fragment]) {
     let codec = fixture.network.codec();
@@ -16,11 +16,15 @@ async fn post_fragments(fixture: &Fixture, app: &App, fragments: &[Fragment]) {
 
 /// Returns all its fragments.
 pub async fn post_invalid_blob(fixture: &Fixture) -> Vec<Fragment> {
-    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
+    post_invalid_blob_as(fixture, &fixture.connect_app(1).await).await
+}
+
+async fn post_invalid_blob_as(fixture: &Fixture, app: &App) -> Vec<Fragment> {
+    let codec = fixture.network.codec();
     let data = (0..4).map(|index| vec![index * index + 1; 4096].into());
     let fragments = codec.commit_fragments(app.key.app_id(), 8192, data.collect());
     let fragments = fragments.unwrap();
-    post_fragments(fixture, &app, &fragments).await;
+    post_fragments(fixture, app, &fragments).await;
     fragments
 }
 
@@ -114,4 +118,84 @@ async fn a_false_proposal_gets_no_vote_and_stores_nothing() {
     }
     sleep(Duration::from_secs(2)).await;
     assert_eq!(fixture.validator.get_status().stored_bytes, stored_bytes);
+}
+
+/// Makes the validator decode the blob of `fragments`, and so queue its proof.
+async fn request_repair(fixture: &Fixture, fragments: &[Fragment]) {
+    let codec = fixture.network.codec();
+    let blob_id = codec.compute_blob_id(&fragments[0].header);
+    for fragment in fragments {
+        let key = (codec.locate_fragment(blob_id, fragment.index), blob_id);
+        (fixture.host.peer_fragments.lock()).insert(key, fragment.clone());
+    }
+    let blob_ids = List(vec![blob_id]);
+    let session = fixture.connect_peer(0).await;
+    let response = call(&session, Request::RepairBlobs { blob_ids }).await;
+    assert_eq!(response, Response::Repaired { attempted_count: 1 });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_without_a_quorum_yields_to_that_of_a_certified_blob() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let uncertified = post_invalid_blob(&fixture).await;
+    let app = fixture.connect_app(2).await;
+    let certified = post_invalid_blob_as(&fixture, &app).await;
+    let subject = Subject::Blob {
+        app_id: app.key.app_id(),
+        blob_id: (fixture.network.codec()).compute_blob_id(&certified[0].header),
+    };
+    let submission = Request::from_certificate(fixture.certify(subject, [0, 1, 2]));
+    assert_eq!(call(&app.session, submission).await, Response::Done);
+
+    request_repair(&fixture, &uncertified).await;
+    request_repair(&fixture, &certified).await;
+    // No peer votes, so each round lasts 10 s.
+    sleep(Duration::from_secs(5)).await;
+    let mut headers = std::mem::take(&mut *fixture.host.proposed_headers.lock());
+    headers.dedup();
+    assert_eq!(headers, [uncertified[0].header, certified[0].header]);
+
+    sleep(Duration::from_secs(600)).await;
+    fixture.host.proposed_headers.lock().clear();
+    sleep(Duration::from_secs(20)).await;
+    let last_header = fixture.host.proposed_headers.lock().pop();
+    assert_eq!(last_header, Some(certified[0].header));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_requests_a_proof_holds_no_read_permit_during_its_penalty() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let open_session = |host| {
+        let source = [10, 0, 0, host].into();
+        fixture.validator.clone().open_session(source, [0; 32])
+    };
+    // Makes each further penalty last several seconds.
+    for session in (0..250).map(open_session) {
+        for _ in 0..20 {
+            let blob_ids = List(Vec::new());
+            send_request(&session, Request::GetNeeds { blob_ids }).await;
+        }
+    }
+    sleep(Duration::from_secs(1)).await;
+    let request = Request::GetProofFragments {
+        proof_blob_id: BlobId::ZERO,
+        offset: 0,
+    };
+    let mut refusals = Vec::new();
+    for session in (0..16).map(open_session) {
+        refusals.push(send_request(&session, request.clone()).await);
+    }
+    sleep(Duration::from_millis(500)).await;
+
+    let (session, blob_ids) = (open_session(255), List(vec![BlobId::ZERO]));
+    let read = call(&session, Request::GetFragments { blob_ids });
+    let response = timeout(Duration::from_millis(100), read).await;
+    assert!(
+        matches!(response, Ok(Response::Fragments(_))),
+        "{response:?}"
+    );
+    for refusal in refusals {
+        let expected = Response::Refused(Refusal::NotAValidator);
+        assert_eq!(refusal.await.unwrap(), expected);
+    }
 }
