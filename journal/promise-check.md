@@ -140,7 +140,8 @@ sends its available, cached, dirty, anonymous, slab and TCP memory to two other 
 1. **Evidence.** A machine is lost only if the platform lists it as down outside a planned replacement. An unanswered
    status, a missing vote or a missing memory sample is no evidence. The platform is polled about every 30 s.
 2. **Attribution.** If a sample of its last 60 s shows the validator above 1 GiB, or less than a quarter of the memory
-   available, the product may be the cause. The loss is then not logged, and the checker's reports stand as violations.
+   available, or if it has no sample, the product may be the cause. The loss is then not logged, and the checker's reports
+   stand as violations.
 3. **Response.** The machine is replaced at once, and its validator starts on an empty disk, with the same behavior if it was
    Byzantine. The schedule goes on unchanged, except that the wipe of 33 disks waits until no other validator lacks
    its locks: 34 lost disks halt writes by design.
@@ -152,7 +153,8 @@ sends its available, cached, dirty, anonymous, slab and TCP memory to two other 
 6. **End of the run.** If it has not recovered by the final audit, that audit may lack this one holder, and the polls and the
    audit are repeated afterwards with no exception. The final reads must follow the last injected fault, as before.
 7. **Other hosts.** A lost load host is replaced, and continues with 15 new apps. Its incomplete record is left out of
-   the verdict. If the auditor is lost, the status polls come from a standby host.
+   the verdict on progress, but a wrong result in it counts. The loss is a violation unless the host's samples show
+   a quarter of its memory available, as in rule 2, since a gateway may be the cause. If the auditor is lost, the status polls come from a standby host.
 8. **Disclosure.** After any loss the checker runs a second time, on all records and without the losses in the log. Every
    report that differs between the two is published, as is the time for which a loss made more than 33 faulty.
 
