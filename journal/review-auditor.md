@@ -40,7 +40,7 @@ stays, and docs/sdk.md points to the calls that have a certificate.
 ## Open
 
 - Timestamps of consecutive states can be out of order by the vote window, so a replay's expired range can contain a state with up to
-  35 s of retention left. A read of that state no longer reports `Expired`: within that margin it also needs q complete histories that
+  35 s of retention left. A read of that state no longer reports `Expired`: within that margin it also needs q answers that
   lack the state. The margin alone was no fix, since under a short retention a validator's latest expired state never gets that old.
 - In the availability check, a liar that answers each batch just within the timeout slows it to 64 blobs in
   5 s, and forged certificates cost one pairing check each. Both end, and change no count.

@@ -218,7 +218,7 @@ impl Absence {
         }
     }
 
-    /// Returns whether this answer completes a quorum of current answers, or of denials.
+    /// Returns whether this answer completes a quorum of current answers.
     fn add_answer(
         &mut self,
         validator: ValidatorIndex,
@@ -234,7 +234,7 @@ impl Absence {
         self.states.push((validator, answer.app_state));
         self.last_expired
             .extend(answer.last_expired.map(|expired| (validator, expired)));
-        (is_current && self.current_count == quorum) || (is_denial && self.denial_count == quorum)
+        is_current && self.current_count == quorum
     }
 
     fn determine_result(&self, network: &Network, now: Timestamp) -> Explanation {
@@ -257,7 +257,8 @@ impl Absence {
     }
 
     /// An app can date a state before its predecessor, by up to the width of the vote window. So a
-    /// later state that has only just expired counts only if a quorum's histories lack the requested one.
+    /// later state that has only just expired counts only with a quorum of answers, current or not.
+    /// They include a correct signer of the successor, which has stored the requested state (S3).
     fn find_expired_range(
         &self,
         verifier: &mut ClaimVerifier,
@@ -265,7 +266,7 @@ impl Absence {
         now: Timestamp,
     ) -> Option<StateRange> {
         let parameters = network.parameters();
-        let checked_time = if self.denial_count >= network.thresholds().quorum() {
+        let checked_time = if self.states.len() >= network.thresholds().quorum() {
             now
         } else {
             now - parameters.vote_window - parameters.clock_allowance

@@ -213,7 +213,8 @@ async fn state_is_not_expired_because_its_successor_has_an_earlier_timestamp() {
     sleep(Duration::from_secs(20)).await;
     let first = network.certify_subject(Subject::State(first));
     network.update_all(|validator| validator.store_certificate(&second));
-    network.update_validators(7..10, |validator| {
+    // The fewest honest validators that can have signed `second`, which made them store `first` (S3).
+    network.update_validators(6..10, |validator| {
         validator.store_certificate(&first);
         validator.behavior = Behavior::Slow;
     });
@@ -222,6 +223,27 @@ async fn state_is_not_expired_because_its_successor_has_an_earlier_timestamp() {
     let client = network.create_reader().client().clone();
     let reader = certda_client::Reader::new(client.with_timeout(Duration::from_secs(30)));
     assert_eq!(reader.get_state(app_id, 0).await.unwrap(), first);
+}
+
+/// A restarted validator is not faulty, yet its history is incomplete until it has compared it.
+#[tokio::test(start_paused = true)]
+async fn state_is_expired_beside_f_silent_validators_and_a_restarted_one() {
+    let network = ScriptedNetwork::with_retention(10, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let [first, expired] = [(); 2].map(|()| network.append_block(app_id, 1).0);
+    sleep(RETENTION + Duration::from_secs(10)).await;
+    network.append_block(app_id, 1);
+    network.update_all(|validator| {
+        validator.drop_block(&first);
+        validator.drop_block(&expired);
+        validator.last_expired = Some(expired.clone().into_inner());
+    });
+    network.set_behavior(0..3, Behavior::Silent);
+    network.set_behavior(3..4, Behavior::CatchingUp);
+    assert_matches!(
+        network.create_reader().get_state(app_id, 0).await,
+        Err(ReadError::Expired { .. })
+    );
 }
 
 /// Validators that were replaced after the expiry have no expired certificate, and answer first.
