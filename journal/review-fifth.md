@@ -1,0 +1,67 @@
+# Fifth review of the code
+
+A model that wrote none of the code reviewed `f6a088b..2de21f2` against S1 to S13 and P1 to P4. It read the changes to the
+validator, the client, the gateway, the transport and the promise checker, and every change to an existing test. It did not
+read the changes to the experiments, to the command line's exit codes or to the recorder's schedule, nor most of the new tests.
+No run had more than 28 validators.
+
+It found no defect that loses data or returns a wrong result with at most f faulty validators, and no panic from input.
+Three defects cost liveness. Each was reproduced by a test, which now guards its fix.
+
+## Findings
+
+| | Confidence | Finding | Remedy |
+|---|---|---|---|
+| 1 | Reproduced | `GetProofFragments` counted as a bulk read before its sender was checked. A client waited out its penalty while it held one of the 8 permits of all clients, so a flood of unauthorized requests stopped all fragment reads | Fixed in `098a390`: the sender is checked first |
+| 2 | Reproduced | A proof without a quorum held its proposer's turn for 30 s plus the uploads at 1 MiB a second: by calculation 27 minutes for 16 MiB on 100 validators, also after its blob had expired. The proofs of certified blobs waited behind it (S12) | Fixed in `098a390`: while one of those is queued, it gets one round |
+| 3 | Reproduced | Since `f0acda3`, the expiry of an active app's state needed q complete histories. Beside f silent validators and one that had restarted, the read was `Unavailable`, which the promise check counts as a violation | Fixed in `e702027`: any q answers suffice. They include a correct signer of the successor, which has stored the state (S3) |
+| 4 | Certain | The rule for a lost machine attributed only the loss of a validator. A gateway that exhausted its host's memory was excused, with any wrong result in its record, and so was a machine without samples | Fixed in the rule's text, in `be44f96`, before the run |
+| 5 | Certain, bounded by time only | `post_state` takes its blob from the cache before it waits for earlier states. Each waiting call thus holds three times the blob's size until its timeout, outside the cache's 8 MiB | Open. Count those blobs against a limit |
+| 6 | Certain, bounded | A proposer holds its turn while it defers to another's proposal, which a faulty validator can fake. By calculation that delays its queue by up to 7 minutes for each 64 MiB | Open. Defer before taking the turn |
+
+## Arguments checked
+
+- **Votes for a proof (S2).** Each waits for the sync of a promise or a copy at its own timestamp, after reading the stored
+  fragment. A subject is remembered only after its proof was decoded and encoded again, and the blob id binds its app. An app is
+  charged only for an invalid encoding that it posted, once for each stored proof.
+- **Faulty proposers.** Each has its own turn, rate and remembered subject. A download starts only for a blob that the voter knows or that
+  k validators claim, which bounds its size. [Large proofs](large-proofs.md) states the delay that they can still cause.
+- **Kept fragments (S1, S7).** Their holders leave the candidates, so no index counts twice. Denials are not kept. The fragments are
+  dropped once their holders could complete a quorum of denials. The result is still decoded and encoded again.
+- **The gateway's reservation.** A read that holds bytes never waits for more, and each restart asks for strictly more, up to the blob limit.
+- **Admission.** The peers' shared permit is released before any wait that a peer controls. `StoreFragments` is split below the new frame limit.
+  Only an anonymous connection is read in batches, and each wait for one ends within 2 s.
+- **Cancellation.** A server polls each request to completion, so `verify_urgently` always finishes the batch that it took.
+
+## The rule for a lost machine
+
+It needs the platform's report, so a validator that exits or stalls on a living machine is not excused, and `check_uptime` now reports that.
+It drops only a recovery that was still within its limit, and the last audit makes no exception. Two weaknesses remain.
+The attribution is made by hand and looks at memory alone, so another way for the product to bring down a machine would be excused.
+A loss that makes 34 faulty also suspends the time limits of all clients. The second verdict, without the losses, shows both.
+
+## Changed tests and checks
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `queueing_shrinks_the_window_and_distance_does_not` | The exact size after each pair of late batches | Strict again |
+| `slow_proof_downloads_are_bounded_and_take_turns`, in place of `peers_that_never_finish_large_frames_*` | Exactly 8 buffers are held, and a frame of 64 MiB is refused | Strict again on memory. **Weakened** on progress, with the design: slow senders were evicted, and now a large proof waits for three turns of 10 minutes |
+| `a_large_frame_is_read_beside_peers_that_never_finish_theirs` | Frames of 6 MiB in place of 64 MiB, the largest now being about 9 MiB | **Weakened**: 54 MiB would not exhaust a shared pool like the removed one. The unit test above covers what replaced it |
+| `blobs_are_read_beside_slow_readers_at_many_addresses`, in `e6040ae` | 32 addresses in place of 96 and two reads in place of four, but of 16 MiB, and only after the flood has filled the pool | Stricter: with eviction disabled it fails, which this review ran |
+| `after_a_slow_quorum_the_next_proposal_waits_*` | Deleted with the behavior. `distance_alone_does_not_make_a_proposal_wait` asserts the opposite | As strict: an exact duration. The wait on reported congestion keeps its test |
+| `replay_stops_at_a_header_that_does_not_link` | Also expects the two blocks before the link | Stricter |
+| `state_is_not_expired_because_its_successor_*`, changed by this review | 4 slow holders of 10 in place of 3 | **Weakened** to the fault model: S3 excludes 3. It still fails without the margin |
+| The two tests of the overload controller | A stub in place of the probe of the run queues | As strict: the same assertions, and the probe took no virtual time |
+| `a_repeated_invalid_encoding_*`, `unfinished_proposals_*`, `grace_periods_grow_*`, the other tests of admission, the socket fixture | New interfaces; shared helpers | As strict |
+| The simulation's repair tests | A blob limit of 64 MiB | As strict: the blobs are the same |
+| Adversaries `invalid_votes`, `sign_everything` and `sign_and_discard` | Also answer proposals of proofs | Stricter. No adversary proposes a false proof; only `proofs.rs` does |
+| The fuzz target for requests | A proposal no longer carries a proof | Narrower, with the message. The target for fragments still verifies proofs |
+| `check_readiness`, `check_invalid_requests`, `check_recovery` | A validator is exempt only once it is Byzantine | Stricter, apart from the rule for a lost machine |
+| `check_retrieval` | The final read need not follow a lost machine | As strict: such losses were not in the log |
+| `check_abstentions` | Skips a validator that is Byzantine by the end of the fault | **Weakened**, rightly: it may sign anything |
+| `check_uptime`, `.ci/lint-scripts` | New | Stricter |
+
+## Runs
+
+With the three fixes, 1,000 simulation seeds passed, and all mutation patches still apply. `checks/promises/run-local`,
+with 7 validators and an invalid encoding of 16 MiB, reported no violation. The machine was shared.
