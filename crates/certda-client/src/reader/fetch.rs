@@ -4,26 +4,23 @@
 //! that outlasts the hedge delay is replaced but still awaited.
 
 use super::Reader;
+use super::arrival::{Arrival, Call, CheckedArrival, is_check_inline, verify_arrivals};
 use super::blob_fetch::{BlobFetch, CheckedAnswer, FetchOutcome};
-use super::fragment_check::{
-    check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
-};
+use super::fragment_check::{count_fragment_bytes, is_full_response, parse_fragments_response};
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
-    BlobId, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Network, Request, Response, Timestamp,
-    ValidatorIndex, VerifiedFragment,
+    BlobId, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Request, Response, ValidatorIndex,
+    VerifiedFragment,
 };
 use certda_net::CallError;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
-/// Hashing this much takes about as long as handing it to another thread.
-const MAX_INLINE_CHECK_BYTES: usize = 64 << 10;
 /// How long `fetch_fragments` waits for late validators that its outcome depends on.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// More than `f` late requests include one to an honest validator, so the link is slow, and asking
@@ -69,31 +66,6 @@ impl Reader {
             BlobFetch::into_outcome,
         )
     }
-}
-
-/// A `GetFragments` request in flight.
-struct Call {
-    validator: ValidatorIndex,
-    /// Indexes into `Fetch::blob_ids`, ascending.
-    blob_indexes: Vec<usize>,
-    sent_at: Instant,
-    is_late: bool,
-    /// Gives no latency sample, or a faulty validator could raise the hedge delay with many short prefixes.
-    is_follow_up: bool,
-}
-
-/// A response that is not verified yet. An answer's blob id is `None` if it is no longer needed.
-struct Arrival {
-    call: Call,
-    answers: Vec<(Option<BlobId>, FragmentAnswer)>,
-    fragment_bytes: usize,
-}
-
-/// A response whose `answers` are all valid, or `None`.
-struct CheckedArrival {
-    call: Call,
-    answers: Option<Vec<Option<CheckedAnswer>>>,
-    fragment_bytes: usize,
 }
 
 type CallResult = (usize, Result<Response, CallError>);
@@ -424,43 +396,4 @@ impl<'a> Fetch<'a> {
             ranking.record_failure(validator, self.started_at, Failure::NotServed);
         }
     }
-}
-
-fn is_check_inline(arrivals: &[Arrival]) -> bool {
-    let fragment_bytes: usize = arrivals.iter().map(|arrival| arrival.fragment_bytes).sum();
-    let has_certificate = arrivals
-        .iter()
-        .flat_map(|arrival| &arrival.answers)
-        .any(|(_, answer)| matches!(answer, FragmentAnswer::InvalidEncoding(_)));
-    fragment_bytes <= MAX_INLINE_CHECK_BYTES && !has_certificate
-}
-
-/// Stops at the first invalid answer of each response, so a faulty validator costs one failed check.
-fn verify_arrivals(
-    network: &Network,
-    now: Timestamp,
-    arrivals: Vec<Arrival>,
-) -> Vec<CheckedArrival> {
-    let mut invalid_blob_ids = BTreeSet::new();
-    let verify_arrival = |arrival: Arrival| {
-        let validator = arrival.call.validator;
-        let verify_answer = |(blob_id, answer): (Option<BlobId>, _)| {
-            let Some(blob_id) = blob_id.filter(|id| !invalid_blob_ids.contains(id)) else {
-                return Some(None);
-            };
-            let answer = check_fragment_answer(network, now, validator, blob_id, answer)
-                .inspect_err(|cause| tracing::debug!(%validator, cause, "invalid answer"))
-                .ok()?;
-            if matches!(answer, CheckedAnswer::InvalidEncoding(_)) {
-                invalid_blob_ids.insert(blob_id);
-            }
-            Some(Some(answer))
-        };
-        CheckedArrival {
-            answers: arrival.answers.into_iter().map(verify_answer).collect(),
-            call: arrival.call,
-            fragment_bytes: arrival.fragment_bytes,
-        }
-    };
-    arrivals.into_iter().map(verify_arrival).collect()
 }

@@ -14,6 +14,7 @@
 
 mod app_view;
 mod apps;
+mod arrival;
 mod blob;
 mod blob_fetch;
 mod fetch;
