@@ -129,8 +129,8 @@ Nothing that the records show. The times are those of the first unanswered statu
 | Third | 36, honest | 857 s | 12 s into a 50/50 partition. Its disk was full 637 s earlier |
 | Third | 97, Byzantine | 1,277 s | 20 s into `sign-and-discard`. It never had a full disk |
 
-So neither the filler file, a partition's buffers nor a recovery explains all three, and each had 10 peers with the same
-faults that survived. The segments use `O_DIRECT`, and no process was seen above 320 MiB of 8 GiB. Three losses in about 160
+So neither the filler file, a partition's buffers nor a recovery explains all three, and each had 10 peers under the same
+injections that survived. The segments use `O_DIRECT`, and no process was seen above 320 MiB of 8 GiB. Three losses in about 160
 machine-hours, at unrelated times, fit a platform that reclaims machines at random. That is a guess: the last memory samples
 were 35 to 200 s old. Now the auditor records each validator's `resident_bytes` with every status. Every machine also
 sends its available, cached, dirty, anonymous, slab and TCP memory to two other hosts each second, from a process of its own.
