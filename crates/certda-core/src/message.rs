@@ -162,7 +162,7 @@ pub struct StatesAnswer {
     pub app_state: AppState,
     /// Whether `app_state` counts toward a quorum of answers: the validator has caught up.
     pub is_app_state_current: bool,
-    /// Whether the inventory comparison is complete, so that repair will not fill a gap.
+    /// Whether the comparison of certificates is complete, so that repair will not fill a gap.
     pub is_history_complete: bool,
 }
 

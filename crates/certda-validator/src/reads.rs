@@ -83,7 +83,7 @@ impl Validator {
     ) -> Result<Response, Refusal> {
         let count = count.min(u16::try_from(MAX_LIST_LENGTH).unwrap_or(u16::MAX));
         let is_app_state_current = self.can_vote();
-        let was_compared = self.is_inventory_compared();
+        let was_compared = self.is_history_compared();
         let app_state = self.log.lock_apps().get_state(app_id).clone();
         // A head needs a quorum of answers, so it must not queue behind the slowest one's disk.
         let (certificates, last_expired) = if count == 0 {
@@ -105,7 +105,7 @@ impl Validator {
             last_expired,
             app_state,
             is_app_state_current,
-            is_history_complete: was_compared && self.is_inventory_compared(),
+            is_history_complete: was_compared && self.is_history_compared(),
         })))
     }
 

@@ -192,3 +192,40 @@ async fn a_large_proof_is_certified_while_f_validators_are_silent() {
     world.cluster.lock().stop_all();
     assert_eq!(world.take_results().0, None);
 }
+
+/// A power loss leaves such blobs behind: silent validators could be the rest of their holders.
+#[tokio::test(start_paused = true)]
+async fn an_undecided_blob_delays_denials_but_not_the_history() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_blobs(&world, 1, None).await;
+    let process = Process::start(&world, world.add_host());
+    let (key, grant) = world.admit_app("interrupted");
+    let (app_id, blob) = (key.app_id(), bytes::Bytes::from_static(b"undecided"));
+    let client = world.create_client(&process, Some([1, 2, 4].map(ValidatorIndex).into()));
+    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    writer.post_blob(blob.clone()).await.unwrap_err();
+    let blob = world.network.codec().encode_blob(app_id, blob).unwrap();
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    sleep(Duration::from_secs(15)).await;
+
+    let running = world.cluster.lock().get_node(TARGET).running.clone();
+    let running = running.unwrap();
+    let (from, count) = (0, 0);
+    let states = query_validator(
+        &running,
+        Request::GetStates {
+            app_id,
+            from,
+            count,
+        },
+    )
+    .await;
+    assert!(matches!(states, Some(Response::States(states)) if states.is_history_complete));
+    let blob_ids = List(vec![blob.blob_id()]);
+    assert_eq!(
+        query_validator(&running, Request::GetFragments { blob_ids }).await,
+        Some(Response::Fragments(List(vec![FragmentAnswer::CatchingUp])))
+    );
+    assert_ne!(get_status(&world).unwrap().state, ValidatorState::Ready);
+    world.cluster.lock().stop_all();
+}

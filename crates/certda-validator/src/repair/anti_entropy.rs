@@ -11,7 +11,7 @@ use certda_core::ValidatorIndex;
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -36,7 +36,21 @@ pub(super) struct Comparison {
     damage_count: u64,
 }
 
+/// How far one turn with a peer got.
+#[derive(Default)]
+struct TurnResult {
+    has_all_certificates: bool,
+    has_all_uncertified_blobs: bool,
+}
+
 impl Validator {
+    /// Whether this validator has the certificates of a full comparison. That comparison may still be
+    /// waiting for the holders of an uncertified blob, which silent validators can make it do.
+    pub(crate) fn is_history_compared(&self) -> bool {
+        let current = self.get_current_comparison();
+        *self.repair.history_comparison.lock() == Some(current)
+    }
+
     /// Whether the lists of missing blobs hold everything that this validator has lost.
     pub(crate) fn is_inventory_compared(&self) -> bool {
         let current = self.get_current_comparison();
@@ -81,6 +95,7 @@ impl Validator {
                     .is_ok()
             {
                 tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
+                *self.repair.history_comparison.lock() = Some(comparison);
                 *self.repair.comparison.lock() = Some(comparison);
             }
             self.compare_periodically().await;
@@ -89,10 +104,11 @@ impl Validator {
 
     async fn compare_with_enough_peers(&self, comparison: Comparison, is_final: bool) {
         let thresholds = self.network.thresholds();
-        let mut remaining_count = match comparison.lock_loss_count {
+        let required_count = match comparison.lock_loss_count {
             0 => thresholds.restart_peer_count(),
             _ => thresholds.full_pass_peer_count(),
         };
+        let (mut remaining_count, mut history_peers) = (required_count, BTreeSet::new());
         self.repair.uncertified.begin_full_comparison();
         let mut waiting: VecDeque<_> = self
             .shuffle_peers()
@@ -114,10 +130,22 @@ impl Validator {
             }
             tokio::select! {
                 biased;
-                Some((peer, is_complete)) = turns.next() => match is_complete {
-                    true => remaining_count -= 1,
-                    false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
-                },
+                Some((peer, result)) = turns.next() => {
+                    if result.has_all_certificates && result.has_all_uncertified_blobs {
+                        remaining_count -= 1;
+                    } else {
+                        waiting.push_back((peer, Instant::now() + RETRY_DELAY));
+                    }
+                    // Readers see only committed certificates.
+                    if is_final
+                        && result.has_all_certificates
+                        && history_peers.insert(peer)
+                        && history_peers.len() == required_count
+                        && self.log.write(&[]).await.is_ok()
+                    {
+                        *self.repair.history_comparison.lock() = Some(comparison);
+                    }
+                }
                 () = sleep_until(next_extra_at) => {}
             }
         }
@@ -146,24 +174,27 @@ impl Validator {
         }
     }
 
-    /// Returns whether this validator now knows of everything that `peer` has. A periodic turn
-    /// leaves out the latest writes.
-    async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
+    /// Learns what `peer` has. A periodic turn leaves out the latest writes.
+    async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> TurnResult {
         self.admission.overload.pause_repair().await;
         // In this order, because a certificate that arrives meanwhile moves its blob from the
         // peer's uncertified list to its certificates.
         let compare = async {
             let extension = self.repair.write_lag.compute_grace_extension();
             let settled_until = self.environment.now() - (SUBMISSION_GRACE_PERIOD + extension);
-            let is_scanned = self.scan_uncertified(peer, settled_until, is_full).await?;
+            let has_all_uncertified_blobs =
+                self.scan_uncertified(peer, settled_until, is_full).await?;
             // Read after the scan: the certificate that ended an entry may be far newer than it.
             let latest = self.environment.now() + 2 * self.network.parameters().clock_allowance;
             let until = if is_full { latest } else { settled_until };
-            Ok::<_, PeerError>(self.fetch_missing_certificates(peer, until).await? && is_scanned)
+            Ok::<_, PeerError>(TurnResult {
+                has_all_certificates: self.fetch_missing_certificates(peer, until).await?,
+                has_all_uncertified_blobs,
+            })
         };
         let result = compare
             .await
             .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"));
-        result.unwrap_or(false)
+        result.unwrap_or_default()
     }
 }

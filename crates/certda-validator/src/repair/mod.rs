@@ -40,6 +40,8 @@ const CONCURRENT_IMPORT_COUNT: usize = 3;
 pub(crate) struct Repair {
     /// The last full comparison with the peers.
     comparison: Mutex<Option<Comparison>>,
+    /// The last one whose certificates are all stored.
+    history_comparison: Mutex<Option<Comparison>>,
     /// The last one after which nothing was missing.
     restored_comparison: Mutex<Option<Comparison>>,
     leases: KeyLeases,
@@ -56,6 +58,7 @@ impl Repair {
     pub fn new(thresholds: Thresholds, limits: &Limits) -> Self {
         Self {
             comparison: Mutex::default(),
+            history_comparison: Mutex::default(),
             restored_comparison: Mutex::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
