@@ -170,3 +170,58 @@ failed restart, was 0.6 s.
 | A validator is held to every promise until it becomes Byzantine | The checker exempted it for the whole run, so a third of the validators' recoveries, readiness and refusals went unchecked. The third run's record passes with that too |
 | Three invalid encodings of 16 MiB: before the wipe of 33, before the wipe beside Byzantine peers, and with 33 Byzantine | All invalid blobs had 8 KiB. A wiped validator empties its backlog only once the proof is certified, which large proofs make harder |
 | A power loss on 11 validators while their disks are full | storage.md promises that a full disk opens, and resumes once it has space |
+
+## The fourth run, on `2436f1f`
+
+The checker, unchanged since before the run, exited with 1. docs/promise-check.md has the results. There was no budget for another run.
+
+| | Third run | Fourth run |
+|---|--:|--:|
+| Safety reports | 0 | 0 |
+| Slowest resumption after the second partition | 3.9 s | 15.1 s |
+| Median recovery after a power loss | 12 s | 92 s |
+| 11 wiped, with 11 Byzantine peers | 84 to 102 s | 142 to 149 s, and 306 s |
+| 33 wiped at once, to `ready` | 101 s | 101 s |
+| Blob reads over 5 s while those 33 refilled | about 670 | 2 |
+| Blob reads, p99 | 0.8 s | 2.1 s |
+| Validators with a backlog, per poll, in a period without faults | 0.7 | 10 |
+| Honest validators with a backlog, in each of the last 30 polls | 0 | 0 to 11 |
+| Machines lost | 2 | 0 |
+
+The code, the machines and the three large blobs all differ between the two, so the table attributes nothing.
+
+### The product's violations
+
+1. **Resumption.** On one gateway, ten writes timed out 30 s into the partition. Their retries failed 30 s later with `47 validators
+   gave a current answer`, and named validators 0 to 49 as unreachable, 14 s after the heal. Other apps on the same connections had
+   certificates from 2 s after the heal. sdk.md says that a writer asks for its head again after 30 s without a certificate. My guess
+   is that this query does not return to validators that have failed. Why only one of 20 gateways was hit, I do not know.
+2. **Incomplete audit listings.** After each power loss on all validators, they voted within seconds, and over 80 of them stayed `repairing` for a
+   minute or more. One log shows the comparison ending 63 s after the start, with a backlog of 1. That fits the documented 60 s wait for
+   unreachable holders; one Byzantine validator was silent. The third run had the same silent validator, and no such wait.
+   `9706311` is meant to fix this; the check has not run on it.
+3. **A recovery of 306 s.** Validator 52 took 154 s to compare its inventory, where its neighbor took 105 s. So it was still refilling
+   when all validators lost power, and it then shared their wait and the partition. It also missed 2% of the later votes, so its
+   machine was probably slow. The limit stayed.
+4. **Backlogs at the end.** They were still appearing 50 s after the load. On 11 validators, the counters of repaired fragments, repaired
+   certificates and failed repairs did not move in 4 s, so the entries may leave without a repair. No sampled blob lacked an honest holder.
+
+### What went wrong in the check
+
+- The rule covered a machine that is down, and the platform's fault was another: validator 4 stayed up with broken inbound links.
+  The platform listed that at the load's start, and I saw the listing clear and went on. I should have waited for a clean listing and replaced the machine
+  before the load. It came back after a one-way partition, at 142 s, and lasted through the overlap of slow disks, full disks and wrong clocks. All 7,539
+  certificates from 166 to 195 s had exactly 67 signers, and 7,445 had validator 4. The standby host got its status in all 39 polls.
+  I replaced it at 298 s, and logged only that. I did not restart the run, or extend the rule after the fact.
+  So that one overlap has no clean result on this commit.
+- The same broken links probably delayed the command that started the recorders, so the first seconds' writes were up to several seconds late.
+- I polled the platform about every 30 s, but once not for 190 s, and a few times for up to a minute. The memory samples show that no machine was down then, apart from a planned replacement.
+- That gap delayed the wipe of 33 disks by 120 s. I shortened two idle periods, by 20 s before the first Byzantine validators and by 26 s before the second restore.
+  The first large blob then expired 155 s after that wipe, which would have hidden an uncertified proof from the 240 s limit. The validators' logs
+  show all three large proofs certified.
+
+### Memory
+
+No machine was lost, so the earlier losses stay unexplained. No validator's machine ever had less than 6,979 of its 8,010 MiB available, or more
+than 57 MiB in TCP buffers. The largest process was a Byzantine `silent` validator, at 634 MiB. The platform's own readings were at most 15%. The same
+schedule thus comes nowhere near exhausting a machine's memory, which makes reclaimed machines the likelier cause.
