@@ -101,7 +101,7 @@ impl Reader {
             count: 0,
         };
         let mut poll = Poll::new_broadcast(self, request, attempt);
-        let mut states = Vec::new();
+        let mut states = BTreeMap::new();
         let mut current_count = 0;
         while current_count < self.client.network.thresholds().quorum() {
             let Some(answer) = poll.receive_answer().await else {
@@ -109,7 +109,10 @@ impl Reader {
             };
             if let Response::States(states_answer) = answer.response {
                 current_count += usize::from(states_answer.is_app_state_current);
-                states.push((answer.validator, states_answer.app_state));
+                if !states_answer.is_app_state_current {
+                    poll.repeat_request(answer.validator);
+                }
+                states.insert(answer.validator, states_answer.app_state);
             }
         }
         let grace_deadline = Instant::now() + grace_period;
@@ -117,9 +120,10 @@ impl Reader {
             && let Ok(Some(answer)) = timeout_at(grace_deadline, poll.receive_answer()).await
         {
             if let Response::States(states_answer) = answer.response {
-                states.push((answer.validator, states_answer.app_state));
+                states.insert(answer.validator, states_answer.app_state);
             }
         }
+        let states = Vec::from_iter(states);
         let view = self.run_compute_job(move |network| {
             ClaimVerifier::new(network).merge_app_states(app_id, &states)
         });

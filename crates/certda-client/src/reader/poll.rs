@@ -1,7 +1,7 @@
 //! One request, sent to more and more validators until the caller has enough answers.
 
 use super::ranking::Failure;
-use super::retry::Attempt;
+use super::retry::{Attempt, MAX_BACKOFF};
 use super::{ReadError, Reader};
 use crate::failures::{NO_RESPONSE, describe_call_error, format_failures};
 use certda_core::{Request, Response, ValidatorIndex};
@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Used until a validator has answered. Small answers make a needless hedge cheap.
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -21,6 +21,9 @@ const WAVE_GROWTH_FACTOR: usize = 8;
 const READ_TIME_PER_CERTIFICATE: Duration = Duration::from_millis(1);
 /// A request for more certificates costs a validator too much to be repeated on many.
 const MAX_CHEAP_CERTIFICATE_COUNT: u16 = 16;
+
+/// The validator, when the request was sent, and the result.
+type CallResult = (ValidatorIndex, Instant, Result<Response, CallError>);
 
 pub(crate) struct PollAnswer {
     pub validator: ValidatorIndex,
@@ -41,8 +44,9 @@ pub(crate) struct Poll<'a> {
     /// Whether the request is costly. Then silence may mean busy disks, and does not grow the waves.
     is_costly: bool,
     has_answer_since_wave: bool,
+    /// First requests only, so that repetitions never prolong the poll.
     in_flight: BTreeMap<ValidatorIndex, Instant>,
-    responses: FuturesUnordered<BoxFuture<'static, (ValidatorIndex, Result<Response, CallError>)>>,
+    responses: FuturesUnordered<BoxFuture<'static, CallResult>>,
     errors: BTreeMap<ValidatorIndex, CallError>,
 }
 
@@ -98,6 +102,9 @@ impl<'a> Poll<'a> {
     pub async fn receive_answer(&mut self) -> Option<PollAnswer> {
         loop {
             if self.in_flight.is_empty() {
+                if self.candidates.is_empty() {
+                    return None;
+                }
                 self.send_wave();
             }
             let is_last_wave = self.candidates.is_empty();
@@ -117,11 +124,12 @@ impl<'a> Poll<'a> {
                 self.send_wave();
                 continue;
             };
-            let (validator, result) = next?;
-            let sent_at = self.in_flight.remove(&validator)?;
+            let (validator, sent_at, result) = next?;
+            self.in_flight.remove(&validator);
             self.has_answer_since_wave = true;
             match result {
                 Ok(response) => {
+                    self.errors.remove(&validator);
                     return Some(PollAnswer {
                         validator,
                         response,
@@ -133,9 +141,26 @@ impl<'a> Poll<'a> {
                     let ranking = &self.reader.state_ranking;
                     ranking.record_failure(validator, sent_at, Failure::NotServed);
                     self.errors.insert(validator, error);
+                    self.repeat_request(validator);
                 }
             }
         }
+    }
+
+    /// Asks `validator` again after a backoff, unless the request is costly. One silent validator
+    /// keeps a poll open for the whole straggler timeout, and the others may recover meanwhile.
+    /// The caller must not have counted the previous answer of `validator`.
+    pub fn repeat_request(&mut self, validator: ValidatorIndex) {
+        if self.is_costly {
+            return;
+        }
+        let (transport, request) = (self.reader.client.transport.clone(), self.request.clone());
+        self.responses.push(Box::pin(async move {
+            sleep(MAX_BACKOFF).await;
+            let sent_at = Instant::now();
+            let result = transport.call(validator, &request).await;
+            (validator, sent_at, result)
+        }));
     }
 
     /// The error for a poll that ended with only `answer_count` usable answers.
@@ -162,14 +187,18 @@ impl<'a> Poll<'a> {
         if has_answer || (!self.is_costly && !self.in_flight.is_empty()) {
             self.wave_size = self.wave_size.saturating_mul(WAVE_GROWTH_FACTOR);
         }
-        self.wave_sent_at = Instant::now();
+        let sent_at = Instant::now();
+        self.wave_sent_at = sent_at;
         let remaining_count = self.candidates.len().saturating_sub(self.wave_size);
         for validator in self.candidates.split_off(remaining_count) {
             self.reader.state_ranking.record_request(validator);
             let response = self.reader.client.transport.call(validator, &self.request);
-            self.in_flight.insert(validator, self.wave_sent_at);
-            self.responses
-                .push(response.map(move |result| (validator, result)).boxed());
+            self.in_flight.insert(validator, sent_at);
+            self.responses.push(
+                response
+                    .map(move |result| (validator, sent_at, result))
+                    .boxed(),
+            );
         }
     }
 }

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 /// validators verify it in a batch, some hundreds of milliseconds after the votes at most.
 pub(super) const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const FIRST_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Stands for any longer timeout, which could overflow an `Instant`.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);

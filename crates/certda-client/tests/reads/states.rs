@@ -3,7 +3,7 @@
 use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork};
 use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
-use certda_client::ReadError;
+use certda_client::{ReadError, Reader};
 use certda_core::*;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -284,4 +284,50 @@ async fn list_of_apps_is_complete_and_ends_beside_endless_pages() {
         );
         assert_eq!(apps[1099].1.head.as_ref(), Some(&head));
     }
+}
+
+/// The silent validator keeps each attempt open for twice as long as the previous one.
+#[tokio::test(start_paused = true)]
+async fn head_read_ends_within_a_second_of_an_outage_despite_a_silent_validator() {
+    for fault in [Behavior::Unreachable, Behavior::CatchingUp] {
+        for outage in (1..30).map(Duration::from_secs) {
+            let network = ScriptedNetwork::new(10);
+            let app_id = network.add_app().app_id();
+            let (certificate, _) = network.append_block(app_id, 1);
+            network.set_behavior(0..5, fault);
+            network.set_behavior(9..10, Behavior::Silent);
+            let mut client = network.create_reader().client().clone();
+            client.timeout = Duration::from_secs(60);
+            let (reader, started_at) = (Reader::new(client), Instant::now());
+            let (head, ()) = tokio::join!(reader.get_head(app_id), async {
+                sleep(outage).await;
+                network.set_behavior(0..5, Behavior::Honest);
+            });
+            assert_eq!(head.unwrap(), certificate, "{fault:?} for {outage:?}");
+            let delay = started_at.elapsed() - outage;
+            assert!(
+                delay <= Duration::from_secs(1),
+                "the read ended {delay:?} after {fault:?} for {outage:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_requests_count_each_validator_once() {
+    let network = ScriptedNetwork::new(10);
+    let app_id = network.add_app().app_id();
+    network.set_behavior(0..2, Behavior::Unreachable);
+    network.set_behavior(2..4, Behavior::CatchingUp);
+    network.set_behavior(7..10, Behavior::Silent);
+    let reader = network.create_reader();
+    let (head, ()) = tokio::join!(reader.get_head(app_id), async {
+        sleep(Duration::from_secs(8)).await;
+        network.set_behavior(0..3, Behavior::Honest);
+    });
+    assert_eq!(
+        head.unwrap_err().to_string(),
+        "unavailable, retry later: 6 validators gave a current answer, and the quorum is 7; \
+         validators 7-9: no response"
+    );
 }
