@@ -181,3 +181,60 @@ A full comparison first fetched certificates only up to its own start. The simul
 100,000 seeds, a certificate made *during* the comparison that took a blob off a peer's uncertified list while
 being newer than the bound. The validator reported `ready` and denied the blob. The bound is now read after
 each peer's list.
+
+## Proofs that stayed uncertified
+
+The [promise check](promise-check.md) of 2436f1f, on 100 machines, reported a recovery of 306 s and three backlogs
+30 s after the load. Seconds count from the load's start.
+
+### Evidence
+
+The time from `caught up; voting` to `inventory compared`, in the validators' logs:
+
+| Started at second | Validators | A silent peer | Median | Range |
+|---|--:|---|--:|--:|
+| 585, wiped | 32 | No | 9 s | 7 to 18 s |
+| 750 | 21 | Yes | 14 s | 7 to 51 s |
+| 830, power loss on all | 97 | Yes | 62 s | 8 to 107 s |
+| 955, restored | 11 | Yes | 64 s | 63 to 65 s |
+| 1165 | 11 | Yes | 65 s | 64 to 76 s |
+| 1230, wiped | 11 | Yes | 64 s | 63 to 66 s, and 109 s for validator 52 |
+| 1425, power loss on all; partition from 1475 to 1521 | 97 | Yes | 100 s | 98 to 111 s |
+| 1710 | 34 | No | 4 s | 2 to 6 s |
+
+The 64 s are the 60 s wait for unreachable holders. Blobs left by the power loss cannot explain seconds 1165 and 1230,
+since the retention was 5 minutes. The backlogs were of one blob, came and went between polls, and moved no repair counter.
+
+### Causes
+
+1. **A voter stored a proof's fragment at its own time**, after the download. That is later than the proposal, so the certificate
+   did not cover the promise. Voters listed the proof's blob as uncertified until it expired, with differing timestamps. One
+   missing answer could then raise the `k`-th latest claim, which leaves the blob undecided. The run certified 57 proofs.
+   The promise now dates from the proposal, limited to the vote window.
+2. **A poll made every blob with `k` claims expected**, even if the validator already kept it from the proven timestamp. The
+   next sweep removed it within 500 ms. No fragment was missing. The poll's results now pass the same filter as the peer's list.
+
+In the simulation, with 13 validators and a retention of 5 minutes:
+
+| Scenario | Before | Second fix alone | Both |
+|---|--:|--:|--:|
+| Four proofs, three silent peers: `ready`, counted from 1 s after a restart | 62.6 s | 61.5 s | 0.35 s |
+| Four proofs, no faults: samples with a backlog, of 600 in a minute | 41 | 0 | 0 |
+| Three validators promise a certified blob again: the same | 12 | 0 | 0 |
+
+The first and the last are regression tests. The repair scenarios had used unlimited retention, where a promise's timestamp does not matter.
+
+### Validator 52
+
+It was wiped at 1231, voted at 1276, and ended its comparison at 1385 with 46,135 blobs missing. The power loss on all came at 1410,
+before it had repaired them. After the restart at 1426, the 60 s wait ran into the partition, in which no validator has `2f` peers.
+It ended that comparison at 1536 with 7 blobs missing, 7 s after validator 53, and was `ready` at 1537.
+
+### Not established
+
+- Why its first comparison took 45 s longer than the others'. It answered every status poll, but was the slowest voter of its
+  group: it signed 58% of a sample of certificates before the wipe and 39% afterwards, against 72 to 84% and 57 to 87%. The run recorded no CPU figures.
+- Which blobs were undecided or in the backlogs, since the logs do not name them. The simulation shows that proofs suffice for both symptoms.
+  Writes that a power loss interrupts can be undecided too, so the wait may still follow one.
+- Why the comparisons at second 750 did not wait. Equal claims around the `k`-th latest would explain it.
+- Whether that recovery now takes under 240 s. The check was not run again.

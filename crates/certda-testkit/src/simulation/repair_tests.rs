@@ -11,7 +11,7 @@ use crate::history::History;
 use crate::validators::ValidatorBehavior;
 use certda_client::{MemoryLog, Writer};
 use certda_core::{
-    FragmentAnswer, List, Parameters, Request, Response, Thresholds, ValidatorIndex,
+    BlobId, FragmentAnswer, List, Parameters, Request, Response, Thresholds, ValidatorIndex,
     ValidatorState, ValidatorStatus,
 };
 use futures::future::join_all;
@@ -24,11 +24,20 @@ const VALIDATOR_COUNT: u16 = 13;
 /// With the validator under test, these are the `f` faulty ones.
 const FAULTY_PEERS: [u16; 3] = [3, 7, 11];
 const TARGET: ValidatorIndex = ValidatorIndex(0);
+/// With unlimited retention, a promise's timestamp does not matter.
+const RETENTION: Option<Duration> = Some(Duration::from_secs(300));
 const BLOB_COUNT: u64 = 80;
 /// What faulty peers may add to a recovery. One request's timeout is 5 s, and one batch's 20 s.
 const MAX_ADDED_DURATION: Duration = Duration::from_secs(4);
 
 async fn start_network(behavior: Option<ValidatorBehavior>) -> Arc<World> {
+    start_network_with_retention(behavior, None).await
+}
+
+async fn start_network_with_retention(
+    behavior: Option<ValidatorBehavior>,
+    retention: Option<Duration>,
+) -> Arc<World> {
     let random = Random::new(0);
     let byzantine = (FAULTY_PEERS.into_iter())
         .filter_map(|index| Some((ValidatorIndex(index), vec![behavior?])));
@@ -38,7 +47,7 @@ async fn start_network(behavior: Option<ValidatorBehavior>) -> Arc<World> {
             max_blob_bytes: 64 << 20,
             vote_window: Duration::from_secs(1),
             clock_allowance: Duration::ZERO,
-            retention: None,
+            retention,
         },
         byzantine: byzantine.collect(),
         is_over_budget: false,
@@ -67,6 +76,21 @@ async fn post_blobs(world: &Arc<World>, count: u64, reachable: Option<BTreeSet<V
     });
     join_all(posts).await;
     writer.flush().await;
+}
+
+/// `TARGET` gets no fragment, so its repair finds the invalid encoding.
+async fn post_invalid_blob(world: &Arc<World>, app_name: &str, blob_size: usize) -> BlobId {
+    let process = Process::start(world, world.add_host());
+    let (key, grant) = world.admit_app(app_name);
+    let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
+    let client = world.create_client(&process, Some(reachable));
+    let app = DishonestApp::new(client, key, grant, &History::new(process.clone()));
+    let attack = Attack {
+        behavior: AppBehavior::InconsistentFragments,
+        blob_size,
+        duration: Duration::ZERO,
+    };
+    app.run_attack(attack).await.unwrap()[0].subject.blob_id()
 }
 
 fn get_status(world: &World) -> Option<ValidatorStatus> {
@@ -161,17 +185,7 @@ async fn writes_that_keep_arriving_late_are_not_repaired() {
 #[tokio::test(start_paused = true)]
 async fn a_large_proof_is_certified_while_f_validators_are_silent() {
     let world = start_network(None).await;
-    let process = Process::start(&world, world.add_host());
-    let (key, grant) = world.admit_app("dishonest");
-    let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
-    let client = world.create_client(&process, Some(reachable));
-    let app = DishonestApp::new(client, key, grant, &History::new(process.clone()));
-    let attack = Attack {
-        behavior: AppBehavior::InconsistentFragments,
-        blob_size: 32 << 20,
-        duration: Duration::ZERO,
-    };
-    let blob_id = app.run_attack(attack).await.unwrap()[0].subject.blob_id();
+    let blob_id = post_invalid_blob(&world, "dishonest", 32 << 20).await;
     let hosts: Vec<_> = (0..world.count_hosts()).collect();
     world.block_links(&[3, 6, 9, 12], &hosts, Duration::from_secs(3600));
     sleep(Duration::from_secs(15)).await;
@@ -227,5 +241,57 @@ async fn an_undecided_blob_delays_denials_but_not_the_history() {
         Some(Response::Fragments(List(vec![FragmentAnswer::CatchingUp])))
     );
     assert_ne!(get_status(&world).unwrap().state, ValidatorState::Ready);
+    world.cluster.lock().stop_all();
+}
+
+/// If the voters' promises outlasted the certificate, each by another amount, a silent validator
+/// would leave the proof's blob undecided, and every full comparison would wait 60 s for it.
+#[tokio::test(start_paused = true)]
+async fn certified_proofs_do_not_delay_a_restart_beside_silent_validators() {
+    let world = start_network_with_retention(Some(ValidatorBehavior::Silent), RETENTION).await;
+    for index in 0..4 {
+        post_invalid_blob(&world, &format!("dishonest-{index}"), 1000).await;
+        sleep(Duration::from_secs(20)).await;
+    }
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    sleep(Duration::from_secs(1)).await;
+    let started_at = Instant::now();
+    let is_ready =
+        || get_status(&world).is_some_and(|status| status.state == ValidatorState::Ready);
+    assert!(world.wait_until(Duration::from_secs(200), is_ready).await);
+    let duration = started_at.elapsed();
+    assert!(
+        duration < Duration::from_secs(15),
+        "ready after {duration:?}"
+    );
+    world.cluster.lock().stop_all();
+}
+
+/// Returns in how many of 600 samples, 100 ms apart, `TARGET` has a backlog.
+async fn count_backlog_samples(world: &World) -> usize {
+    let mut sample_count = 0;
+    for _ in 0..600 {
+        sleep(Duration::from_millis(100)).await;
+        sample_count += usize::from(get_status(world).unwrap().repair_backlog > 0);
+    }
+    sample_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_promise_of_fewer_than_k_validators_adds_no_backlog() {
+    let world = start_network_with_retention(None, RETENTION).await;
+    let process = Process::start(&world, world.add_host());
+    let (key, grant) = world.admit_app("repeating");
+    for reachable in [None, Some([1, 2, 4].map(ValidatorIndex).into())] {
+        let has_quorum = reachable.is_none();
+        let client = world.create_client(&process, reachable);
+        let log = MemoryLog::default();
+        let writer = Writer::with_log(client, key.clone(), grant.clone(), log).unwrap();
+        let result = writer.post_blob(vec![7].into()).await;
+        assert_eq!(result.is_ok(), has_quorum);
+        writer.flush().await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(count_backlog_samples(&world).await, 0);
     world.cluster.lock().stop_all();
 }

@@ -202,7 +202,8 @@ impl Validator {
             proof_blob_id,
         };
         // A quorum does not need this validator's vote.
-        let _ = (self.store_proof_fragment(self.index, subject, fragment)).await;
+        let now = self.environment.now();
+        let _ = (self.store_proof_fragment(self.index, subject, fragment, now)).await;
         let upload_duration = self.compute_upload_duration(header.size, MIN_BYTES_PER_SECOND);
         let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
         let mut interval = MIN_ROUND_INTERVAL;

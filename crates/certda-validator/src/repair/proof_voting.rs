@@ -94,7 +94,8 @@ impl Validator {
             proof_blob_id,
         };
         if !voting.is_verified(subject) || !self.has_fragment(proof_blob_id).await? {
-            self.download_proof(proposer, header, subject).await?;
+            self.download_proof(proposer, header, subject, timestamp)
+                .await?;
         }
         check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
         // The proposer can withhold the certificate and ask again, which must not store a copy.
@@ -154,6 +155,7 @@ impl Validator {
         proposer: ValidatorIndex,
         header: BlobHeader,
         subject: Subject,
+        timestamp: Timestamp,
     ) -> Result<(), Refusal> {
         let (codec, blob_id) = (self.network.codec(), subject.blob_id());
         let required_count = self.network.thresholds().data_fragment_count();
@@ -180,7 +182,8 @@ impl Validator {
                 actual: proof_blob_id,
             }));
         }
-        self.store_proof_fragment(proposer, subject, fragment).await
+        self.store_proof_fragment(proposer, subject, fragment, timestamp)
+            .await
     }
 
     /// Returns at least one of the fragments from `offset` on.
@@ -259,20 +262,25 @@ impl Validator {
     }
 
     /// Lets later proposals of `subject` get a vote without a download. The caller has checked its proof.
+    ///
+    /// The promise starts at the proposal's `timestamp`, limited to the vote window. The certificate
+    /// would not cover a later one, and the proof's blob would stay in the list of uncertified blobs.
     pub(super) async fn store_proof_fragment(
         &self,
         proposer: ValidatorIndex,
         subject: Subject,
         fragment: Fragment,
+        timestamp: Timestamp,
     ) -> Result<(), Refusal> {
         if !self.has_fragment(subject.stored_blob_id()).await? {
             // Each validator receives the whole proof, which is `k` times its usual share of a blob.
             let fragment_count = self.network.thresholds().data_fragment_count() as u64;
             let traffic = fragment.header.size.saturating_mul(fragment_count);
             self.admission.charge_repair(subject.app_id(), traffic);
+            let now = self.environment.now();
             let record = Record::Fragment {
                 fragment,
-                timestamp: self.environment.now(),
+                timestamp: timestamp.clamp(now - self.network.parameters().vote_window, now),
             };
             self.log.write(&[record]).await?;
         }

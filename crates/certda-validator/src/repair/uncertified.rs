@@ -221,7 +221,13 @@ impl Validator {
     /// Polls for the listed blobs that this validator lacks.
     async fn examine_listed_blobs(&self, blobs: &[UncertifiedBlob]) -> Result<Findings, PeerError> {
         let mut findings = Findings::default();
-        let mut unknown = self.select_unknown_blobs(blobs).await?;
+        // With unlimited retention, a promise at any timestamp is as good as a later one.
+        let retention = self.network.parameters().retention;
+        let listed = blobs.iter().map(|blob| {
+            let timestamp = retention.map_or(Timestamp(0), |_| blob.timestamp);
+            (blob.blob_id, timestamp)
+        });
+        let mut unknown = self.select_unknown_blobs(listed.collect()).await?;
         if unknown.is_empty() {
             return Ok(findings);
         }
@@ -241,12 +247,15 @@ impl Validator {
             poll.is_none()
         });
         let results = self.poll_claims(&unknown).await;
+        // The proven timestamp may be earlier than the listed one, and covered by a promise here.
+        let proven = (unknown.iter().zip(&results))
+            .filter_map(|((blob_id, _), result)| Some((*blob_id, result.proven?)));
+        for (blob_id, proven) in self.select_unknown_blobs(proven.collect()).await? {
+            let expected = &mut uncertified.state.lock().expected;
+            let latest = expected.entry(blob_id).or_insert(proven);
+            *latest = proven.max(*latest);
+        }
         for (&(blob_id, listed), result) in unknown.iter().zip(results) {
-            if let Some(proven) = result.proven {
-                let expected = &mut uncertified.state.lock().expected;
-                let latest = expected.entry(blob_id).or_insert(proven);
-                *latest = proven.max(*latest);
-            }
             if result.proven < Some(listed) {
                 let poll = RecentPoll {
                     ended_at: Instant::now(),
@@ -264,28 +273,24 @@ impl Validator {
         Ok(findings)
     }
 
-    /// The listed blobs that this validator neither keeps nor awaits from the listed timestamp.
+    /// The `blobs` that this validator neither keeps nor awaits from the given timestamp.
     async fn select_unknown_blobs(
         &self,
-        blobs: &[UncertifiedBlob],
+        blobs: Vec<(BlobId, Timestamp)>,
     ) -> Result<Vec<(BlobId, Timestamp)>, PeerError> {
         if blobs.is_empty() {
             return Ok(Vec::new());
         }
         let statuses = self
-            .read_blob_statuses(blobs.iter().map(|blob| blob.blob_id).collect())
+            .read_blob_statuses(blobs.iter().map(|(blob_id, _)| *blob_id).collect())
             .await?;
         let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let select_blob = |(blob, status): (&UncertifiedBlob, &BlobStatus)| {
-            // With unlimited retention, a promise at any timestamp is as good as a later one.
-            let timestamp = parameters
-                .retention
-                .map_or(Timestamp(0), |_| blob.timestamp);
-            let expected = self.repair.uncertified.get_expected_timestamp(blob.blob_id);
+        let select_blob = |(&(blob_id, timestamp), status): (&(BlobId, Timestamp), &BlobStatus)| {
+            let expected = self.repair.uncertified.get_expected_timestamp(blob_id);
             let is_unknown = !is_kept_from(status, timestamp)
                 && status.missing.max(expected) < Some(timestamp)
                 && !parameters.is_expired(timestamp, now);
-            is_unknown.then_some((blob.blob_id, timestamp))
+            is_unknown.then_some((blob_id, timestamp))
         };
         Ok(blobs
             .iter()
