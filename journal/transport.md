@@ -64,6 +64,52 @@ connections, one run each:
 The same 8 s timeout closes a connection to a paused validator once its receive window is full, which
 frees the client's queue.
 
+## Late resumption after a partition
+
+The [promise check](promise-check.md) of 2436f1f had a 46 s partition into halves, from second 1475.4 to 1521.0.
+Eleven apps of one gateway resumed 5.4 to 15 s after it, and the promise is 5 s. On five other hosts it took 3.7 to 4.8 s.
+
+TCP backoff was the first suspect, and is not the cause: four apps of that gateway, on the same connections,
+had certificates after 2 s. The cause was in the reader's `Poll`:
+
+1. After 30 s without a certificate, a writer queries its head before it proposes again.
+2. An attempt asked each validator once. Those behind the partition failed at once, or within 3.5 s.
+3. Validator 89 was Byzantine and silent, so the attempt stayed open for the straggler timeout, which doubles from 1 s.
+4. Ten queries began at 1505. Their fifth attempt began about 15 s later, just before the partition ended, and waited until
+   the call's deadline at 1535. Its error still listed validators 0-49 as unreachable. The eleventh began at 1509.9,
+   and succeeded at 1526.4, after its fourth attempt.
+
+A poll now repeats a failed request after 500 ms, for as long as it waits for a first response. A head query also repeats
+the request to a validator that is catching up. Repetitions never prolong an attempt. Requests for more than 16 certificates
+are not repeated. A cap on the straggler timeout was rejected, since a quorum that is slower than the cap would never be heard.
+
+Milliseconds from the end of the partition to the certificate, through a gateway on real sockets with dropped packets.
+One run each, on a shared machine:
+
+| Network | Partition | 2436f1f | With repetition |
+|---|---|---|---|
+| 10 validators, a paused one on the gateway's side | 40, 45, 50, 55 s | 719, 926, **10,439**, **5,418** | 850, 352, 866, 365 |
+| 10 validators, a paused one behind the partition | 40, 45, 50, 55 s | 281, 221, 934, 844 | 845, 343, 356, 877 |
+| 31 validators, a silent one behind the partition | 45 to 52 s, 8 runs | **4,122**, 2,123, the others at most 552 | at most 928 |
+
+The first two rows come from `experiments/partition-resumption/measure_resumption.sh`. For the third, it partitioned 15 validators, and
+`certda-testkit validator --behavior silent` replaced the paused one. That row resembles the five other hosts, which had
+validator 89 behind the partition; on two of them one app was certified within 0.2 s, so their connections were up.
+Their records do not show the attempts, so the common cause is an inference. The fix has not run on 100 machines.
+
+### The slow writes from second 166 are another matter
+
+33 validators had slow disks, full disks or wrong clocks, so a prompt certificate needed all of the other 67. The platform listed
+validator 4's links as broken, and three load hosts' writes were 10 to 29 s late. The records point to no defect of the product:
+
+- On those hosts, 91 calls took over 5 s and ended before second 193. Every certificate lacks validator 4 and has
+  a vote from a slow disk instead, so the writers used the first quorum that existed.
+- Those hosts had had no vote from validator 4 since second 142, while most other hosts did.
+- One of the three gateways was killed at about second 180. The new process needed 10 s too, so no connection or backoff was stuck.
+- No call reached its 30 s timeout, which precedes the head query above.
+
+Validator 4's own log of that period was lost with its machine.
+
 ## Two traps
 
 - A thread inherits its creator's nice value. A background job that started the first read job left that
