@@ -65,3 +65,33 @@ A loss that makes 34 faulty also suspends the time limits of all clients. The se
 
 With the three fixes, 1,000 simulation seeds passed, and all mutation patches still apply. `checks/promises/run-local`,
 with 7 validators and an invalid encoding of 16 MiB, reported no violation. The machine was shared.
+
+## The fixes after the promise check of `2436f1f`
+
+Another model that wrote none of the code read `9706311`, `843c4d6`, `477859a` and `2436f1f`. It built and ran no test.
+It found no defect that loses data or returns a wrong result, and changed no code.
+
+- **No validator counts twice (S7).** A poll has at most one request outstanding for each validator. It repeats one only after
+  an error, which no caller sees, or when `read_app` has not counted the answer. That holds for all six callers.
+- **`is_history_complete`** needs the certificates of as many distinct peers as before, in a comparison that began when the validator
+  could vote, and then a commit. Damage or a loss of locks resets it. Denials of blobs and `ready` still need the whole comparison.
+- **Expected blobs (S7, S11).** The new filter drops a blob that is kept from the proven timestamp or has expired there, as `find_need`
+  already did later, or that is already missing or expected from it. An undecided poll still delays denials and schedules a rescan.
+- **The proof's promise (S2, S12).** Each vote still waits for the sync of a renewal at its own timestamp. Only the earlier copy is backdated.
+- **The move** to `arrival.rs` changes only visibility and imports.
+
+These remain open. None was reproduced.
+
+| | Finding | Remedy |
+|---|---|---|
+| 7 | A voter whose download ends more than a vote window after the certificate's timestamp still promises later than the certificate. With silent validators, enough such voters leave the proof's blob undecided, and full comparisons take 60 s | Remove the lower limit of the timestamp where the retention allows it |
+| 8 | `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is not current. Beside a silent validator they wait out the straggler timeout | Call `repeat_request`. `Absence` must first keep one answer for each validator, since it counts `states.len()` toward a quorum |
+| 9 | A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second | Update the summaries before setting the flag |
+| 10 | If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have the app charged for the proof again, within the proposer's rate | Limit the backdating to a part of the retention |
+| 11 | No test asserts directly that a real validator reports an incomplete history while it lacks certificates | Add one |
+
+| Changed test or check in `37b5de6..4a024ae` | Change | Verdict |
+|---|---|---|
+| `a_large_proof_is_certified_while_f_validators_are_silent` | Its setup moved to `post_invalid_blob` | As strict: the same size, validators and assertions |
+| `start_network` of the repair tests | Takes a retention, still unlimited for the existing tests | As strict |
+| `checks/promises/PROMISES.md` | Names two more things that the check cannot observe | As strict: no code of the checker changed |
