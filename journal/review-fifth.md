@@ -72,7 +72,7 @@ Another model that wrote none of the code read `9706311`, `843c4d6`, `477859a` a
 It found no defect that loses data or returns a wrong result, and changed no code.
 
 - **No validator counts twice (S7).** A poll has at most one request outstanding for each validator. It repeats one only after
-  an error, which no caller sees, or when `read_app` has not counted the answer. That holds for all six callers.
+  an error, which no caller sees, or when `read_app` has not counted the answer. That holds for all seven callers.
 - **`is_history_complete`** needs the certificates of as many distinct peers as before, in a comparison that began when the validator
   could vote, and then a commit. Damage or a loss of locks resets it. Denials of blobs and `ready` still need the whole comparison.
 - **Expected blobs (S7, S11).** The new filter drops a blob that is kept from the proven timestamp or has expired there, as `find_need`
