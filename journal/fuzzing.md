@@ -48,3 +48,9 @@ dependencies' assertions, so the fuzz profile now turns them off for that one cr
 
 The file targets are the weakest: at 160 to 460 executions a second, they cover single edits well and
 combinations thinly.
+
+## A wrong oracle for proofs
+
+A 60 s run of `artifacts` on `4a024ae` failed: it required that a proof which verifies names the fixture's blob id. The input differed from a seed in
+one byte of the app id, changed alike in all three fragments. That is a true proof about another blob id, which anyone can make; only a certificate
+implicates an app. The target now requires the fixture's proof exactly, apart from the app id and the size, and the blob id of that header.

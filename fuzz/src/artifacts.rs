@@ -13,8 +13,16 @@ pub fn check_input(input: &[u8]) {
     assert!(binary == input || Ok(binary) == parse_hex(&String::from_utf8_lossy(input)));
     match artifact.verify(network) {
         Ok(VerifiedArtifact::Certificate(certificate)) => FIXTURE.check_certificate(&certificate),
-        Ok(VerifiedArtifact::InvalidEncodingProof(blob_id, _)) => {
-            assert_eq!(blob_id, FIXTURE.blob_certificate.subject.blob_id());
+        Ok(VerifiedArtifact::InvalidEncodingProof(blob_id, proof)) => {
+            // With another app id or size in all of its headers, the genuine proof is a true one
+            // about another blob id. Nothing else may differ.
+            let mut expected = FIXTURE.invalid_proof.clone();
+            let header = proof.fragments[0].header;
+            for fragment in &mut expected.fragments {
+                (fragment.header.app_id, fragment.header.size) = (header.app_id, header.size);
+            }
+            assert_eq!(proof.into_inner(), expected);
+            assert_eq!(blob_id, network.codec().compute_blob_id(&header));
         }
         Ok(VerifiedArtifact::EquivocationProof(proof)) => {
             assert_ne!(proof.first.header, proof.second.header);
