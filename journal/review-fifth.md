@@ -88,7 +88,7 @@ These remain open. None was reproduced.
 | 8 | `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is not current. Beside a silent validator they wait out the straggler timeout | Call `repeat_request`. `Absence` must first keep one answer for each validator, since it counts `states.len()` toward a quorum |
 | 9 | A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second | Update the summaries before setting the flag |
 | 10 | If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have the app charged for the proof again, within the proposer's rate | Limit the backdating to a part of the retention |
-| 11 | No test asserts directly that a real validator reports an incomplete history while it lacks certificates | Add one |
+| 11 | No test asserts directly that a real validator reports an incomplete history while it lacks certificates | Added: `the_history_is_incomplete_until_enough_peers_are_compared` |
 
 | Changed test or check in `37b5de6..4a024ae` | Change | Verdict |
 |---|---|---|

@@ -295,3 +295,32 @@ async fn a_later_promise_of_fewer_than_k_validators_adds_no_backlog() {
     assert_eq!(count_backlog_samples(&world).await, 0);
     world.cluster.lock().stop_all();
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_history_is_incomplete_until_enough_peers_are_compared() {
+    let world = start_network(None).await;
+    post_blobs(&world, 1, None).await;
+    // Seven peers remain, and a restarted validator needs 2f = 8.
+    world.block_links(
+        &[TARGET.to_usize()],
+        &[1, 2, 3, 4, 5],
+        Duration::from_secs(20),
+    );
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    for (delay_s, expected) in [(15, false), (20, true)] {
+        sleep(Duration::from_secs(delay_s)).await;
+        let running = world.cluster.lock().get_node(TARGET).running.clone();
+        let (app_id, from, count) = (certda_core::AppId::ZERO, 0, 0);
+        let request = Request::GetStates {
+            app_id,
+            from,
+            count,
+        };
+        let Some(Response::States(states)) = query_validator(&running.unwrap(), request).await
+        else {
+            panic!("the response to GetStates is not States");
+        };
+        assert_eq!(states.is_history_complete, expected);
+    }
+    world.cluster.lock().stop_all();
+}
