@@ -198,7 +198,8 @@ Three runs each, alternately, from the flood's fourth second on. The old code is
 
 ### What remains
 
-- **T13 is not shown for reads.** The flood's bytes fell to a third and its packets and CPU to about half, but it has not run on separate machines again.
+- **T13 for reads** was then met on 100 machines: 25 to 50 ms in each second of a 22 s flood, against 73 to 231 ms. The data had also moved to faster disks
+  ([tail-latency.md](tail-latency.md)), so that run does not show the throttle's gain by itself.
 - A flood takes the whole rate for its first two seconds, until its queues are long and late.
 - A flood of requests for one blob each still takes the whole rate: 26 MB/s and 0.30 cores, against 0.36 before, in one run each. So do readers that
   keep within 64 reads. Only the rate bounds their cost, and on machines like those it may be too high. It cannot be set below four times the written bytes.

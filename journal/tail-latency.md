@@ -45,3 +45,28 @@ The same 16 validators on their own disks, 15 s each, with `--timeout 5s`:
 
 At 3,000, `top` on two validators showed 1.0 core for the validator, 0.12 to 0.25 taken by the hypervisor, 0.14 to 0.46 idle, and the rest, 0.45 to 0.6, in the
 network tunnel. T7 leaves a validator 667 us a block on 2 cores. At 600 us for the validator and about 250 for the tunnel, it is out of reach on these machines.
+
+## On 100 machines
+
+With the data on the machines' own disks, and 20 load hosts in place of 30. One run each.
+
+| Condition | p99 before, ms | p99, ms | Slowest 1% |
+|---|---|---|---|
+| LAN, 33 killed and then paused | 85 | 41 | Not probed |
+| LAN, 33 send invalid votes, 60 s (before: 120 s) | 92 | 96 | 176 of 180 without a stall. 166 ended in the two seconds after the lies began |
+| Five regions, 33 killed | 306 to 520 | 216 to 318 | Of 100: 32 with a disk stall, 5 with a CPU stall, 63 with none |
+| Five regions, 33 send invalid votes | 448 to 576 | 355 to 497 | Of 100: 66 with a CPU stall of the last signer |
+
+**The remaining miss of T4 is the writer's search for invalid votes.** It takes about 60 pairing checks, once for each app, and 15 apps share a host of 4 cores. The 300
+writes that pay for it are 1.7% of a 60 s run, so they set its p99. From the third second on, the quorum's p99 was 39 ms. Sharing suspects between a process's apps
+would hide that cost in this benchmark and not for an app on its own, so we did not build it.
+
+A first run of that row had a p99 of 1.3 s. **That was our schedule's mistake:** a validator that had been wiped 40 s earlier did not vote yet, so 34 were faulty
+for two seconds. Its later seconds had 33 to 100 ms.
+
+**T3 is missed on slow load hosts.** At MTU 1500 a block costs a load host 19 to 32 ms of CPU, against 13 ms at MTU 60,000, because each fragment is 12 packets through
+the tunnel. In each site the fastest host had a p99 of 34, 31, 37, 43 and 40 ms above the quorum RTT. The three hosts that needed the most CPU time, 29 to 32 ms a block, were 64, 86 and
+134 ms above it. The larger window took 3 to 8 ms off the median in four sites, together with the disks' change; the site with two slow hosts lost 9 ms.
+
+With 33 wiped, the write p99 was 130 ms: 100 to 178 ms in each second from the end of their certificate imports until they voted, and 35 to 63 ms afterwards. In that period every write
+needs all 67 donors, which are also decoding.
