@@ -54,3 +54,5 @@ combinations thinly.
 A 60 s run of `artifacts` on `4a024ae` failed: it required that a proof which verifies names the fixture's blob id. The input differed from a seed in
 one byte of the app id, changed alike in all three fragments. That is a true proof about another blob id, which anyone can make; only a certificate
 implicates an app. The target now requires the fixture's proof exactly, apart from the app id and the size, and the blob id of that header.
+A model that did not write the change found the old oracle wrong and the product right, since the Merkle root covers neither the app id nor the size,
+and the new oracle as strict as is correct except that it accepts any size, although only sizes with the fixture's fragment length (0 to 192) may verify.
