@@ -56,3 +56,4 @@ one byte of the app id, changed alike in all three fragments. That is a true pro
 implicates an app. The target now requires the fixture's proof exactly, apart from the app id and the size, and the blob id of that header.
 A model that did not write the change found the old oracle wrong and the product right, since the Merkle root covers neither the app id nor the size,
 and the new oracle as strict as is correct except that it accepts any size, although only sizes with the fixture's fragment length (0 to 192) may verify.
+The target now checks that too.

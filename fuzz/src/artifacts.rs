@@ -22,6 +22,8 @@ pub fn check_input(input: &[u8]) {
                 (fragment.header.app_id, fragment.header.size) = (header.app_id, header.size);
             }
             assert_eq!(proof.into_inner(), expected);
+            let fragment_length = network.codec().compute_fragment_length(header.size);
+            assert_eq!(fragment_length, expected.fragments[0].data.len());
             assert_eq!(blob_id, network.codec().compute_blob_id(&header));
         }
         Ok(VerifiedArtifact::EquivocationProof(proof)) => {
