@@ -114,3 +114,21 @@ At `6f9fc02` the fuzz package did not compile: it is outside the workspace, and 
 
 Not repeated on this commit: `adversaries` and `app-crashes` at 100 validators, the model check's slow scenarios,
 and `scripts/bench-history`.
+
+## The same tests on commit `4a024ae`
+
+The scenarios, their loads and their limits are unchanged. Each ran once on this commit, beside a fuzzer or a compiler.
+
+| Command or scenario | Result |
+|---|---|
+| `byzantine`, 100 apps, 30 s | Passed: 2,255 certified, 0 failed; p99 265 ms |
+| `wipe-all`, 20 apps, 3 s | Passed: 772 certified, 0 failed |
+| `wipe-all-byzantine`, 10 apps, 3 s | Passed: 641 certified, 0 failed |
+| `lost-lock`, 10 apps, 1 s | Passed: 2,424 certified, 0 failed |
+| `bit-flips`, 2 apps, 30 s | Passed: 14 certified, 0 failed |
+| `full-disk`, 8 apps, 30 s | Passed: 33 certified, and 2 failed as intended |
+| `certda-testkit simulate`, seeds 0 to 19,999 | No failure |
+| `scripts/mutations/run`, with two more tests | All 16 mutations were caught |
+| `fuzz/run 60` | 14 targets clean. `artifacts` failed on [a wrong oracle](fuzzing.md#a-wrong-oracle-for-proofs), and is clean with the corrected one |
+
+Not repeated: `adversaries` and `app-crashes` at 100 validators, and the model check's slow scenarios.

@@ -70,3 +70,16 @@ the tunnel. In each site the fastest host had a p99 of 34, 31, 37, 43 and 40 ms 
 
 With 33 wiped, the write p99 was 130 ms: 100 to 178 ms in each second from the end of their certificate imports until they voted, and 35 to 63 ms afterwards. In that period every write
 needs all 67 donors, which are also decoding.
+
+## The send order and the window, each by itself
+
+100 validators on five machines at the distances of the third site, with a quorum RTT of 190 ms and MTU 1500. Ten apps on a sixth machine, for 12 s. Three client builds of
+`4a024ae` ran in turn, three times each. With 120 writes a run, the p99 is the second slowest.
+
+| Client | p50, ms | p99, ms |
+|---|---|---|
+| Unchanged | 210, 208, 210 | 237, 217, 223 |
+| Sending in index order | 214, 215, 217 | 220, 220, 225 |
+| One stage of padding in place of four | 217, 218, 219 | 241, 235, 239 |
+
+The send order gains 4 to 7 ms at the median, and nothing that shows at p99. The larger window gains 7 to 11 ms.

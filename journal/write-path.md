@@ -107,7 +107,7 @@ same moment. That is why a batch now starts up to a fifth of its wait early, at 
 
 Two changes were not timed by themselves:
 
-- **The send order** serves the quorum's most distant member first. It changes nothing on one machine or a LAN.
+- **The send order** serves the quorum's most distant member first. It changes nothing on one machine or a LAN. It was timed later, in [tail-latency.md](tail-latency.md).
 - **A queued post gives up with a fifth of its timeout left.** With a 10 s timeout, a long backlog had halved the goodput: every call
   started just before its deadline, and validators received 4.7 times the certified payload. In virtual time, at twice an app's
   capacity, 18 of 100 posts were certified without the rule, and at least 49 with it.
