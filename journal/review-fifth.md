@@ -95,3 +95,8 @@ These remain open. None was reproduced.
 | `a_large_proof_is_certified_while_f_validators_are_silent` | Its setup moved to `post_invalid_blob` | As strict: the same size, validators and assertions |
 | `start_network` of the repair tests | Takes a retention, still unlimited for the existing tests | As strict |
 | `checks/promises/PROMISES.md` | Names two more things that the check cannot observe | As strict: no code of the checker changed |
+
+## The test of unfinished frames
+
+`a_large_frame_is_read_beside_peers_that_never_finish_theirs` has its nine peers with frames of 64 MiB again, and 17 more with frames of 6 MiB, which are
+admitted. The honest peer's request stays three fragments, because no request carries a 16 MiB proof any more.

@@ -105,7 +105,9 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     };
 
     let mut dishonest_peers = tokio::task::JoinSet::new();
-    for peer in 1..=9 {
+    // Frames of 64 MiB exceed the limit for peers. Those of 6 MiB are admitted, and hold their buffers.
+    let oversized_frames = (1..=9).map(|peer| (peer, 64 << 20));
+    for (peer, payload_bytes) in oversized_frames.chain((11..=27).map(|peer| (peer, 6 << 20))) {
         let info = &network.validators()[target.to_usize()];
         let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
         let (mut stream, binding) = stream.await.unwrap();
@@ -113,7 +115,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
             read_credential(ValidatorIndex(peer)).authenticate(network.id(), &binding);
         let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
         let header = FrameHeader {
-            payload_bytes: 6 << 20,
+            payload_bytes,
             request_id: 1,
             is_one_way: false,
         };
