@@ -224,10 +224,12 @@ pub(super) async fn wait_for_complete_inventories(
         let mut poll = Poll::new_broadcast(reader, request, attempt);
         let mut complete_count = 0;
         while complete_count < quorum {
-            match poll.receive_answer().await.map(|answer| answer.response) {
-                Some(Response::States(states)) if states.is_history_complete => complete_count += 1,
-                Some(_) => {}
-                None => return Err(poll.describe_missing_quorum(complete_count)),
+            let Some(answer) = poll.receive_answer().await else {
+                return Err(poll.describe_missing_quorum(complete_count));
+            };
+            match answer.response {
+                Response::States(states) if states.is_history_complete => complete_count += 1,
+                _ => poll.repeat_request(answer.validator),
             }
         }
         Ok(())

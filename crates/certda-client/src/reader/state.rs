@@ -4,7 +4,7 @@
 //! one with that lock, that certificate or a later one. Only without all three is it `NotFound`.
 //! A later certificate proves that the state exists (S3), so below the head nothing is `NotFound`.
 
-use super::app_view::{Claim, ClaimVerifier, get_sequence};
+use super::app_view::{ClaimVerifier, get_sequence};
 use super::poll::Poll;
 use super::ranking::Failure;
 use super::retry::{Attempt, retry_read};
@@ -13,6 +13,7 @@ use certda_core::{
     AppId, AppState, Certificate, Network, Request, Response, StatesAnswer, Timestamp,
     ValidatorIndex, Verified, verify_all_certificates,
 };
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// One certificate is enough; the second request hides a slow validator.
@@ -68,7 +69,7 @@ impl Reader {
         let quorum = self.client.network.thresholds().quorum();
         let mut poll = Poll::new(self, request, FIRST_WAVE_SIZE, attempt);
         let mut absence = Absence::new(app_id, from);
-        let mut non_holders = Vec::new();
+        let mut non_holders = BTreeMap::new();
         while let Some(answer) = poll.receive_answer().await {
             let (validator, sent_at) = (answer.validator, answer.sent_at);
             let ranking = &self.state_ranking;
@@ -78,7 +79,10 @@ impl Reader {
             };
             let run = take_consecutive_states(&mut states, app_id, from, count);
             if run.is_empty() {
-                non_holders.push((validator, sent_at));
+                non_holders.insert(validator, sent_at);
+                if !states.is_app_state_current {
+                    poll.repeat_request(validator);
+                }
                 let has_new_quorum = absence.add_answer(validator, *states, quorum);
                 if has_new_quorum && let Ok(result) = self.explain_absence(&absence).await {
                     return result;
@@ -89,8 +93,9 @@ impl Reader {
                 ranking.record_failure(validator, sent_at, Failure::InvalidAnswer);
                 continue;
             };
+            non_holders.remove(&validator);
             if certificates.len() < usize::from(count) {
-                non_holders.push((validator, sent_at));
+                non_holders.insert(validator, sent_at);
             }
             ranking.record_success(validator, sent_at, answer.latency);
             for (validator, sent_at) in non_holders {
@@ -194,13 +199,14 @@ enum Inconclusive {
 
 type Explanation = Result<Result<StateRange, ReadError>, Inconclusive>;
 
-/// The answers that hold no certificate for `sequence`.
+/// The answers that hold no certificate for `sequence`. A validator's answer replaces its previous
+/// one, which was not current, so that no validator counts twice.
 #[derive(Clone)]
 struct Absence {
     app_id: AppId,
     sequence: u64,
-    states: Vec<Claim<AppState>>,
-    last_expired: Vec<Claim<Certificate>>,
+    states: BTreeMap<ValidatorIndex, AppState>,
+    last_expired: BTreeMap<ValidatorIndex, Certificate>,
     current_count: usize,
     /// Complete histories that reach past `sequence` and lack it.
     denial_count: usize,
@@ -211,8 +217,8 @@ impl Absence {
         Self {
             app_id,
             sequence,
-            states: Vec::new(),
-            last_expired: Vec::new(),
+            states: BTreeMap::new(),
+            last_expired: BTreeMap::new(),
             current_count: 0,
             denial_count: 0,
         }
@@ -231,7 +237,7 @@ impl Absence {
             && answer.app_state.next_sequence() > self.sequence;
         self.current_count += usize::from(is_current);
         self.denial_count += usize::from(is_denial);
-        self.states.push((validator, answer.app_state));
+        self.states.insert(validator, answer.app_state);
         self.last_expired
             .extend(answer.last_expired.map(|expired| (validator, expired)));
         is_current && self.current_count == quorum
@@ -243,7 +249,7 @@ impl Absence {
             return Ok(Ok(expired));
         }
         let quorum = network.thresholds().quorum();
-        let view = verifier.merge_app_states(self.app_id, &self.states);
+        let view = verifier.merge_app_states(self.app_id, &Vec::from_iter(self.states.clone()));
         match view.head_header().map(|head| head.sequence) {
             Some(head_sequence) if head_sequence >= self.sequence => {
                 Err(Inconclusive::BelowHead { head_sequence })

@@ -86,6 +86,26 @@ async fn census_pages_through_all_unexpired_blobs_and_samples_distinct_ones() {
     assert_eq!(check_availability(&network, Some(50)).await.blob_count, 50);
 }
 
+/// The silent validator keeps the attempt that began after 3 s open until the timeout.
+#[tokio::test(start_paused = true)]
+async fn census_is_complete_after_a_late_recovery_despite_a_silent_validator() {
+    let network = ScriptedNetwork::new(7);
+    network.append_block(network.add_app().app_id(), 100);
+    network.set_behavior(0..3, Behavior::CatchingUp);
+    network.set_behavior(6..7, Behavior::Silent);
+    let options = AvailabilityOptions {
+        sample_count: None,
+        response_timeout: Duration::from_secs(6),
+    };
+    let auditor = Auditor::new(network.create_reader(), 1);
+    let (report, ()) = tokio::join!(auditor.check_availability(options, |_| {}), async {
+        sleep(Duration::from_secs(5)).await;
+        network.set_behavior(0..3, Behavior::Honest);
+    });
+    let report = report.unwrap();
+    assert_eq!((report.blob_count, report.is_listing_complete), (1, true));
+}
+
 /// The two holders are too few to rebuild the blob, and also too few to get it listed.
 #[tokio::test(start_paused = true)]
 async fn census_is_incomplete_when_most_validators_have_lost_their_disks() {

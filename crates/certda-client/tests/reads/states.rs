@@ -205,24 +205,28 @@ async fn state_is_expired_only_by_a_certificate_and_the_clock() {
 
 #[tokio::test(start_paused = true)]
 async fn state_is_not_expired_because_its_successor_has_an_earlier_timestamp() {
-    let network = ScriptedNetwork::with_retention(10, Some(RETENTION));
-    let app_id = network.add_app().app_id();
-    let first = network.create_header(app_id, BlobId::ZERO);
-    let second = StateHeader::new_successor(app_id, Some(&first), BlobId::ZERO, StateRoot::ZERO);
-    let second = network.certify_subject(Subject::State(second));
-    sleep(Duration::from_secs(20)).await;
-    let first = network.certify_subject(Subject::State(first));
-    network.update_all(|validator| validator.store_certificate(&second));
-    // The fewest honest validators that can have signed `second`, which made them store `first` (S3).
-    network.update_validators(6..10, |validator| {
-        validator.store_certificate(&first);
-        validator.behavior = Behavior::Slow;
-    });
-    network.set_behavior(0..3, Behavior::Deny);
-    sleep(RETENTION - Duration::from_secs(19)).await;
-    let client = network.create_reader().client().clone();
-    let reader = certda_client::Reader::new(client.with_timeout(Duration::from_secs(30)));
-    assert_eq!(reader.get_state(app_id, 0).await.unwrap(), first);
+    // Validators that catch up are asked repeatedly, and must still count once.
+    for fault in [Behavior::Deny, Behavior::CatchingUp] {
+        let network = ScriptedNetwork::with_retention(10, Some(RETENTION));
+        let app_id = network.add_app().app_id();
+        let first = network.create_header(app_id, BlobId::ZERO);
+        let second =
+            StateHeader::new_successor(app_id, Some(&first), BlobId::ZERO, StateRoot::ZERO);
+        let second = network.certify_subject(Subject::State(second));
+        sleep(Duration::from_secs(20)).await;
+        let first = network.certify_subject(Subject::State(first));
+        network.update_all(|validator| validator.store_certificate(&second));
+        // The fewest honest validators that can have signed `second`, which made them store `first` (S3).
+        network.update_validators(6..10, |validator| {
+            validator.store_certificate(&first);
+            validator.behavior = Behavior::Slow;
+        });
+        network.set_behavior(0..3, fault);
+        sleep(RETENTION - Duration::from_secs(19)).await;
+        let client = network.create_reader().client().clone();
+        let reader = certda_client::Reader::new(client.with_timeout(Duration::from_secs(30)));
+        assert_eq!(reader.get_state(app_id, 0).await.unwrap(), first);
+    }
 }
 
 /// A restarted validator is not faulty, yet its history is incomplete until it has compared it.
@@ -310,6 +314,29 @@ async fn head_read_ends_within_a_second_of_an_outage_despite_a_silent_validator(
                 "the read ended {delay:?} after {fault:?} for {outage:?}"
             );
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_is_denied_within_a_second_of_a_recovery_despite_a_silent_validator() {
+    for outage in (1..30).map(Duration::from_secs) {
+        let network = ScriptedNetwork::new(10);
+        let app_id = network.add_app().app_id();
+        network.set_behavior(0..5, Behavior::CatchingUp);
+        network.set_behavior(9..10, Behavior::Silent);
+        let mut client = network.create_reader().client().clone();
+        client.timeout = Duration::from_secs(60);
+        let (reader, started_at) = (Reader::new(client), Instant::now());
+        let (state, ()) = tokio::join!(reader.get_state(app_id, 0), async {
+            sleep(outage).await;
+            network.set_behavior(0..5, Behavior::Honest);
+        });
+        assert_matches!(state, Err(ReadError::NotFound));
+        let delay = started_at.elapsed() - outage;
+        assert!(
+            delay <= Duration::from_secs(1),
+            "the read ended {delay:?} after an outage of {outage:?}"
+        );
     }
 }
 
