@@ -134,10 +134,19 @@ impl Writer {
             return Err(WriteError::WrongBlobCertificate { app_id, subject });
         }
         let deadline = self.context.compute_deadline();
-        // Taken before the wait for earlier states. In a backlog the entry would expire meanwhile,
+        // Claimed before the wait for earlier states. In a backlog the entry would expire meanwhile,
         // and retrieving each blob again would keep the backlog from draining.
-        let blob = self.context.blob_cache.take_blob(subject.blob_id());
-        let mut chain = self.lock_chain(deadline).await?;
+        let (cache, blob_id) = (&self.context.blob_cache, subject.blob_id());
+        let claim = cache.claim_blob(blob_id);
+        let chain = self.lock_chain(deadline).await;
+        let mut blob = claim.map(|(blob, _permit)| blob);
+        // After a timeout, the caller's retry needs the blob.
+        let mut chain = chain.inspect_err(|_| {
+            if let Some(blob) = blob.take() {
+                cache.insert_blob(blob);
+            }
+        })?;
+        let blob = blob.or_else(|| cache.take_blob(blob_id));
         let source = BlobSource::Certified(blob_certificate, blob.as_ref());
         chain
             .post_state(source, state_root, sequence, deadline)

@@ -5,8 +5,21 @@ use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::{MemoryLog, ReadError, WriteError, Writer};
 use certda_core::*;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
+
+fn list_retrieved_blobs(cluster: &Cluster) -> BTreeSet<BlobId> {
+    let requests = cluster.map_validators(ALL, |validator| validator.requests.clone());
+    let blob_ids = requests
+        .into_iter()
+        .flatten()
+        .flat_map(|request| match request {
+            Request::GetFragments { blob_ids } => blob_ids.0,
+            _ => Vec::new(),
+        });
+    blob_ids.collect()
+}
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_posts_are_linked_in_call_order() {
@@ -131,9 +144,7 @@ async fn post_state_sends_missing_fragments_from_the_cache_or_a_retrieval() {
         writer.post_state(&blob, ROOT, None).await.unwrap();
         let upload_counts = cluster.map_validators(0..5, |validator| validator.count_uploads());
         assert_eq!(upload_counts, [1, 1, 0, 0, 0]);
-        let is_read = |request: &Request| matches!(request, Request::GetFragments { .. });
-        let reads = cluster.map_validators(ALL, |validator| validator.requests.iter().any(is_read));
-        assert_eq!(reads.contains(&true), !delay.is_zero());
+        assert_eq!(list_retrieved_blobs(&cluster).is_empty(), delay.is_zero());
     }
 }
 
@@ -150,9 +161,53 @@ async fn post_state_retrieves_nothing_after_waiting_for_earlier_states() {
     let (earlier, later) = (post_block(&writer, 1), writer.post_state(&blob, ROOT, None));
     let (earlier, later, ()) = futures::future::join3(earlier, later, end_outage).await;
     assert!(get_header(later).is_successor_of(Some(&get_header(earlier))));
-    let is_read = |request: &Request| matches!(request, Request::GetFragments { .. });
-    let reads = cluster.map_validators(ALL, |validator| validator.requests.iter().any(is_read));
-    assert!(!reads.contains(&true));
+    assert!(list_retrieved_blobs(&cluster).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn post_state_retrieves_nothing_when_it_is_retried_after_a_timeout_in_the_queue() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let blob = writer.post_blob(create_block(0)).await.unwrap();
+    cluster.set_fault(ALL, Fault::Unreachable);
+    let retry_post = async {
+        let result = writer.post_state(&blob, ROOT, None).await;
+        assert_matches!(result, Err(WriteError::Timeout { .. }));
+        cluster.clear_faults();
+        writer.post_state(&blob, ROOT, None).await
+    };
+    let (earlier, later) = futures::future::join(post_block(&writer, 1), retry_post).await;
+    assert!(get_header(later).is_successor_of(Some(&get_header(earlier))));
+    assert!(list_retrieved_blobs(&cluster).is_empty());
+}
+
+/// A blob that no waiting post may hold expires, and is retrieved.
+#[tokio::test(start_paused = true)]
+async fn waiting_state_posts_hold_at_most_16_mib_of_blobs() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    // Only the blob posts get through, until the cache's entries have expired.
+    let inject_faults = async {
+        cluster.set_fault(ALL, Fault::Silent);
+        sleep(ROUND_TRIP).await;
+        cluster.clear_faults();
+        sleep(40 * ROUND_TRIP).await;
+        cluster.set_fault(ALL, Fault::Unreachable);
+        sleep(Duration::from_secs(4)).await;
+        cluster.clear_faults();
+    };
+    let post_blob_and_state = async |block_number: u8| {
+        sleep(2 * ROUND_TRIP * block_number.into()).await;
+        let bytes = vec![block_number; MAX_BLOB_BYTES].into();
+        let blob = writer.post_blob(bytes).await.unwrap();
+        get_header(writer.post_state(&blob, ROOT, None).await).blob_id
+    };
+    let posts = futures::future::join_all((1..=18).map(post_blob_and_state));
+    let ((), first, blob_ids) =
+        futures::future::join3(inject_faults, post_block(&writer, 0), posts).await;
+    first.unwrap();
+    let expected = BTreeSet::from_iter(blob_ids[16..].iter().copied());
+    assert_eq!(list_retrieved_blobs(&cluster), expected);
 }
 
 #[tokio::test(start_paused = true)]
