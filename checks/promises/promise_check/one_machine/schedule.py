@@ -1,0 +1,134 @@
+"""The fault schedule, in three parts. At most 33 validators are faulty, except in four outages."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from .topology import LOAD_HOSTS, VALIDATORS
+
+GROUP_SIZE = 11
+BEHAVIORS = [
+    "sign-everything",
+    "sign-and-discard",
+    "invalid-votes",
+    "corrupt-fragments",
+    "false-denials",
+    "catch-up-lies",
+    "silent",
+    "wrong-index-fragments",
+    "stale-heads",
+    "false-inventories",
+    "lying-repairer",
+    "repair-flood",
+    "slow",
+]
+
+
+@dataclass(frozen=True)
+class Step:
+    """`kind` names an action of the injector. The hosts take `behaviors` in turn, by index."""
+
+    start_seconds: int
+    kind: str
+    hosts: Sequence[int]
+    duration_seconds: int = 0
+    behaviors: Sequence[str] = ()
+
+
+@dataclass(frozen=True)
+class Schedule:
+    duration_seconds: int
+    large_blob_seconds: list[int]
+    steps: list[Step]
+
+
+def select_groups(*indexes: int) -> list[int]:
+    return [host for host in VALIDATORS if host // GROUP_SIZE in indexes]
+
+
+def rotate_behaviors(offset: int) -> list[str]:
+    return BEHAVIORS[offset:] + BEHAVIORS[:offset]
+
+
+PARTS = {
+    1: Schedule(
+        580,
+        [435],
+        [
+            Step(10, "crash", select_groups(0), 25),
+            Step(15, "pause", select_groups(1), 30),
+            Step(20, "partition", select_groups(2), 35),
+            Step(40, "gateway_crash", [LOAD_HOSTS[0]]),
+            Step(70, "outbound_partition", select_groups(3, 4, 5), 25),
+            Step(110, "inbound_partition", select_groups(0, 6, 7), 25),
+            Step(120, "backup", select_groups(1)),
+            Step(155, "full_disk", select_groups(3), 45),
+            Step(175, "gateway_crash", [LOAD_HOSTS[1]]),
+            Step(225, "restored_backup", select_groups(1)),
+            Step(230, "wiped_disk", select_groups(5)),
+            Step(235, "crash", select_groups(6), 25),
+            Step(275, "pause", select_groups(7), 20),
+            Step(310, "replaced_machine", [99], 35),
+        ],
+    ),
+    2: Schedule(
+        630,
+        [545],
+        [
+            Step(1, "wiped_disk", select_groups(0, 2, 3)),
+            Step(21, "gateway_crash", [LOAD_HOSTS[2]]),
+            Step(91, "gateway_crash", [LOAD_HOSTS[3]]),
+            Step(140, "byzantine", select_groups(8), behaviors=BEHAVIORS),
+            Step(150, "crash", select_groups(4), 20),
+            Step(152, "crash", select_groups(1), 23),
+            Step(190, "partition", select_groups(5, 6), 30),
+            Step(240, "crash", VALIDATORS, 10),
+            Step(244, "gateway_crash", [LOAD_HOSTS[3]]),
+            Step(280, "backup", select_groups(6)),
+            Step(310, "half_partition", VALIDATORS[:50], 31),
+            Step(373, "restored_backup", select_groups(6)),
+            Step(378, "pause", select_groups(7), 30),
+            Step(393, "gateway_crash", [LOAD_HOSTS[0]]),
+            Step(473, "byzantine", select_groups(8), behaviors=rotate_behaviors(4)),
+            Step(508, "full_disk", select_groups(2), 40),
+            Step(523, "crash", select_groups(2), 5),
+            Step(573, "crash", select_groups(3), 10),
+            Step(593, "replaced_machine", [44], 35),
+        ],
+    ),
+    3: Schedule(
+        615,
+        [305],
+        [
+            Step(5, "byzantine", select_groups(8), behaviors=rotate_behaviors(8)),
+            Step(15, "wiped_disk", select_groups(4)),
+            Step(20, "outbound_partition", select_groups(5), 35),
+            Step(70, "crash", select_groups(0), 5),
+            Step(90, "replaced_machine", [0], 35),
+            Step(165, "crash", VALIDATORS, 15),
+            Step(230, "half_partition", VALIDATORS[:50], 46),
+            Step(325, "byzantine", select_groups(6), behaviors=BEHAVIORS),
+            Step(327, "byzantine", select_groups(7), behaviors=rotate_behaviors(2)),
+            Step(355, "gateway_crash", [LOAD_HOSTS[1]]),
+            Step(385, "byzantine", select_groups(6), behaviors=["sign-everything"]),
+            Step(387, "byzantine", select_groups(7), behaviors=["sign-everything"]),
+            Step(389, "byzantine", select_groups(8), behaviors=["sign-everything"]),
+            Step(465, "byzantine", select_groups(6), behaviors=["sign-and-discard"]),
+            Step(467, "byzantine", select_groups(7), behaviors=["corrupt-fragments"]),
+            Step(469, "byzantine", select_groups(8), behaviors=["false-denials"]),
+            Step(485, "gateway_crash", [LOAD_HOSTS[2]]),
+        ],
+    ),
+}
+
+
+def join_parts(part_numbers: list[int], warm_up_seconds: int) -> Schedule:
+    """Joins each part once, in ascending order, since Byzantine validators stay Byzantine."""
+    offset = warm_up_seconds
+    large_blob_seconds: list[int] = []
+    steps: list[Step] = []
+    for number in sorted(set(part_numbers)):
+        part = PARTS[number]
+        large_blob_seconds += [offset + seconds for seconds in part.large_blob_seconds]
+        steps += [replace(step, start_seconds=offset + step.start_seconds) for step in part.steps]
+        offset += part.duration_seconds
+    return Schedule(offset, large_blob_seconds, steps)

@@ -1,0 +1,79 @@
+"""One validator's process and its disk, which is a tmpfs."""
+
+import errno
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from ..records import get_time_ms
+from .topology import get_host_command, mount_tmpfs, run_command
+
+CONFIGURATION = """\
+network = "../../net/network.toml"
+key = "../../net/validators/{index}/validator.key"
+data_directory = "disk/data"
+metrics_listen = "127.0.0.1:9100"
+worker_threads = 2
+"""
+
+
+class Validator:
+    def __init__(self, index: int, run_directory: Path, certda: str, testkit: str) -> None:
+        self.index = index
+        self.behavior = ""
+        self.launch_ms = 0
+        self._certda, self._testkit = certda, testkit
+        self._directory = run_directory / "validators" / str(index)
+        self._configuration_file = self._directory / "validator.toml"
+        self._data_directory = self._directory / "disk" / "data"
+        self._filler_file = self._directory / "disk" / "filler"
+        self._backup_directory = self._directory / "backup" / "data"
+
+    def create_disk(self, size_mib: int) -> None:
+        self._directory.mkdir(parents=True)
+        mount_tmpfs(self._data_directory.parent, size_mib)
+        mount_tmpfs(self._backup_directory.parent, size_mib)
+        self._configuration_file.write_text(CONFIGURATION.format(index=self.index))
+        run_command(self._certda, "validator", "--config", self._configuration_file, "--init")
+
+    def start_process(self, *options: str) -> None:
+        program = [self._certda, "validator"]
+        if self.behavior:
+            program = [self._testkit, "validator", f"--behavior={self.behavior}"]
+        command = get_host_command(self.index, *program, "--config", self._configuration_file)
+        self.launch_ms = get_time_ms()
+        with (self._directory / "validator.log").open("a") as log:
+            self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        self._process.send_signal(number)
+
+    def kill_process(self) -> None:
+        """An earlier exit fails the run, since a restart could hide it from the checker."""
+        self._process.kill()
+        if (exit_code := self._process.wait()) != -signal.SIGKILL:
+            raise RuntimeError(f"validator {self.index} exited by itself with {exit_code}")
+
+    def wipe_disk(self) -> None:
+        shutil.rmtree(self._data_directory)
+
+    def create_backup(self) -> None:
+        """The validator is running, so `cp` may report files that vanished."""
+        subprocess.run(["cp", "-a", self._data_directory, self._backup_directory], check=False)
+
+    def restore_backup(self) -> None:
+        self.wipe_disk()
+        run_command("mv", self._backup_directory, self._data_directory)
+
+    def fill_disk(self) -> None:
+        with self._filler_file.open("wb", buffering=0) as filler:
+            try:
+                while True:
+                    filler.write(bytes(2**20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+    def free_disk(self) -> None:
+        self._filler_file.unlink()

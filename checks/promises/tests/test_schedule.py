@@ -1,0 +1,35 @@
+"""The checker excuses delays beyond the fault bound, so only planned outages may exceed it."""
+
+from promise_check.one_machine.schedule import PARTS, Step, join_parts
+from promise_check.one_machine.topology import VALIDATORS
+
+FAULT_BOUND = 33
+# A validator that lost its disk abstains for the vote window and the clock allowances.
+ABSTENTION_SECONDS = 45
+SCHEDULE = join_parts(list(PARTS), warm_up_seconds=5)
+
+
+def is_step_active(step: Step, seconds: int) -> bool:
+    duration_seconds = step.duration_seconds
+    if step.kind == "byzantine":
+        duration_seconds = SCHEDULE.duration_seconds
+    elif step.kind in ("wiped_disk", "restored_backup", "replaced_machine"):
+        duration_seconds += ABSTENTION_SECONDS
+    return step.start_seconds <= seconds < step.start_seconds + duration_seconds
+
+
+def test_only_the_four_outages_exceed_the_fault_bound() -> None:
+    steps = [step for step in SCHEDULE.steps if len(step.hosts) <= FAULT_BOUND]
+    assert len(SCHEDULE.steps) - len(steps) == 4
+    faulty_counts = [
+        len({host for step in steps if is_step_active(step, seconds) for host in step.hosts})
+        for seconds in range(SCHEDULE.duration_seconds)
+    ]
+    assert max(faulty_counts) == FAULT_BOUND
+
+
+def test_a_single_part_starts_after_the_warm_up() -> None:
+    schedule = join_parts([3], warm_up_seconds=120)
+    crash = next(step for step in schedule.steps if step.hosts == VALIDATORS)
+    assert (crash.start_seconds, schedule.large_blob_seconds) == (285, [425])
+    assert (schedule.duration_seconds, SCHEDULE.duration_seconds) == (735, 1830)
