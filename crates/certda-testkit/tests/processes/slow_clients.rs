@@ -4,14 +4,21 @@ use crate::EXECUTABLE;
 use certda::bench::Payload;
 use certda::localnet::{LaunchCommand, Localnet, LocalnetSpec};
 use certda_client::{Client, KeyRole, Reader, Writer, read_key_file};
-use certda_core::{Credential, List, Principal, Request, Response, ValidatorIndex, ValidatorKeys};
-use certda_net::{FrameHeader, encode_frame, open_raw_stream};
+use certda_core::{
+    Credential, List, Principal, Refusal, Request, Response, ValidatorIndex, ValidatorKeys,
+    compute_max_response_bytes, decode,
+};
+use certda_net::{FRAME_HEADER_BYTES, FrameHeader, RawStream, encode_frame, open_raw_stream};
 use certda_testkit::flood::{Flood, FloodKind, run_flood};
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
-use tokio::time::sleep;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+/// Only ends a test that would otherwise hang.
+const IO_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn create_localnet(directory: &Path, validator_count: usize) -> Localnet {
     let command = LaunchCommand {
@@ -89,6 +96,46 @@ async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
         .unwrap();
 }
 
+async fn write_bytes(stream: &mut RawStream, bytes: &[u8]) {
+    let write = async {
+        stream.write_all(bytes).await?;
+        stream.flush().await
+    };
+    timeout(IO_TIMEOUT, write).await.unwrap().unwrap();
+}
+
+async fn read_response(stream: &mut RawStream) -> Response {
+    let read = async {
+        let mut header = [0; FRAME_HEADER_BYTES];
+        stream.read_exact(&mut header).await.unwrap();
+        let header: FrameHeader = decode(&header).unwrap();
+        let mut payload = vec![0; header.payload_bytes as usize];
+        stream.read_exact(&mut payload).await.unwrap();
+        decode(&payload).unwrap()
+    };
+    timeout(IO_TIMEOUT, read).await.unwrap()
+}
+
+/// Sends 16 KiB of a payload each second until `stop`, and returns the bytes that are then missing.
+/// Panics if the validator answers or closes the connection.
+async fn send_slowly(
+    mut stream: RawStream,
+    mut missing_bytes: usize,
+    mut stop: oneshot::Receiver<()>,
+) -> (RawStream, usize) {
+    const CHUNK: [u8; 16 << 10] = [0; _];
+    loop {
+        write_bytes(&mut stream, &CHUNK).await;
+        missing_bytes -= CHUNK.len();
+        tokio::select! {
+            biased;
+            result = stream.read_u8() => panic!("read {result:?} with {missing_bytes} bytes missing"),
+            _ = &mut stop => return (stream, missing_bytes),
+            () = sleep(Duration::from_secs(1)) => {}
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let directory = tempfile::tempdir().unwrap();
@@ -104,10 +151,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
         }
     };
 
-    let mut dishonest_peers = tokio::task::JoinSet::new();
-    // Frames of 64 MiB exceed the limit for peers. Those of 6 MiB are admitted, and hold their buffers.
-    let oversized_frames = (1..=9).map(|peer| (peer, 64 << 20));
-    for (peer, payload_bytes) in oversized_frames.chain((11..=27).map(|peer| (peer, 6 << 20))) {
+    let start_frame = async |peer, payload_bytes: usize| {
         let info = &network.validators()[target.to_usize()];
         let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
         let (mut stream, binding) = stream.await.unwrap();
@@ -115,17 +159,27 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
             read_credential(ValidatorIndex(peer)).authenticate(network.id(), &binding);
         let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
         let header = FrameHeader {
-            payload_bytes,
+            payload_bytes: payload_bytes.try_into().unwrap(),
             request_id: 1,
             is_one_way: false,
         };
         bytes.extend(certda_core::encode(&header));
-        stream.write_all(&bytes).await.unwrap();
-        dishonest_peers.spawn(async move {
-            while stream.write_all(&[0; 16 << 10]).await.is_ok() && stream.flush().await.is_ok() {
-                sleep(Duration::from_secs(1)).await;
-            }
-        });
+        write_bytes(&mut stream, &bytes).await;
+        stream
+    };
+    let max_frame_bytes = compute_max_response_bytes(&network.codec());
+    for peer in 1..=9 {
+        let mut stream = start_frame(peer, 64 << 20).await;
+        let (size, max_size) = (64 << 20, max_frame_bytes as u64);
+        let expected = Response::Refused(Refusal::FrameTooLarge { size, max_size });
+        assert_eq!(read_response(&mut stream).await, expected);
+    }
+    let mut slow_peers = Vec::new();
+    for peer in (1..=27).filter(|peer| *peer != 10) {
+        let stream = start_frame(peer, max_frame_bytes).await;
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let task = tokio::spawn(send_slowly(stream, max_frame_bytes, stop_receiver));
+        slow_peers.push((stop_sender, task));
     }
     sleep(Duration::from_millis(500)).await;
 
@@ -140,7 +194,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let blob = (network.codec())
         .encode_blob(certda_core::AppId::ZERO, payload.generate_bytes())
         .unwrap();
-    let fragments = (0..3)
+    let fragments = (0..5)
         .map(|index| blob.get_fragment(ValidatorIndex(index)))
         .collect();
     let request = Request::StoreFragments {
@@ -148,5 +202,18 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     };
     let result = client.transport.call(target, &request).await;
     assert_eq!(result, Ok(Response::Done));
+
+    // The last frame ends first. If it had waited for the admission of earlier ones, it could not.
+    for (stop_sender, task) in slow_peers.into_iter().rev() {
+        stop_sender.send(()).unwrap();
+        let (mut stream, missing_bytes) = task.await.unwrap();
+        write_bytes(&mut stream, &vec![0; missing_bytes]).await;
+        let response = read_response(&mut stream).await;
+        let is_decoded = matches!(
+            response,
+            Response::Refused(Refusal::MalformedRequest { .. })
+        );
+        assert!(is_decoded, "{response:?}");
+    }
     localnet.kill_validators(&[target]).await.unwrap();
 }
