@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::oneshot;
+use tokio::sync::{MutexGuard, oneshot};
 use tokio::time::{Instant, sleep};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -111,7 +111,7 @@ impl Validator {
         let (validator, (sender, receiver)) = (self.clone(), oneshot::channel());
         self.environment.spawn(async move {
             let queue = &validator.repair.proof_queue;
-            let turn = queue.turn.lock().await;
+            let turn = validator.acquire_proposal_turn(blob_id, header.size).await;
             let result = validator.certify_proof(blob_id, header, proof).await;
             *queue.served.lock() = None;
             queue.entries.lock().remove(&blob_id);
@@ -153,12 +153,10 @@ impl Validator {
     /// Whether the blob has an unexpired certificate that is later than that of any proof. Every
     /// honest validator then learns of the blob, and so votes in the end.
     async fn has_uncovered_certificate(&self, blob_id: BlobId) -> Result<bool, Refusal> {
-        let statuses = self.read_blob_statuses(vec![blob_id]).await?;
+        let status = self.read_blob_status(blob_id).await?;
         let (parameters, now) = (self.network.parameters(), self.environment.now());
-        Ok(statuses.iter().any(|status| {
-            let certified = (status.certified).filter(|since| !parameters.is_expired(*since, now));
-            certified > status.invalid_encoding.map(|key| key.timestamp)
-        }))
+        let certified = (status.certified).filter(|since| !parameters.is_expired(*since, now));
+        Ok(certified > status.invalid_encoding.map(|key| key.timestamp))
     }
 
     /// How long it takes to send a proof about a blob of `size` bytes to all validators.
@@ -167,19 +165,30 @@ impl Validator {
         Duration::from_millis(size.saturating_mul(1000 * validator_count) / bytes_per_second)
     }
 
+    /// Defers once to another validator's proposal about `blob_id`, and lets other proofs go first
+    /// meanwhile. That is decided with the turn held, because the wait for it may be long.
+    async fn acquire_proposal_turn(&self, blob_id: BlobId, size: u64) -> MutexGuard<'_, ()> {
+        let turn = &self.repair.proof_queue.turn;
+        let guard = turn.lock().await;
+        if !self.repair.proof_voting.is_proposed(blob_id) {
+            return guard;
+        }
+        drop(guard);
+        self.wait_for_other_proposer(blob_id, size).await;
+        turn.lock().await
+    }
+
     /// Requesters move on to further repairers within seconds, and each may have another proof. The
     /// wait is bounded, because the validator that proposed first may be faulty.
-    async fn wait_for_other_proposer(&self, blob_id: BlobId, size: u64) -> Result<(), Refusal> {
-        if !self.repair.proof_voting.is_proposed(blob_id) {
-            return Ok(());
-        }
+    async fn wait_for_other_proposer(&self, blob_id: BlobId, size: u64) {
         let expected = self.compute_upload_duration(size, EXPECTED_BYTES_PER_SECOND);
         let factor = 1 + self.environment.generate_seed()[0] % MAX_DEFERRAL_FACTOR;
         let deadline = Instant::now() + (MIN_ROUND_INTERVAL + expected) * u32::from(factor);
-        while Instant::now() < deadline && self.find_obligation(blob_id).await?.1.is_none() {
+        while Instant::now() < deadline
+            && matches!(self.find_obligation(blob_id).await, Ok((_, None)))
+        {
             sleep(MIN_ROUND_INTERVAL).await;
         }
-        Ok(())
     }
 
     /// Returns a new certificate, or else one that a validator already has.
@@ -189,7 +198,6 @@ impl Validator {
         header: BlobHeader,
         proof: Verified<InvalidEncodingProof>,
     ) -> Result<Certificate, Refusal> {
-        self.wait_for_other_proposer(blob_id, header.size).await?;
         if let (_, Some(certificate)) = self.find_obligation(blob_id).await? {
             return Ok(certificate);
         }

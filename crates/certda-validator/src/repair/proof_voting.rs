@@ -10,7 +10,7 @@ use certda_core::{
     ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
 };
 use certda_net::{CallError, JobClass};
-use certda_store::Store;
+use certda_store::{BlobStatus, Store};
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -93,7 +93,13 @@ impl Validator {
             blob_id,
             proof_blob_id,
         };
-        if !voting.is_verified(subject) || !self.has_fragment(proof_blob_id).await? {
+        if !voting.is_verified(subject)
+            || self
+                .read_blob_status(proof_blob_id)
+                .await?
+                .promised
+                .is_none()
+        {
             self.download_proof(proposer, header, subject, timestamp)
                 .await?;
         }
@@ -144,9 +150,9 @@ impl Validator {
         results.iter().any(|result| result.proven.is_some())
     }
 
-    async fn has_fragment(&self, blob_id: BlobId) -> Result<bool, Refusal> {
-        let statuses = self.read_blob_statuses(vec![blob_id]).await?;
-        Ok(statuses.iter().any(|status| status.promised.is_some()))
+    pub(super) async fn read_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus, Refusal> {
+        self.run_on_store(JobClass::Read, move |store| store.get_blob_status(blob_id))
+            .await
     }
 
     /// Stores this validator's fragment of the proof, if the proof supports `subject`.
@@ -262,9 +268,6 @@ impl Validator {
     }
 
     /// Lets later proposals of `subject` get a vote without a download. The caller has checked its proof.
-    ///
-    /// The promise starts at the proposal's `timestamp`, limited to the vote window. The certificate
-    /// would not cover a later one, and the proof's blob would stay in the list of uncertified blobs.
     pub(super) async fn store_proof_fragment(
         &self,
         proposer: ValidatorIndex,
@@ -272,20 +275,31 @@ impl Validator {
         fragment: Fragment,
         timestamp: Timestamp,
     ) -> Result<(), Refusal> {
-        if !self.has_fragment(subject.stored_blob_id()).await? {
+        let status = self.read_blob_status(subject.stored_blob_id()).await?;
+        if status.promised.is_none() {
             // Each validator receives the whole proof, which is `k` times its usual share of a blob.
             let fragment_count = self.network.thresholds().data_fragment_count() as u64;
             let traffic = fragment.header.size.saturating_mul(fragment_count);
             self.admission.charge_repair(subject.app_id(), traffic);
-            let now = self.environment.now();
             let record = Record::Fragment {
                 fragment,
-                timestamp: timestamp.clamp(now - self.network.parameters().vote_window, now),
+                timestamp: self.choose_promise_start(timestamp, status.certified),
             };
             self.log.write(&[record]).await?;
         }
         let proposer = self.repair.proof_voting.get_proposer(proposer)?;
         *proposer.verified.lock() = Some(subject);
         Ok(())
+    }
+
+    /// The timestamp of the first promise on a proof's blob. If it were later than the certificate's,
+    /// the blob would stay in the list of uncertified blobs. No vote rests on this promise.
+    fn choose_promise_start(&self, proposed: Timestamp, certified: Option<Timestamp>) -> Timestamp {
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        // The app is charged again after the promise expires, which the proposer must not hasten.
+        let earliest = (parameters.retention).map_or(Timestamp(0), |retention| now - retention / 2);
+        certified
+            .filter(|certified| !parameters.is_expired(*certified, now))
+            .unwrap_or(proposed.clamp(earliest, now))
     }
 }

@@ -78,6 +78,72 @@ async fn a_download_that_outlasts_the_vote_window_serves_later_proposals() {
     assert_eq!(fixture.host.proof.lock().request_count, 2);
 }
 
+async fn start_with_retention(retention: Option<Duration>) -> Fixture {
+    Fixture::start(Parameters {
+        retention,
+        ..Parameters::default()
+    })
+    .await
+}
+
+/// The certificate dates from a proposal. A later promise would keep the proof's blob uncertified.
+#[tokio::test(start_paused = true)]
+async fn a_late_download_promises_from_the_proposal() {
+    for retention in [None, Some(Duration::from_secs(300))] {
+        let fixture = start_with_retention(retention).await;
+        let fragments = post_invalid_blob(&fixture).await;
+        let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+        fixture.host.proof.lock().delay = Duration::from_secs(50);
+        let (session, timestamp) = (fixture.connect_peer(1).await, fixture.host.now());
+        let proposal = create_proposal(&fixture, &fragments, proof_blob_id);
+        call(&session, proposal).await;
+        assert_eq!(read_promise(&fixture, proof_blob_id), Some(timestamp));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_outlasts_half_of_the_retention_promises_from_the_certificate() {
+    let fixture = start_with_retention(Some(Duration::from_secs(120))).await;
+    let fragments = post_invalid_blob(&fixture).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    fixture.host.proof.lock().delay = Duration::from_secs(50);
+    let session = fixture.connect_peer(1).await;
+    let proposal = create_proposal(&fixture, &fragments, proof_blob_id);
+    let response = send_request(&session, proposal).await;
+    sleep(Duration::from_secs(10)).await;
+    let subject = Subject::InvalidEncoding {
+        app_id: fragments[0].header.app_id,
+        blob_id: (fixture.network.codec()).compute_blob_id(&fragments[0].header),
+        proof_blob_id,
+    };
+    let certificate = fixture.certify(subject, [1, 2, 3]);
+    let timestamp = certificate.timestamp;
+    let submission = Request::from_certificate(certificate);
+    assert_eq!(call(&session, submission).await, Response::Done);
+    response.await.unwrap();
+    assert_eq!(read_promise(&fixture, proof_blob_id), Some(timestamp));
+}
+
+/// Once the promise has expired, the next proposal is downloaded and charged to the app again.
+#[tokio::test(start_paused = true)]
+async fn a_backdated_proposal_leaves_half_of_the_retention() {
+    let retention = Duration::from_secs(10);
+    for age_s in [29, 3600] {
+        let fixture = start_with_retention(Some(retention)).await;
+        let fragments = post_invalid_blob(&fixture).await;
+        let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+        let now = fixture.host.now();
+        let proposal = Request::ProposeInvalidEncoding {
+            header: fragments[0].header,
+            proof_blob_id,
+            timestamp: now - Duration::from_secs(age_s),
+        };
+        call(&fixture.connect_peer(1).await, proposal).await;
+        let promise = read_promise(&fixture, proof_blob_id);
+        assert!(promise >= Some(now - retention / 2), "{promise:?} at {now}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_proposer_cannot_evict_the_proof_of_another() {
     let fixture = Fixture::start(Parameters::default()).await;
@@ -160,6 +226,25 @@ async fn a_proof_without_a_quorum_yields_to_that_of_a_certified_blob() {
     sleep(Duration::from_secs(20)).await;
     let last_header = fixture.host.proposed_headers.lock().pop();
     assert_eq!(last_header, Some(certified[0].header));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deferred_proof_does_not_delay_the_next_one() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let deferred = post_invalid_blob(&fixture).await;
+    let next = post_invalid_blob_as(&fixture, &fixture.connect_app(2).await).await;
+    serve_proof(&fixture, &deferred[..2]);
+    let false_proposal = create_proposal(&fixture, &deferred, BlobId::ZERO);
+    call(&fixture.connect_peer(1).await, false_proposal).await;
+
+    futures::join!(request_repair(&fixture, &deferred), async {
+        sleep(Duration::from_millis(100)).await;
+        request_repair(&fixture, &next).await;
+    });
+    sleep(Duration::from_secs(60)).await;
+    let mut headers = fixture.host.proposed_headers.lock().clone();
+    headers.dedup();
+    assert_eq!(headers, [next[0].header, deferred[0].header]);
 }
 
 #[tokio::test(start_paused = true)]
