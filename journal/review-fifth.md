@@ -17,7 +17,7 @@ Three defects cost liveness. Each was reproduced by a test, which now guards its
 | 3 | Reproduced | Since `f0acda3`, the expiry of an active app's state needed q complete histories. Beside f silent validators and one that had restarted, the read was `Unavailable`, which the promise check counts as a violation | Fixed in `e702027`: any q answers suffice. They include a correct signer of the successor, which has stored the state (S3) |
 | 4 | Certain | The rule for a lost machine attributed only the loss of a validator. A gateway that exhausted its host's memory was excused, with any wrong result in its record, and so was a machine without samples | Fixed in the rule's text, in `be44f96`, before the run |
 | 5 | Certain, bounded by time only | `post_state` takes its blob from the cache before it waits for earlier states. Each waiting call thus holds three times the blob's size until its timeout, outside the cache's 8 MiB | Open. Count those blobs against a limit |
-| 6 | Certain, bounded | A proposer holds its turn while it defers to another's proposal, which a faulty validator can fake. By calculation that delays its queue by up to 7 minutes for each 64 MiB | Open. Defer before taking the turn |
+| 6 | Certain, bounded | A proposer holds its turn while it defers to another's proposal, which a faulty validator can fake. By calculation that delays its queue by up to 7 minutes for each 64 MiB | Fixed: it gives up the turn while it defers |
 
 ## Arguments checked
 
@@ -80,14 +80,14 @@ It found no defect that loses data or returns a wrong result, and changed no cod
 - **The proof's promise (S2, S12).** Each vote still waits for the sync of a renewal at its own timestamp. Only the earlier copy is backdated.
 - **The move** to `arrival.rs` changes only visibility and imports.
 
-These remain open. None was reproduced.
+The review reproduced none of these. Each fix has a test that fails without it.
 
 | | Finding | Remedy |
 |---|---|---|
-| 7 | A voter whose download ends more than a vote window after the certificate's timestamp still promises later than the certificate. With silent validators, enough such voters leave the proof's blob undecided, and full comparisons take 60 s | Remove the lower limit of the timestamp where the retention allows it |
+| 7 | A voter whose download ends more than a vote window after the certificate's timestamp still promises later than the certificate. With silent validators, enough such voters leave the proof's blob undecided, and full comparisons take 60 s | Fixed: the promise dates from the certificate if that has arrived, and otherwise from the proposal, whatever the vote window |
 | 8 | `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is not current. Beside a silent validator they wait out the straggler timeout | Call `repeat_request`. `Absence` must first keep one answer for each validator, since it counts `states.len()` toward a quorum |
-| 9 | A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second | Update the summaries before setting the flag |
-| 10 | If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have the app charged for the proof again, within the proposer's rate | Limit the backdating to a part of the retention |
+| 9 | A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second | Fixed: the summaries are updated before the flag is set, and whenever a peer reads their root |
+| 10 | If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have the app charged for the proof again, within the proposer's rate | Fixed: the backdating is limited to half of the retention |
 | 11 | No test asserts directly that a real validator reports an incomplete history while it lacks certificates | Added: `the_history_is_incomplete_until_enough_peers_are_compared` |
 
 | Changed test or check in `37b5de6..4a024ae` | Change | Verdict |
@@ -98,5 +98,6 @@ These remain open. None was reproduced.
 
 ## The test of unfinished frames
 
-`a_large_frame_is_read_beside_peers_that_never_finish_theirs` has its nine peers with frames of 64 MiB again, and 17 more with frames of 6 MiB, which are
-admitted. The honest peer's request stays three fragments, because no request carries a 16 MiB proof any more.
+`a_large_frame_is_read_beside_peers_that_never_finish_theirs` asserts that nine frames of 64 MiB get `FrameTooLarge`. Then 26 peers each hold a frame
+of the largest admitted size, about 9 MiB, while the honest peer sends five fragments, 8 MiB. Those frames get no response until the test
+completes them, the last one first, which shows that all were admitted at once. No request carries a 16 MiB proof any more.

@@ -135,9 +135,19 @@ impl Validator {
         Ok(self.list_apps(after))
     }
 
-    pub(crate) async fn read_summaries(&self, parent: Bucket) -> Result<Response, Refusal> {
-        let summaries =
-            self.run_on_store(JobClass::Read, move |store| store.read_summaries(parent));
+    /// A peer's comparison starts at the root, and must find every committed certificate: that is
+    /// what took a blob off the uncertified list. Clients cannot cause the update, which locks the index.
+    pub(crate) async fn read_summaries(
+        &self,
+        parent: Bucket,
+        is_peer: bool,
+    ) -> Result<Response, Refusal> {
+        let summaries = self.run_on_store(JobClass::Read, move |store| {
+            if is_peer && parent == Bucket::ROOT {
+                store.update_summaries()?;
+            }
+            store.read_summaries(parent)
+        });
         Ok(Response::Summaries(List(summaries.await?)))
     }
 
@@ -168,11 +178,7 @@ impl Validator {
 
     pub(crate) async fn list_uncertified(&self, after_position: u64) -> Result<Response, Refusal> {
         let blobs = self.run_on_store(JobClass::Read, move |store| {
-            let blobs = store.list_uncertified(after_position, MAX_LIST_LENGTH)?;
-            // A blob leaves this list as soon as its certificate is committed, so the summaries
-            // that the peer reads next must include that certificate.
-            store.update_summaries()?;
-            Ok(blobs)
+            store.list_uncertified(after_position, MAX_LIST_LENGTH)
         });
         Ok(Response::Uncertified {
             boot_id: self.boot_id,

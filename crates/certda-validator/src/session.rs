@@ -284,7 +284,10 @@ impl ValidatorSession {
             } => validator.read_states(app_id, from, count).await,
             Request::ListApps { after } => Ok(validator.list_apps(after)),
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
-            Request::GetSummaries { parent } => validator.read_summaries(parent).await,
+            Request::GetSummaries { parent } => {
+                let is_peer = self.state.lock().peer.is_some();
+                validator.read_summaries(parent, is_peer).await
+            }
             Request::ListCertificateKeys { after, until } => {
                 validator.list_certificate_keys(after, until).await
             }

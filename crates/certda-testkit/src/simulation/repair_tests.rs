@@ -11,8 +11,8 @@ use crate::history::History;
 use crate::validators::ValidatorBehavior;
 use certda_client::{MemoryLog, Writer};
 use certda_core::{
-    BlobId, FragmentAnswer, List, Parameters, Request, Response, Thresholds, ValidatorIndex,
-    ValidatorState, ValidatorStatus,
+    AppId, BlobId, Bucket, CertificateKey, FragmentAnswer, List, Parameters, Request, Response,
+    SubjectHash, Thresholds, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus,
 };
 use futures::future::join_all;
 use std::collections::BTreeSet;
@@ -95,6 +95,32 @@ async fn post_invalid_blob(world: &Arc<World>, app_name: &str, blob_size: usize)
 
 fn get_status(world: &World) -> Option<ValidatorStatus> {
     world.cluster.lock().get_node(TARGET).get_status()
+}
+
+/// `None` while `TARGET` is stopped.
+async fn query_target(world: &World, request: Request) -> Option<Response> {
+    let running = world.cluster.lock().get_node(TARGET).running.clone()?;
+    query_validator(&running, request).await
+}
+
+async fn is_history_complete(world: &World) -> bool {
+    let request = Request::GetStates {
+        app_id: AppId::ZERO,
+        from: 0,
+        count: 0,
+    };
+    match query_target(world, request).await {
+        Some(Response::States(states)) => states.is_history_complete,
+        response => panic!("expected states, found {response:?}"),
+    }
+}
+
+async fn read_fragment_answer(world: &World, blob_id: BlobId) -> FragmentAnswer {
+    let blob_ids = List(vec![blob_id]);
+    match query_target(world, Request::GetFragments { blob_ids }).await {
+        Some(Response::Fragments(List(mut answers))) if answers.len() == 1 => answers.remove(0),
+        response => panic!("expected one fragment answer, found {response:?}"),
+    }
 }
 
 /// The time from the wipe of `TARGET` until it is ready.
@@ -190,57 +216,78 @@ async fn a_large_proof_is_certified_while_f_validators_are_silent() {
     world.block_links(&[3, 6, 9, 12], &hosts, Duration::from_secs(3600));
     sleep(Duration::from_secs(15)).await;
 
-    let request = Request::GetFragments {
-        blob_ids: List(vec![blob_id]),
+    let answer = read_fragment_answer(&world, blob_id).await;
+    let FragmentAnswer::InvalidEncoding(certificate) = answer else {
+        panic!("expected the certificate of a proof, found {answer:?}");
     };
-    let running = world.cluster.lock().get_node(TARGET).running.clone();
-    let response = query_validator(&running.unwrap(), request).await;
-    let Some(Response::Fragments(List(answers))) = response else {
-        panic!("expected fragments, found {response:?}");
-    };
-    let [FragmentAnswer::InvalidEncoding(certificate)] = &answers[..] else {
-        panic!("expected the certificate of a proof, found {answers:?}");
-    };
-    certificate.clone().verify(&world.network).unwrap();
+    certificate.verify(&world.network).unwrap();
     assert_eq!(get_status(&world).unwrap().repair_backlog, 0);
     world.cluster.lock().stop_all();
     assert_eq!(world.take_results().0, None);
 }
 
 /// A power loss leaves such blobs behind: silent validators could be the rest of their holders.
-#[tokio::test(start_paused = true)]
-async fn an_undecided_blob_delays_denials_but_not_the_history() {
-    let world = start_network(Some(ValidatorBehavior::Silent)).await;
-    post_blobs(&world, 1, None).await;
-    let process = Process::start(&world, world.add_host());
+async fn post_undecided_blob(world: &Arc<World>) -> BlobId {
+    let process = Process::start(world, world.add_host());
     let (key, grant) = world.admit_app("interrupted");
     let (app_id, blob) = (key.app_id(), bytes::Bytes::from_static(b"undecided"));
     let client = world.create_client(&process, Some([1, 2, 4].map(ValidatorIndex).into()));
     let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
     writer.post_blob(blob.clone()).await.unwrap_err();
-    let blob = world.network.codec().encode_blob(app_id, blob).unwrap();
+    let blob = world.network.codec().encode_blob(app_id, blob);
+    blob.unwrap().blob_id()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undecided_blob_delays_denials_but_not_the_history() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_blobs(&world, 1, None).await;
+    let blob_id = post_undecided_blob(&world).await;
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
     sleep(Duration::from_secs(15)).await;
 
-    let running = world.cluster.lock().get_node(TARGET).running.clone();
-    let running = running.unwrap();
-    let (from, count) = (0, 0);
-    let states = query_validator(
-        &running,
-        Request::GetStates {
-            app_id,
-            from,
-            count,
-        },
-    )
-    .await;
-    assert!(matches!(states, Some(Response::States(states)) if states.is_history_complete));
-    let blob_ids = List(vec![blob.blob_id()]);
-    assert_eq!(
-        query_validator(&running, Request::GetFragments { blob_ids }).await,
-        Some(Response::Fragments(List(vec![FragmentAnswer::CatchingUp])))
-    );
+    assert!(is_history_complete(&world).await);
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
     assert_ne!(get_status(&world).unwrap().state, ValidatorState::Ready);
+    world.cluster.lock().stop_all();
+}
+
+/// A sampled audit draws from the summaries as soon as the history is complete.
+#[tokio::test(start_paused = true)]
+async fn the_summaries_of_a_complete_history_count_all_certificates() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_undecided_blob(&world).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    let count_keys = async || {
+        let after = CertificateKey {
+            timestamp: Timestamp(0),
+            subject_hash: SubjectHash::ZERO,
+        };
+        let until = Bucket::ROOT.time_range().end;
+        match query_target(&world, Request::ListCertificateKeys { after, until }).await {
+            Some(Response::CertificateKeys(List(keys))) => keys.len() as u64,
+            response => panic!("expected keys, found {response:?}"),
+        }
+    };
+    let check_summaries = async {
+        sleep(Duration::from_millis(100)).await;
+        while !is_history_complete(&world).await {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let parent = Bucket::ROOT;
+        let response = query_target(&world, Request::GetSummaries { parent }).await;
+        let Some(Response::Summaries(List(summaries))) = response else {
+            panic!("expected summaries, found {response:?}");
+        };
+        let counts = summaries.iter().map(|summary| summary.certificate_count);
+        let key_count = count_keys().await;
+        assert!(key_count > 0);
+        assert_eq!(counts.sum::<u64>(), key_count);
+    };
+    // Every turn of the comparison imports some of these certificates.
+    let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
+    futures::join!(post_blobs(&world, 400, Some(reachable)), check_summaries);
     world.cluster.lock().stop_all();
 }
 
@@ -309,18 +356,7 @@ async fn the_history_is_incomplete_until_enough_peers_are_compared() {
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
     for (delay_s, expected) in [(15, false), (20, true)] {
         sleep(Duration::from_secs(delay_s)).await;
-        let running = world.cluster.lock().get_node(TARGET).running.clone();
-        let (app_id, from, count) = (certda_core::AppId::ZERO, 0, 0);
-        let request = Request::GetStates {
-            app_id,
-            from,
-            count,
-        };
-        let Some(Response::States(states)) = query_validator(&running.unwrap(), request).await
-        else {
-            panic!("the response to GetStates is not States");
-        };
-        assert_eq!(states.is_history_complete, expected);
+        assert_eq!(is_history_complete(&world).await, expected);
     }
     world.cluster.lock().stop_all();
 }

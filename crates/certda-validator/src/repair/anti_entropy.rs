@@ -7,7 +7,7 @@
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::ValidatorIndex;
+use certda_core::{Refusal, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -136,12 +136,11 @@ impl Validator {
                     } else {
                         waiting.push_back((peer, Instant::now() + RETRY_DELAY));
                     }
-                    // Readers see only committed certificates.
                     if is_final
                         && result.has_all_certificates
                         && history_peers.insert(peer)
                         && history_peers.len() == required_count
-                        && self.log.write(&[]).await.is_ok()
+                        && self.publish_certificates().await.is_ok()
                     {
                         *self.repair.history_comparison.lock() = Some(comparison);
                     }
@@ -149,6 +148,13 @@ impl Validator {
                 () = sleep_until(next_extra_at) => {}
             }
         }
+    }
+
+    /// Readers see only committed certificates, and a sampled audit only those in the summaries.
+    async fn publish_certificates(&self) -> Result<(), Refusal> {
+        self.log.write(&[]).await?;
+        self.run_on_store(JobClass::Read, Store::update_summaries)
+            .await
     }
 
     /// Returns when a full comparison is due.

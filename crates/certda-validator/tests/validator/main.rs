@@ -6,6 +6,7 @@ mod batches;
 mod catch_up;
 mod commit_pacing;
 mod fixture;
+mod inventory;
 mod proofs;
 mod repetition;
 mod slow_disk;
