@@ -22,8 +22,8 @@ pub struct GlobalOptions {
     /// The app's directory: its key, grant and write-ahead log
     #[arg(long, global = true, env = "CERTDA_APP_DIR", value_name = "DIR")]
     pub app_dir: Option<PathBuf>,
-    /// The time limit of each network operation [default: 30s; 5s for status and audit
-    /// availability; 2min for localnet]
+    /// The time limit of each network operation [default: 30s; 5s for one validator's response in
+    /// status and audit availability; 2min for localnet]
     #[arg(long, global = true, value_name = "DURATION", value_parser = parse_positive_duration)]
     pub timeout: Option<Duration>,
     /// The format of logs on standard error; CERTDA_LOG sets their level

@@ -31,8 +31,8 @@ pub struct AvailabilityOptions {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AvailabilityReport {
-    /// Whether a quorum had compared its inventory. Otherwise the blobs that the most validators
-    /// have lost may be missing from this report.
+    /// Whether a quorum had compared its inventory within the client's timeout. Otherwise the blobs
+    /// that the most validators have lost may be missing from this report.
     pub is_listing_complete: bool,
     /// The blobs that were checked, apart from those below.
     pub blob_count: u64,
@@ -97,8 +97,7 @@ impl Auditor {
         report_progress: impl FnMut(&AvailabilityReport),
     ) -> Result<AvailabilityReport, ReadError> {
         let thresholds = self.reader.client().network.thresholds();
-        let inventories =
-            wait_for_complete_inventories(&self.reader, options.response_timeout).await;
+        let inventories = wait_for_complete_inventories(&self.reader).await;
         let mut holder_check = HolderCheck {
             auditor: self,
             response_timeout: options.response_timeout,

@@ -209,13 +209,10 @@ async fn collect_certificates(
     }
 }
 
-/// Waits until a quorum claims a complete inventory, which takes a moment after a start.
-pub(super) async fn wait_for_complete_inventories(
-    reader: &Reader,
-    timeout: Duration,
-) -> Result<(), ReadError> {
+/// Waits until a quorum claims a complete inventory, which takes seconds after a start.
+pub(super) async fn wait_for_complete_inventories(reader: &Reader) -> Result<(), ReadError> {
     let quorum = reader.client().network.thresholds().quorum();
-    retry_read(timeout, |attempt| async move {
+    retry_read(reader.client().timeout, |attempt| async move {
         let request = Request::GetStates {
             app_id: AppId::ZERO,
             from: 0,

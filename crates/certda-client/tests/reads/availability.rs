@@ -2,7 +2,7 @@
 
 use crate::scripted_network::{RETENTION, ScriptedNetwork};
 use crate::scripted_validator::{Behavior, FAULTS};
-use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport};
+use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport, Reader};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,7 +86,8 @@ async fn census_pages_through_all_unexpired_blobs_and_samples_distinct_ones() {
     assert_eq!(check_availability(&network, Some(50)).await.blob_count, 50);
 }
 
-/// The silent validator keeps the attempt that began after 3 s open until the timeout.
+/// The recovery outlasts the response timeout, and the silent validator keeps the attempt that began
+/// after 3 s open until the client's timeout.
 #[tokio::test(start_paused = true)]
 async fn census_is_complete_after_a_late_recovery_despite_a_silent_validator() {
     let network = ScriptedNetwork::new(7);
@@ -95,9 +96,10 @@ async fn census_is_complete_after_a_late_recovery_despite_a_silent_validator() {
     network.set_behavior(6..7, Behavior::Silent);
     let options = AvailabilityOptions {
         sample_count: None,
-        response_timeout: Duration::from_secs(6),
+        response_timeout: Duration::from_secs(1),
     };
-    let auditor = Auditor::new(network.create_reader(), 1);
+    let client = network.create_reader().client().clone();
+    let auditor = Auditor::new(Reader::new(client.with_timeout(Duration::from_secs(6))), 1);
     let (report, ()) = tokio::join!(auditor.check_availability(options, |_| {}), async {
         sleep(Duration::from_secs(5)).await;
         network.set_behavior(0..3, Behavior::Honest);
