@@ -225,3 +225,27 @@ The code, the machines and the three large blobs all differ between the two, so 
 No machine was lost, so the earlier losses stay unexplained. No validator's machine ever had less than 6,979 of its 8,010 MiB available, or more
 than 57 MiB in TCP buffers. The largest process was a Byzantine `silent` validator, at 634 MiB. The platform's own readings were at most 15%. The same
 schedule thus comes nowhere near exhausting a machine's memory, which makes reclaimed machines the likelier cause.
+
+## Preparing the fifth run, a reduced one
+
+This section was committed before the run. A full check costs about 160 core-hours, and 21 were left. So 100 validator
+processes share 10 machines: one of 3 cores for each of the schedule's nine groups of 11, and one of 1 core for validator 99.
+The checker, its limits, the duration, the retention, the 260 dishonest apps and the order of the faults are those of the fourth run.
+
+| Adaptation | Why |
+|---|---|
+| 8 apps on 2 load hosts, with blocks of 128 KiB: 2.7% of the nominal blocks and 0.7% of the bytes | See the rehearsal below |
+| Three invalid encodings of 5 MiB instead of 16 MiB, at 520, 1,130 and 1,600 s | A machine downloads each 11 times. 5 MiB is still above the 4 MiB from which proofs share a voter's memory limit |
+| The 50/50 partition is 45/55, with one load host on each side | A machine cannot be split. Neither side has a quorum |
+| Replacing the machines of validators 44 and 0 replaces 11 validators each | With the 11 Byzantine ones that makes at most 33. Moving both to validator 99 would have made 34 during the next overlap |
+| A slow disk has 220 operations and 2 MiB a second, for 11 validators | 20 operations each, as before. In the rehearsal those validators signed 1% of the certificates |
+| A wrong clock is -60 s, +60 s and +1 day in turn, about 13 s each | One clock serves all 11. Before, a third of them had each offset |
+| A gateway crash kills one of the two gateways | There were 20, and five were killed at a time |
+| The rule for a lost machine applies to all of its validators | |
+| The load starts only after the platform lists no broken link | The fourth run's lesson |
+
+The rehearsal ran the code of `775d9aa` for 155 s on 2-core machines, with 20 apps and four pairs of gateways. Without faults the machines were
+28% busy, and writes took 18 ms. After a power loss on all validators, writes resumed in 4.0 to 4.5 s and then took 0.7 to 1.2 s each. With 22 disk losses,
+11 Byzantine validators and a large invalid blob on top, most machines stayed above 80% for 110 s, and the apps fell 45 s behind. That left no headroom, so
+the run has 3 cores a machine and 8 apps. This choice makes the run easier, and it was made after seeing that overload.
+The auditor's record of the rehearsal exceeded the platform's download limit and was lost, so the rehearsal has no verdict.

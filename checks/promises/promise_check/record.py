@@ -40,6 +40,7 @@ class Recorder:
     duration_seconds: int
     settle_seconds: int
     large_blob_seconds: list[int]
+    large_blob_size: str
 
     def __post_init__(self) -> None:
         network_file = self.network_directory / "network.toml"
@@ -132,7 +133,7 @@ class Recorder:
         ]
         first_index = self.app_count + self.dishonest_app_count
         for index, seconds in enumerate(self.large_blob_seconds, first_index):
-            schedule.append((seconds * 1000, index, LARGE_BLOB_BEHAVIOR, LARGE_BLOB_SIZE))
+            schedule.append((seconds * 1000, index, LARGE_BLOB_BEHAVIOR, self.large_blob_size))
         return sorted(schedule)
 
     def _sample_availability(self, auditor: Observer) -> None:
@@ -162,8 +163,9 @@ def main() -> None:
         type=int,
         nargs="*",
         default=[],
-        help=f"offsets from the start at which one more app posts an invalid {LARGE_BLOB_SIZE}",
+        help="offsets from the start at which one more app posts a large invalid encoding",
     )
+    parser.add_argument("--large-blob-size", default=LARGE_BLOB_SIZE)
     parser.add_argument("--host-count", type=int, default=1, help="load hosts")
     parser.add_argument("--block-size", type=int, default=512 * 1024)
     parser.add_argument("--port", type=int, default=3100, help="the first of two loopback ports")
