@@ -138,7 +138,7 @@ impl Replay<'_> {
             }
         }
         if let Some((Cause::Damage, segment_id)) = self.gap {
-            self.index.damage_count += 1;
+            self.index.count_damage();
             self.report_lock_loss(segment_id, "ends in damaged records");
         }
         self.index.progress.cursor.counts = self.counts;
@@ -286,7 +286,7 @@ impl Replay<'_> {
             segment_id = loss.segment_id,
             "damaged records in the log's tail"
         );
-        self.index.damage_count += 1;
+        self.index.count_damage();
         if loss.may_hold_state {
             self.report_lock_loss(loss.segment_id, "has lost a lock or head record");
         }

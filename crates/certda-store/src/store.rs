@@ -119,12 +119,20 @@ impl Store {
     }
 
     /// First flushes, so that the recovered locks are durable and the signs of loss are behind the
-    /// checkpoint.
+    /// checkpoint. Fragments that were lost with the locks may still be missing.
     pub fn clear_lock_loss(&self) -> Result<(), StoreError> {
+        self.lock_index(|index| index.progress.is_restored = false);
         self.flush()?;
         let mut mark = self.mark.lock();
         (mark.lock_loss, mark.is_saved) = (None, false);
         Ok(mark.save(&*self.disk)?)
+    }
+
+    /// Records whether every loss so far has been repaired. `is_restored` runs with the index locked,
+    /// so that no loss falls between its result and the record, and must not read the index.
+    pub fn mark_restored(&self, is_restored: impl FnOnce() -> bool) -> Result<(), StoreError> {
+        self.lock_index(|index| index.progress.is_restored = is_restored());
+        self.flush()
     }
 
     /// Buffers all of `records` or none. Never blocks on the disk.
@@ -207,6 +215,7 @@ impl Store {
             self.log.clear_recent_fragments();
         }
         statistics.damage_count = index.damage_count;
+        statistics.is_restored = index.progress.is_restored;
         statistics.missing_count = index.progress.missing_count;
         statistics.segment_count = index.segments.len() as u64;
         *horizon = index.progress.horizon;

@@ -56,6 +56,8 @@ pub struct StoreStatistics {
     pub missing_count: u64,
     /// Damaged records and segments found since `open`. A rise means the inventory has gaps.
     pub damage_count: u64,
+    /// Whether no damage was found and no lock loss was cleared since `mark_restored`, across restarts.
+    pub is_restored: bool,
     /// Since `open`.
     pub committed_bytes: u64,
     pub scrubbed_bytes: u64,

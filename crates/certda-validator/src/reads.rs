@@ -43,7 +43,7 @@ impl Validator {
     ) -> Result<FragmentAnswer, StoreError> {
         // Sampled before the lookups, because repair moves a blob from this list to the store.
         let could_deny =
-            self.is_inventory_compared() && !self.repair.uncertified.is_expected(blob_id);
+            self.is_inventory_scanned() && !self.repair.uncertified.may_need_blob(blob_id);
         if let Some((fragment, _)) = store.read_fragment(blob_id)? {
             return Ok(FragmentAnswer::Found(fragment));
         }
@@ -58,7 +58,7 @@ impl Validator {
         }
         // Checked again, because the lookups may have found damage.
         let can_deny = could_deny
-            && self.is_inventory_compared()
+            && self.is_inventory_scanned()
             && status.missing.or(status.promised).is_none();
         Ok(if can_deny {
             FragmentAnswer::NotFound

@@ -123,7 +123,9 @@ impl Index {
             has_found_loss |= self.sweep_entry(key, &value)?;
         }
         // The inventory has just changed, possibly long after the damage was counted.
-        self.damage_count += u64::from(has_found_loss && is_after_damage);
+        if has_found_loss && is_after_damage {
+            self.count_damage();
+        }
         self.progress.sweep_key = next_key.unwrap_or_default();
         self.progress.damage_pass_count -= u8::from(is_finished && is_after_damage);
         Ok(is_finished)

@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     /// Sweep passes that must end before no entry points into damage.
     pub damage_pass_count: u8,
     pub scrub_position: (SegmentId, u32),
+    /// See `StoreStatistics::is_restored`. It is here so that one checkpoint records both a loss and this.
+    pub is_restored: bool,
 }
 
 pub(crate) struct Index {
@@ -183,12 +185,17 @@ impl Index {
         segment.is_some_and(|segment| segment.is_intact(location))
     }
 
+    pub fn count_damage(&mut self) {
+        self.damage_count += 1;
+        self.progress.is_restored = false;
+    }
+
     /// Records damage. With `needs_sweep`, the caller does not know which entries point into it.
     pub fn add_damage(&mut self, segment_id: SegmentId, range: Range<u32>, needs_sweep: bool) {
         let update = |segment: &mut SegmentInfo| segment.add_damage(range.clone());
         if let Some(is_widened) = self.update_segment(segment_id, update) {
             tracing::warn!(segment_id, ?range, "damaged bytes in the log");
-            self.damage_count += 1;
+            self.count_damage();
             if needs_sweep || is_widened {
                 self.progress.damage_pass_count = 1 + u8::from(!self.progress.sweep_key.is_empty());
             }

@@ -257,3 +257,38 @@ fn arbitrary_index_values_never_cause_a_panic() {
             .maintain_storage(START + Duration::from_secs(99), Duration::from_secs(99));
     }
 }
+
+#[test]
+fn a_restored_store_stays_so_across_restarts_until_its_next_loss() {
+    let is_restored = |store: &Store| store.get_statistics().is_restored;
+    for loss in ["read", "scrub", "replay", "locks"] {
+        for fixture in Fixture::on_each_medium(None) {
+            let chain = create_chain(&fixture.network, 1, 3, 3000);
+            let store = fixture.open_intact();
+            assert!(!is_restored(&store));
+            store.mark_restored(|| true).unwrap();
+            drop(store);
+            let store = fixture.open_intact();
+            commit_blocks(&store, &chain[..2]);
+            commit_blocks(&store, &chain[2..]);
+            assert!(is_restored(&store));
+            if loss != "locks" {
+                fixture.flip_bit(&chain[1].to_fragment_record(), 700);
+            }
+            match loss {
+                "read" => assert_eq!(read_fragment(&store, &chain[1]), None),
+                "scrub" => scrub_in_steps(&store),
+                "locks" => store.clear_lock_loss().unwrap(),
+                _ => {}
+            }
+            if loss != "replay" {
+                assert!(!is_restored(&store), "{loss}");
+                store.flush().unwrap();
+            }
+            drop(store);
+            for _ in 0..2 {
+                assert!(!is_restored(&fixture.open_intact()), "{loss}");
+            }
+        }
+    }
+}

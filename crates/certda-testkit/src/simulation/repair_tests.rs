@@ -18,7 +18,7 @@ use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const VALIDATOR_COUNT: u16 = 13;
 /// With the validator under test, these are the `f` faulty ones.
@@ -97,6 +97,23 @@ fn get_status(world: &World) -> Option<ValidatorStatus> {
     world.cluster.lock().get_node(TARGET).get_status()
 }
 
+fn is_ready(world: &World) -> bool {
+    get_status(world).is_some_and(|status| status.state == ValidatorState::Ready)
+}
+
+async fn wait_until_ready(world: &World) {
+    let timeout = Duration::from_secs(200);
+    assert!(world.wait_until(timeout, || is_ready(world)).await);
+}
+
+fn wipe_target(world: &World) {
+    let mut cluster = world.cluster.lock();
+    cluster.reserve_loss(TARGET, Loss::Detected, 1);
+    let node = cluster.get_node(TARGET);
+    node.stop_for(Duration::ZERO);
+    node.disk.wipe();
+}
+
 /// `None` while `TARGET` is stopped.
 async fn query_target(world: &World, request: Request) -> Option<Response> {
     let running = world.cluster.lock().get_node(TARGET).running.clone()?;
@@ -133,17 +150,9 @@ async fn measure_recovery(behavior: Option<ValidatorBehavior>, is_partitioned: b
         let peers = FAULTY_PEERS.map(usize::from);
         world.block_links(&peers, &hosts, Duration::from_secs(3600));
     }
-    {
-        let mut cluster = world.cluster.lock();
-        cluster.reserve_loss(TARGET, Loss::Detected, 1);
-        let node = cluster.get_node(TARGET);
-        node.stop_for(Duration::ZERO);
-        node.disk.wipe();
-    }
+    wipe_target(&world);
     let wiped_at = Instant::now();
-    let is_ready =
-        || get_status(&world).is_some_and(|status| status.state == ValidatorState::Ready);
-    assert!(world.wait_until(Duration::from_secs(200), is_ready).await);
+    wait_until_ready(&world).await;
     assert!(get_status(&world).unwrap().repaired_fragment_count >= BLOB_COUNT);
     world.cluster.lock().stop_all();
     assert_eq!(world.take_results().0, None);
@@ -228,28 +237,127 @@ async fn a_large_proof_is_certified_while_f_validators_are_silent() {
 
 /// A power loss leaves such blobs behind: silent validators could be the rest of their holders.
 async fn post_undecided_blob(world: &Arc<World>) -> BlobId {
+    post_uncertified_blob(world, &[1, 2, 4]).await
+}
+
+/// Returns after 100 ms, before the other validators repair the blob.
+async fn post_uncertified_blob(world: &Arc<World>, holders: &[u16]) -> BlobId {
     let process = Process::start(world, world.add_host());
     let (key, grant) = world.admit_app("interrupted");
     let (app_id, blob) = (key.app_id(), bytes::Bytes::from_static(b"undecided"));
-    let client = world.create_client(&process, Some([1, 2, 4].map(ValidatorIndex).into()));
+    let reachable = holders.iter().copied().map(ValidatorIndex).collect();
+    let client = world.create_client(&process, Some(reachable));
     let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
-    writer.post_blob(blob.clone()).await.unwrap_err();
+    let post = timeout(Duration::from_millis(100), writer.post_blob(blob.clone()));
+    assert!(!matches!(post.await, Ok(Ok(_))));
     let blob = world.network.codec().encode_blob(app_id, blob);
     blob.unwrap().blob_id()
 }
 
+/// Asserts what `TARGET` answers 15 s from now, during its wait for the holders of `undecided_id`.
+async fn check_wait_for_holders(world: &World, undecided_id: BlobId, expects_ready: bool) {
+    sleep(Duration::from_secs(15)).await;
+    assert!(is_history_complete(world).await);
+    let answer = read_fragment_answer(world, undecided_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+    assert_eq!(is_ready(world), expects_ready);
+    let answer = read_fragment_answer(world, BlobId::ZERO).await;
+    assert_eq!(answer, FragmentAnswer::NotFound);
+}
+
 #[tokio::test(start_paused = true)]
-async fn an_undecided_blob_delays_denials_but_not_the_history() {
+async fn with_an_intact_disk_an_undecided_blob_delays_only_its_own_denial() {
     let world = start_network(Some(ValidatorBehavior::Silent)).await;
     post_blobs(&world, 1, None).await;
     let blob_id = post_undecided_blob(&world).await;
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    for _ in 0..4 {
+        check_wait_for_holders(&world, blob_id, true).await;
+    }
     sleep(Duration::from_secs(15)).await;
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::NotFound);
+    world.cluster.lock().stop_all();
+}
 
-    assert!(is_history_complete(&world).await);
+/// It may have signed a hidden certificate of that blob, so it still counts among the `f`.
+#[tokio::test(start_paused = true)]
+async fn after_a_wipe_an_undecided_blob_delays_ready_across_restarts() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_blobs(&world, 1, None).await;
+    let blob_id = post_undecided_blob(&world).await;
+    wipe_target(&world);
+    check_wait_for_holders(&world, blob_id, false).await;
+    // Its full pass is complete, so the next start finds no lock loss.
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    for _ in 0..4 {
+        check_wait_for_holders(&world, blob_id, false).await;
+    }
+    wait_until_ready(&world).await;
+    sleep(Duration::from_secs(1)).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    check_wait_for_holders(&world, blob_id, true).await;
+    world.cluster.lock().stop_all();
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_an_undecided_blob_delays_ready() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    let blob_id = post_undecided_blob(&world).await;
+    {
+        let mut cluster = world.cluster.lock();
+        cluster.reserve_loss(TARGET, Loss::Detected, 1);
+        let node = cluster.get_node(TARGET);
+        node.stop_for(Duration::ZERO);
+        node.recover = true;
+    }
+    check_wait_for_holders(&world, blob_id, false).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    check_wait_for_holders(&world, blob_id, false).await;
+    world.cluster.lock().stop_all();
+}
+
+/// Turns that are repeated during the wait download the certificates that the apps are submitting anyway.
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_holders_adds_little_traffic() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    let blob_id = post_undecided_blob(&world).await;
+    let measure_peer_bytes = async || {
+        let initial_bytes = get_status(&world).unwrap().peer_bytes_received;
+        futures::join!(
+            post_blobs(&world, BLOB_COUNT, None),
+            sleep(Duration::from_secs(30))
+        );
+        get_status(&world).unwrap().peer_bytes_received - initial_bytes
+    };
+    let usual_bytes = measure_peer_bytes().await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    sleep(Duration::from_secs(15)).await;
+    let waiting_bytes = measure_peer_bytes().await;
     let answer = read_fragment_answer(&world, blob_id).await;
     assert_eq!(answer, FragmentAnswer::CatchingUp);
-    assert_ne!(get_status(&world).unwrap().state, ValidatorState::Ready);
+    assert!(
+        waiting_bytes < 2 * usual_bytes,
+        "received {waiting_bytes} bytes during the wait, and {usual_bytes} before it"
+    );
+    world.cluster.lock().stop_all();
+}
+
+/// Holders that return during the wait end it, and the blob is restored before `ready`.
+#[tokio::test(start_paused = true)]
+async fn an_undecided_blob_is_restored_when_its_holders_return() {
+    let world = start_network(None).await;
+    let blob_id = post_uncertified_blob(&world, &[1, 2, 3, 4, 5]).await;
+    let hosts: Vec<_> = (0..world.count_hosts()).collect();
+    world.block_links(&[4, 5], &hosts, Duration::from_secs(40));
+    wipe_target(&world);
+    for _ in 0..2 {
+        check_wait_for_holders(&world, blob_id, false).await;
+    }
+    let timeout = Duration::from_secs(20);
+    assert!(world.wait_until(timeout, || is_ready(&world)).await);
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
     world.cluster.lock().stop_all();
 }
 
@@ -303,14 +411,16 @@ async fn certified_proofs_do_not_delay_a_restart_beside_silent_validators() {
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
     sleep(Duration::from_secs(1)).await;
     let started_at = Instant::now();
-    let is_ready =
-        || get_status(&world).is_some_and(|status| status.state == ValidatorState::Ready);
-    assert!(world.wait_until(Duration::from_secs(200), is_ready).await);
+    wait_until_ready(&world).await;
     let duration = started_at.elapsed();
     assert!(
         duration < Duration::from_secs(15),
         "ready after {duration:?}"
     );
+    // Only after a loss does `ready` wait for undecided blobs.
+    wipe_target(&world);
+    let timeout = Duration::from_secs(15);
+    assert!(world.wait_until(timeout, || is_ready(&world)).await);
     world.cluster.lock().stop_all();
 }
 

@@ -3,6 +3,9 @@
 //! After every start and every loss it makes a full comparison with enough peers to include a
 //! holder of anything certified; only then may it deny a blob (S7). Otherwise it compares with one
 //! random peer at a time.
+//!
+//! After its turns, a full comparison waits for unreachable validators that may hold an uncertified
+//! blob. That delays the denial of that blob, and `ready` if this validator may have lost its fragment.
 
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
@@ -45,16 +48,16 @@ struct TurnResult {
 
 impl Validator {
     /// Whether this validator has the certificates of a full comparison. That comparison may still be
-    /// waiting for the holders of an uncertified blob, which silent validators can make it do.
+    /// reading lists of uncertified blobs.
     pub(crate) fn is_history_compared(&self) -> bool {
         let current = self.get_current_comparison();
         *self.repair.history_comparison.lock() == Some(current)
     }
 
-    /// Whether the lists of missing blobs hold everything that this validator has lost.
-    pub(crate) fn is_inventory_compared(&self) -> bool {
+    /// Whether every blob that this validator has lost is listed as missing, expected or undecided.
+    pub(crate) fn is_inventory_scanned(&self) -> bool {
         let current = self.get_current_comparison();
-        *self.repair.comparison.lock() == Some(current)
+        *self.repair.scanned_comparison.lock() == Some(current)
     }
 
     /// Whether the lists of missing blobs have been empty since the last full comparison. What they
@@ -62,13 +65,28 @@ impl Validator {
     pub(crate) fn is_inventory_restored(&self) -> bool {
         let current = self.get_current_comparison();
         // Sampled first, because a comparison adds to the backlog before it ends.
-        let is_compared = *self.repair.comparison.lock() == Some(current);
+        let is_scanned = *self.repair.scanned_comparison.lock() == Some(current);
+        // Without a loss, this validator has promised nothing that it lacks of an undecided blob.
+        let is_compared = *self.repair.comparison.lock() == Some(current)
+            || (is_scanned && self.store.get_statistics().is_restored);
         let is_empty = is_compared && self.get_repair_backlog() == 0;
         let mut restored = self.repair.restored_comparison.lock();
         if is_empty {
             *restored = Some(current);
         }
         *restored == Some(current)
+    }
+
+    /// Lets later starts report `ready` without the wait for holders, until the next loss.
+    pub(super) async fn persist_restoration(self: &Arc<Self>) {
+        if self.store.get_statistics().is_restored || !self.is_inventory_restored() {
+            return;
+        }
+        let validator = self.clone();
+        let mark = move |store: &Store| store.mark_restored(|| validator.is_inventory_restored());
+        if let Err(refusal) = self.run_on_store(JobClass::Background, mark).await {
+            tracing::debug!(%refusal, "cannot record that the inventory is restored");
+        }
     }
 
     fn get_current_comparison(&self) -> Comparison {
@@ -87,19 +105,31 @@ impl Validator {
             // votes to one that it lost, so it does not count.
             let (comparison, is_final) = (self.get_current_comparison(), self.can_vote());
             self.compare_with_enough_peers(comparison, is_final).await;
-            // The checkpoint brings the count of missing blobs up to date.
-            if is_final
-                && self
-                    .run_on_store(JobClass::Background, Store::flush)
-                    .await
-                    .is_ok()
-            {
-                tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
-                *self.repair.history_comparison.lock() = Some(comparison);
-                *self.repair.comparison.lock() = Some(comparison);
+            if !is_final || self.publish_scan(comparison).await.is_err() {
+                self.compare_periodically().await;
+                continue;
             }
-            self.compare_periodically().await;
+            let finish_comparison = async {
+                self.wait_for_holders().await;
+                tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
+                *self.repair.comparison.lock() = Some(comparison);
+                std::future::pending::<()>().await;
+            };
+            tokio::select! {
+                biased;
+                () = finish_comparison => {}
+                () = self.compare_periodically() => {}
+            }
         }
+    }
+
+    /// The checkpoint brings the count of missing blobs up to date.
+    async fn publish_scan(&self, comparison: Comparison) -> Result<(), Refusal> {
+        self.run_on_store(JobClass::Background, Store::flush)
+            .await?;
+        *self.repair.history_comparison.lock() = Some(comparison);
+        *self.repair.scanned_comparison.lock() = Some(comparison);
+        Ok(())
     }
 
     async fn compare_with_enough_peers(&self, comparison: Comparison, is_final: bool) {
@@ -162,7 +192,7 @@ impl Validator {
         let mut turns = FuturesUnordered::new();
         let mut peers = Vec::new();
         let mut next_turn_at = Instant::now();
-        while self.is_inventory_compared() || !self.can_vote() {
+        while self.is_inventory_scanned() || !self.can_vote() {
             tokio::select! {
                 biased;
                 Some(_) = turns.next() => {}

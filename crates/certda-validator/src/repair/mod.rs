@@ -42,6 +42,8 @@ pub(crate) struct Repair {
     comparison: Mutex<Option<Comparison>>,
     /// The last one whose certificates are all stored.
     history_comparison: Mutex<Option<Comparison>>,
+    /// The last one that has finished its turns. It may still wait for the holders of undecided blobs.
+    scanned_comparison: Mutex<Option<Comparison>>,
     /// The last one after which nothing was missing.
     restored_comparison: Mutex<Option<Comparison>>,
     leases: KeyLeases,
@@ -59,6 +61,7 @@ impl Repair {
         Self {
             comparison: Mutex::default(),
             history_comparison: Mutex::default(),
+            scanned_comparison: Mutex::default(),
             restored_comparison: Mutex::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),

@@ -137,6 +137,7 @@ impl Validator {
                     }
                 }
                 () = sleep_until(next_page_at), if batches.is_empty() || schedule.needs_more_blobs() => {
+                    self.persist_restoration().await;
                     cursor = self.schedule_page(&mut schedule, cursor).await.unwrap_or_else(|refusal| {
                         tracing::debug!(%refusal, "cannot read the missing list");
                         None

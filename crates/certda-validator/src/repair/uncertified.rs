@@ -9,20 +9,24 @@ use super::anti_entropy::TURN_DURATION;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    BlobId, BootId, List, MAX_LIST_LENGTH, Request, Response, Timestamp, UncertifiedBlob,
-    ValidatorIndex,
+    BlobId, BootId, List, MAX_LIST_LENGTH, Request, Response, Timestamp, ValidatorIndex,
 };
 use certda_store::BlobStatus;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// While this many are expected, scans pause.
 const MAX_EXPECTED_COUNT: usize = 16_384;
+/// With more undecided blobs, a full comparison delays all denials instead of theirs alone.
+const MAX_UNDECIDED_COUNT: usize = 16_384;
 /// How long a full comparison waits for unreachable validators that may hold an uncertified blob.
 /// It cannot wait for ever, because a silent Byzantine validator looks the same.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often it looks whether the undecided blobs have arrived. Polls are rarer, since their results are reused.
+const UNDECIDED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// All holders list the same blob; one poll serves those that are scanned within this time.
 const POLL_RESULT_LIFETIME: Duration = Duration::from_secs(5);
 /// How long a scan waits for the polls of others, which a peer can prolong with invented blobs.
@@ -51,13 +55,15 @@ struct RecentPoll {
 #[derive(Default)]
 struct Findings {
     unclaimed_count: u32,
-    has_undecided: bool,
+    undecided: Vec<(BlobId, Timestamp)>,
 }
 
 #[derive(Default)]
 struct State {
     /// The proven timestamp of each expected blob.
     expected: BTreeMap<BlobId, Timestamp>,
+    /// The latest listed timestamp of each blob for whose holders the full comparison waits.
+    undecided: BTreeMap<BlobId, Timestamp>,
     cursors: BTreeMap<ValidatorIndex, Cursor>,
     rescan_at: Option<Instant>,
     rescan_delay: Duration,
@@ -84,8 +90,23 @@ pub(super) fn is_kept_from(status: &BlobStatus, timestamp: Timestamp) -> bool {
 }
 
 impl UncertifiedBlobs {
-    pub fn is_expected(&self, blob_id: BlobId) -> bool {
-        self.get_expected_timestamp(blob_id).is_some()
+    /// Whether the blob is expected, or may become so before the full comparison ends.
+    pub fn may_need_blob(&self, blob_id: BlobId) -> bool {
+        let state = self.state.lock();
+        state.expected.contains_key(&blob_id) || state.undecided.contains_key(&blob_id)
+    }
+
+    /// Returns whether all of `blobs` fit.
+    fn try_insert_undecided(&self, blobs: Vec<(BlobId, Timestamp)>) -> bool {
+        let undecided = &mut self.state.lock().undecided;
+        for (blob_id, listed) in blobs {
+            if undecided.len() >= MAX_UNDECIDED_COUNT && !undecided.contains_key(&blob_id) {
+                return false;
+            }
+            let latest = undecided.entry(blob_id).or_insert(listed);
+            *latest = listed.max(*latest);
+        }
+        true
     }
 
     pub(super) fn get_expected_timestamp(&self, blob_id: BlobId) -> Option<Timestamp> {
@@ -204,8 +225,17 @@ impl Validator {
                         .count(),
                 );
             }
-            let findings = self.examine_listed_blobs(&blobs).await?;
-            if is_full && findings.has_undecided && uncertified.is_waiting_for_holders() {
+            // With unlimited retention, a promise at any timestamp is as good as a later one.
+            let retention = self.network.parameters().retention;
+            let listed = blobs.iter().map(|blob| {
+                let timestamp = retention.map_or(Timestamp(0), |_| blob.timestamp);
+                (blob.blob_id, timestamp)
+            });
+            let findings = self.examine_listed_blobs(listed.collect()).await?;
+            if is_full
+                && uncertified.is_waiting_for_holders()
+                && !uncertified.try_insert_undecided(findings.undecided)
+            {
                 break;
             }
             cursor.position = blobs.last().map_or(cursor.position, |blob| blob.position);
@@ -218,16 +248,37 @@ impl Validator {
         Ok(false)
     }
 
-    /// Polls for the listed blobs that this validator lacks.
-    async fn examine_listed_blobs(&self, blobs: &[UncertifiedBlob]) -> Result<Findings, PeerError> {
+    /// Polls for the undecided blobs until none is left, or gives them up after `HOLDER_TIMEOUT`.
+    /// No peer needs another turn, because a holder claims a blob with or without its certificate.
+    pub(super) async fn wait_for_holders(&self) {
+        let uncertified = &self.repair.uncertified;
+        loop {
+            let blobs = Vec::from_iter(uncertified.state.lock().undecided.clone());
+            // Concurrently, so that a peer's invented blobs delay no other's poll.
+            let polls = blobs.chunks(MAX_LIST_LENGTH).map(async |blobs| {
+                let findings = self.examine_listed_blobs(blobs.to_vec()).await;
+                findings.map_or_else(|_| blobs.to_vec(), |findings| findings.undecided)
+            });
+            let mut remaining = BTreeMap::from_iter(join_all(polls).await.into_iter().flatten());
+            if !uncertified.is_waiting_for_holders() {
+                remaining.clear();
+            }
+            let is_finished = remaining.is_empty();
+            uncertified.state.lock().undecided = remaining;
+            if is_finished {
+                return;
+            }
+            sleep(UNDECIDED_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Polls for the `listed` blobs that this validator lacks.
+    async fn examine_listed_blobs(
+        &self,
+        listed: Vec<(BlobId, Timestamp)>,
+    ) -> Result<Findings, PeerError> {
         let mut findings = Findings::default();
-        // With unlimited retention, a promise at any timestamp is as good as a later one.
-        let retention = self.network.parameters().retention;
-        let listed = blobs.iter().map(|blob| {
-            let timestamp = retention.map_or(Timestamp(0), |_| blob.timestamp);
-            (blob.blob_id, timestamp)
-        });
-        let mut unknown = self.select_unknown_blobs(listed.collect()).await?;
+        let mut unknown = self.select_unknown_blobs(listed).await?;
         if unknown.is_empty() {
             return Ok(findings);
         }
@@ -243,7 +294,8 @@ impl Validator {
         unknown.retain(|key| {
             let polled = uncertified.polled.lock();
             let poll = polled.get(key);
-            findings.has_undecided |= poll.is_some_and(|poll| poll.is_undecided);
+            let is_undecided = poll.is_some_and(|poll| poll.is_undecided);
+            findings.undecided.extend(is_undecided.then_some(*key));
             poll.is_none()
         });
         let results = self.poll_claims(&unknown).await;
@@ -263,7 +315,9 @@ impl Validator {
                 };
                 uncertified.polled.lock().insert((blob_id, listed), poll);
                 findings.unclaimed_count += 1;
-                findings.has_undecided |= result.is_undecided;
+                findings
+                    .undecided
+                    .extend(result.is_undecided.then_some((blob_id, listed)));
             }
         }
         if findings.unclaimed_count > 0 || unknown.len() < unknown_count {
@@ -303,6 +357,24 @@ impl Validator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn undecided_blobs_beyond_the_limit_are_refused() {
+        let create_id = |index: usize| BlobId(certda_core::hash_with_domain("test", &index));
+        let uncertified = UncertifiedBlobs::default();
+        let try_insert = |indexes: std::ops::Range<usize>, timestamp| {
+            let blobs = indexes.map(|index| (create_id(index), Timestamp(timestamp)));
+            uncertified.try_insert_undecided(blobs.collect())
+        };
+        assert!(try_insert(0..MAX_UNDECIDED_COUNT, 5));
+        assert!(try_insert(0..1, 7));
+        assert!(!try_insert(0..MAX_UNDECIDED_COUNT + 1, 6));
+        assert!(uncertified.may_need_blob(create_id(0)));
+        assert_eq!(
+            uncertified.state.lock().undecided[&create_id(0)],
+            Timestamp(7)
+        );
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_scan_in_progress_does_not_undo_a_rescan() {
