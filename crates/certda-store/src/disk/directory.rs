@@ -17,6 +17,10 @@ const MAX_WRITE_BYTES: usize = 1 << 20;
 
 /// The directory `path`, created if missing, and locked against other processes.
 pub fn open_directory(path: &Path) -> Result<Arc<dyn Disk>, StoreError> {
+    // lsm-tree resolves its default relative path even if it is given another, and panics if it cannot.
+    std::env::current_dir().map_err(|error| {
+        StoreError::Failed(format!("cannot resolve the working directory: {error}"))
+    })?;
     let directory = create_directory(path).map_err(describe_error("open", path))?;
     match directory.try_lock() {
         Ok(()) => Ok(Arc::new(DirectoryDisk {

@@ -295,3 +295,22 @@ fn errors_state_each_cause_once() {
         assert_eq!(message.matches(cause).count(), 1, "{message}");
     }
 }
+
+#[test]
+fn a_validator_in_a_deleted_working_directory_names_the_cause() {
+    let workspace = Workspace::with_localnet("");
+    workspace.run_json("localnet down --dir net 0");
+    let script = r#"mkdir "$1" && cd "$1" && rmdir "$1" && exec "$0" validator --config "$2""#;
+    let output = std::process::Command::new("sh")
+        .args(["-c", script, env!("CARGO_BIN_EXE_certda")])
+        .args(
+            ["deleted", "net/validators/0/validator.toml"].map(|name| workspace.resolve_path(name)),
+        )
+        .output()
+        .unwrap();
+    assert_exit_code(&output, 1);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("the working directory"), "{message}");
+    workspace.run_json("localnet start --dir net 0");
+    workspace.wait_until_ready();
+}
