@@ -29,9 +29,12 @@ const BYTES_PER_PERMIT: u64 = 256 << 10;
 const PERMIT_COUNT: u32 = 512;
 
 /// How long to wait for the validators beyond a quorum that took `quorum_latency`.
+///
+/// During congestion the next proposal waits too, and one faulty validator can always vote at the
+/// last moment. So the period must be short enough that a backlog drains even then.
 pub(super) fn compute_grace_period(quorum_latency: Duration, is_congested: bool) -> Duration {
     if is_congested {
-        (MAX_GRACE_PERIOD + 2 * quorum_latency).min(BACKGROUND_TIMEOUT)
+        quorum_latency.clamp(MAX_GRACE_PERIOD, BACKGROUND_TIMEOUT)
     } else {
         (4 * quorum_latency).clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD)
     }

@@ -63,6 +63,28 @@ async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_repo
     }
 }
 
+/// Congested validators vote within 250 ms. An app that posts once a second must catch up.
+#[tokio::test(start_paused = true)]
+async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
+    for delay_ms in (300..1500).step_by(50) {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(ALL, |validator| {
+            (validator.round_trip, validator.is_congested) = (Duration::from_millis(250), true);
+        });
+        cluster.get_validator(0).round_trip = Duration::from_millis(delay_ms);
+        let started_at = Instant::now();
+        for block_number in 0..10 {
+            post_block(&writer, block_number).await.unwrap();
+        }
+        let duration = started_at.elapsed();
+        assert!(
+            duration <= 10 * BLOCK_INTERVAL / 2,
+            "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn distance_alone_does_not_make_a_proposal_wait() {
     let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(320));
