@@ -3,6 +3,7 @@
 use super::WriteError;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
+use super::missed_answers::MissedAnswers;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use crate::{Client, Reader};
@@ -32,14 +33,28 @@ pub(super) struct Context {
 pub(super) struct Observations {
     /// Sent an invalid vote, and no valid one has been checked since.
     pub suspects: BTreeSet<ValidatorIndex>,
-    /// Did not answer the last proposal within the grace period.
-    pub silent_validators: BTreeSet<ValidatorIndex>,
+    pub missed_answers: MissedAnswers,
     /// How long the last proposal took to reach its quorum.
     pub quorum_latency: Duration,
     /// The validators were short of CPU for the last proposal.
     pub is_congested: bool,
     pub response_times: ResponseTimes,
     pub clock_offset: ClockOffset,
+}
+
+impl Observations {
+    /// The validators whose votes are used only if the others are no quorum. During congestion they
+    /// include the unreliable ones, which would delay each next proposal and make the signer bitmaps
+    /// differ. More than `f` would leave no quorum, and show that correct validators are late too.
+    pub fn list_reserve_voters(&self, max_faulty: usize) -> BTreeSet<ValidatorIndex> {
+        if self.is_congested {
+            let validators = &self.suspects | &self.missed_answers.list_unreliable();
+            if validators.len() <= max_faulty {
+                return validators;
+            }
+        }
+        self.suspects.clone()
+    }
 }
 
 impl Context {

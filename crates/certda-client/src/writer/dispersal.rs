@@ -51,6 +51,8 @@ pub(super) struct Dispersal {
 pub(super) struct Round {
     /// Shared with the job that verifies the votes.
     pub aggregator: Arc<Mutex<VoteAggregator>>,
+    /// Their votes are not awaited once the others are a quorum.
+    pub reserve_voters: BTreeSet<ValidatorIndex>,
     body: ProposalBody,
     started_at: Instant,
     ends_at: Instant,
@@ -69,7 +71,8 @@ impl Round {
         let local_time = context.client.environment.now();
         let timestamp = observations.clock_offset.correct_time(local_time);
         let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
-        aggregator.mark_suspects(observations.suspects.iter().copied());
+        let reserve_voters = observations.list_reserve_voters(network.thresholds().max_faulty());
+        aggregator.mark_suspects(reserve_voters.iter().copied());
         drop(observations);
         let body = match subject {
             Subject::State(header) => ProposalBody::State {
@@ -85,6 +88,7 @@ impl Round {
         let duration = FIRST_BACKOFF.max(network.parameters().vote_window / 4 * 3);
         Self {
             aggregator: Arc::new(Mutex::new(aggregator)),
+            reserve_voters,
             body,
             started_at: Instant::now(),
             ends_at: tokio::time::sleep(duration).deadline(),
@@ -202,9 +206,10 @@ impl Dispersal {
         if validators.len() > 1 {
             let observations = self.context.observations.lock();
             let quorum = self.context.thresholds().quorum();
+            let silent_validators = observations.missed_answers.list_silent();
             (observations.response_times).sort_validators(&mut validators, quorum, |validator| {
-                !observations.silent_validators.contains(&validator)
-                    && !observations.suspects.contains(&validator)
+                !silent_validators.contains(&validator)
+                    && !self.round.reserve_voters.contains(&validator)
             });
         }
         for validator in validators {

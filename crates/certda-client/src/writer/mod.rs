@@ -11,6 +11,7 @@ mod dispersal;
 mod error;
 mod flush;
 mod log;
+mod missed_answers;
 mod recovery;
 mod send_order;
 mod state_post;

@@ -199,9 +199,10 @@ async fn finish_dispersal(
     let deadline = Instant::now() + BACKGROUND_TIMEOUT;
     let is_state = certificate.subject.state_header().is_some();
     if is_state {
-        let silent_validators = context.observations.lock().silent_validators.clone();
+        let silent_validators = context.observations.lock().missed_answers.list_silent();
+        let skipped = &silent_validators | &dispersal.round.reserve_voters;
         let is_waiting = |dispersal: &Dispersal| {
-            list_unanswered(dispersal).any(|validator| !silent_validators.contains(&validator))
+            list_unanswered(dispersal).any(|validator| !skipped.contains(&validator))
         };
         exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
         submit_fullest_certificate(&context, &aggregator, &certificate).await;
@@ -209,7 +210,7 @@ async fn finish_dispersal(
 
     let is_waiting = |dispersal: &Dispersal| list_unanswered(dispersal).next().is_some();
     exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
-    context.observations.lock().silent_validators = list_unanswered(&dispersal).collect();
+    (context.observations.lock().missed_answers).record_proposal(list_unanswered(&dispersal));
 
     let is_retrying =
         |dispersal: &Dispersal| dispersal.requests.iter().any(VoteRequest::is_retrying);

@@ -3,6 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_core::*;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -83,6 +84,53 @@ async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
             "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn congestion_leaves_out_validators_that_are_often_late_until_they_are_reliable() {
+    let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(100));
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| {
+        (validator.round_trip, validator.is_congested) = (round_trip, true);
+    });
+    // Validators 0 and 1 take turns: one votes first, and the other too late.
+    let post_blocks = async |block_numbers: Range<u8>, late_round_trip| {
+        let started_at = Instant::now();
+        for block_number in block_numbers {
+            let late_index = usize::from(block_number % 2);
+            cluster.get_validator(late_index).round_trip = late_round_trip;
+            cluster.get_validator(1 - late_index).round_trip = round_trip / 2;
+            post_block(&writer, block_number).await.unwrap();
+        }
+        started_at.elapsed()
+    };
+    post_blocks(0..10, BLOCK_INTERVAL).await;
+    cluster.clear_requests();
+    assert_eq!(post_blocks(10..20, BLOCK_INTERVAL).await, 10 * round_trip);
+    assert_eq!(list_signer_counts(&cluster, 3), [5; 10]);
+
+    post_blocks(20..40, round_trip).await;
+    assert_eq!(list_signer_counts(&cluster, 3).last(), Some(&7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn congestion_leaves_out_no_validator_if_over_f_are_often_late() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| validator.is_congested = true);
+    for block_number in 0..4 {
+        cluster.map_validators(ALL, |validator| validator.round_trip = ROUND_TRIP);
+        let first_late_index = 2 * usize::from(block_number % 2);
+        cluster.map_validators(first_late_index..first_late_index + 2, |validator| {
+            validator.round_trip = BLOCK_INTERVAL;
+        });
+        post_block(&writer, block_number).await.unwrap();
+        sleep(BLOCK_INTERVAL).await;
+    }
+    cluster.map_validators(ALL, |validator| validator.round_trip = ROUND_TRIP);
+    post_block(&writer, 4).await.unwrap();
+    sleep(BLOCK_INTERVAL).await;
+    assert_eq!(list_signer_counts(&cluster, 5).last(), Some(&7));
 }
 
 #[tokio::test(start_paused = true)]
