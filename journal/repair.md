@@ -210,7 +210,7 @@ since the retention was 5 minutes. The backlogs were of one blob, came and went 
 1. **A voter stored a proof's fragment at its own time**, after the download. That is later than the proposal, so the certificate
    did not cover the promise. Voters listed the proof's blob as uncertified until it expired, with differing timestamps. One
    missing answer could then raise the `k`-th latest claim, which leaves the blob undecided. The run certified 57 proofs.
-   The promise now dates from the proposal, limited to the vote window.
+   The promise now dates from the proposal. A first limit, the vote window, left the same gap after a slow download; it is now half of the retention.
 2. **A poll made every blob with `k` claims expected**, even if the validator already kept it from the proven timestamp. The
    next sweep removed it within 500 ms. No fragment was missing. The poll's results now pass the same filter as the peer's list.
 
@@ -238,3 +238,49 @@ It ended that comparison at 1536 with 7 blobs missing, 7 s after validator 53, a
   Writes that a power loss interrupts can be undecided too, so the wait may still follow one.
 - Why the comparisons at second 750 did not wait. Equal claims around the `k`-th latest would explain it.
 - Whether that recovery now takes under 240 s. The check was not run again.
+
+## What an undecided blob must delay
+
+One uncertified blob beside a silent validator held the whole comparison for 60 s: `ready`, every denial, and turns with all peers that
+were repeated every 250 ms and downloaded the certificates of live writes. A dishonest app can post such a blob at will.
+
+| What waited | Must it? |
+|---|---|
+| The denial of that blob | Yes (S7). After a plain restart too, since a rollback or a zeroed log tail can go undetected |
+| The denial of other blobs | No. One with a certificate is on the list of one of the `2f` peers, or among its certificates, so it is missing, expected or undecided here |
+| Further turns | No. A holder claims a blob with or without its certificate, so polls alone decide it |
+| `ready` after a loss | Yes. It ends the validator's time among the `f`, and the lost fragment may be that blob's. Without this wait, 9 of the seeds 0 to 999 fail, and those that we read are `P1_ready_too_early` |
+| `ready` with an intact disk | No: it has every fragment that it signed for. An undetected rollback was never tied to `ready` |
+
+A start could not tell the last two apart: the mark of lost locks ends with the full pass, before the repair, and damage was counted only in
+memory. The checkpoint now has one flag. Damage clears it in the batch that records the damage, the end of a full pass clears it before the
+mark goes, and `ready` sets it. Its default is the safe one, so a rebuilt index or `--init` on a replacement disk waits.
+
+| Option | Outcome |
+|---|---|
+| Never delay `ready` | Unsafe, see above |
+| Do not wait for a blob whose fragment is stored under an earlier promise | Rejected on paper: a restored validator may have lost a renewal, and the next loss could leave that with fewer than `k` claims |
+| Renew such a blob to the latest possible timestamp | Rejected on paper: at each restart, `f` liars and one silent validator could extend any retention |
+| Keep repeating the turns, and publish a milestone on the way | Built, and it passed the tests. Dropped, because the repeated turns are the cost under load |
+| **Finish the turns, then poll for the undecided blobs** | Chosen |
+
+Requests of one restarted validator in 30 s of the wait, in the simulation with 13 validators, 3 of them silent, and 80 writes:
+
+| | Lists of uncertified blobs | Summaries and keys | Polls | Bytes from peers | The same bytes before the restart |
+|---|--:|--:|--:|--:|--:|
+| Before | 204 | 225 | 156 | 65,393 | 8,528 |
+| After | 30 | 28 | 65 | 9,107 | 7,724 |
+
+Real processes: 31 validators, one silent, 150 blocks of 4 KiB a second, one blob on `k - 1` validators, and then all are killed and started.
+The figures are one validator's, over the first 12 samples, 5 s apart. Two alternating runs each, on 16 cores of a machine that was
+heavily shared (load average 58 to 94), which exaggerates the latencies.
+
+| | `ready` in sample | Certificates from peers | MB from peers | CPU for each vote | Median write latency of each second, from second 20 |
+|---|--:|--:|--:|--:|--:|
+| Before | 12; 13 | 714; 201 | 9.3; 8.0 | 1.02; 0.92 ms | Up to 25 s; up to the 30 s timeout |
+| After | 1; 1 | 0; 0 | 1.8; 1.8 | 0.74; 0.72 ms | Up to 1.9 s; up to 0.2 s |
+
+An earlier run of the old version used 0.154 cores during the wait, against 0.105 without the blob, and fetched 3,366 certificates. The two
+changes, the flag and the end of repeated turns, were not measured apart. Neither ran on 100 machines yet.
+
+A wiped or restored validator still takes the 60 s beside such a blob, and again after a restart in between, as validator 52 did.
