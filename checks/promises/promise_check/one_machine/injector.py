@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -14,8 +15,19 @@ from pathlib import Path
 from ..faults import RESTART_KINDS, Fault
 from ..records import get_time_ms, sleep_until
 from .schedule import Step
-from .topology import HOSTS, LOAD_HOSTS, VALIDATORS, PacketFilter, destroy_sockets
+from .topology import (
+    ABANDONING_HOST,
+    HOSTS,
+    LOAD_HOSTS,
+    VALIDATORS,
+    PacketFilter,
+    destroy_sockets,
+    get_host_command,
+)
 from .validator import Validator
+
+ABANDONED_BLOB_SIZE = 512 * 1024
+UNAVAILABLE_EXIT_CODE = 3
 
 
 def exclude_hosts(hosts: Sequence[int]) -> list[int]:
@@ -30,7 +42,12 @@ def drop_packets(*directions: tuple[Sequence[int], Sequence[int]]) -> Iterator[N
 
 
 class Injector:
-    def __init__(self, validators: list[Validator], run_directory: Path) -> None:
+    """`post_command` posts its standard input as an app that no recorder uses."""
+
+    def __init__(
+        self, validators: list[Validator], run_directory: Path, post_command: list[str]
+    ) -> None:
+        self._post_command = post_command
         self._validators = validators
         self._run_directory = run_directory
         self._log = (run_directory / "faults.jsonl").open("w", buffering=1)
@@ -45,6 +62,8 @@ class Injector:
             os.kill(int(pid_file.read_text()), signal.SIGKILL)
         elif step.kind == "backup":
             self._apply_action(step, Validator.create_backup)
+        elif step.kind == "abandoned_blob":
+            self._abandon_blob(step)
         else:
             start_ms = get_time_ms()
             with self._create_fault(step):
@@ -52,6 +71,16 @@ class Injector:
                 time.sleep(step.duration_seconds)
                 undo_ms = get_time_ms()
             self._log_fault(step, start_ms, active_ms, undo_ms)
+
+    def _abandon_blob(self, step: Step) -> None:
+        """Leaves uncertified fragments on the step's hosts, too few of them for a repair."""
+        command = get_host_command(ABANDONING_HOST, *self._post_command, "--timeout=3s")
+        with drop_packets(([ABANDONING_HOST], exclude_hosts(step.hosts))):
+            blob = os.urandom(ABANDONED_BLOB_SIZE)
+            result = subprocess.run(command, input=blob, capture_output=True)
+        if result.returncode != UNAVAILABLE_EXIT_CODE:
+            raise RuntimeError(f"expected exit code {UNAVAILABLE_EXIT_CODE}, got {result}")
+        print(result.stderr.decode(), flush=True)
 
     def _log_fault(self, step: Step, *times_ms: int) -> None:
         """A restart ends at each validator's own launch, so its start-up counts as recovery."""

@@ -63,10 +63,12 @@ def start_validators(arguments: argparse.Namespace, app_count: int) -> list[Vali
 def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
     directory = arguments.directory
     dishonest_app_count = schedule.duration_seconds // DISHONEST_APP_PERIOD_SECONDS
-    app_count = arguments.app_count + dishonest_app_count + len(schedule.large_blob_seconds)
+    recorded_app_count = (
+        arguments.app_count + dishonest_app_count + len(schedule.large_blob_seconds)
+    )
     directory.mkdir()
     create_hosts()
-    validators = start_validators(arguments, app_count)
+    validators = start_validators(arguments, recorded_app_count + 1)
     threading.Thread(target=record_usage, args=(directory,), daemon=True).start()
 
     start_ms = get_time_ms() + START_DELAY_MS
@@ -88,7 +90,12 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
     for index, host in enumerate(LOAD_HOSTS):
         roles[host] = [f"--host-index={index}", f"--work-directory={directory}/load-{index}"]
 
-    injector = Injector(validators, directory)
+    post_command = [
+        *(arguments.certda, "post", "-"),
+        f"--network={directory}/net/network.toml",
+        f"--app-dir={directory}/net/apps/app-{recorded_app_count}",
+    ]
+    injector = Injector(validators, directory, post_command)
     pool = ThreadPoolExecutor(len(roles) + len(schedule.steps))
     tasks = [
         pool.submit(run_command, *get_host_command(host, *recorder, *role))

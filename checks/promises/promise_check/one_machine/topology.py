@@ -8,11 +8,13 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-# Hosts are numbered: the validators by their indexes, then the load hosts, then the auditor.
+# Hosts are numbered: the validators by their indexes, the load hosts, the auditor, and the host
+# of an app that abandons its uploads.
 VALIDATORS = range(100)
 LOAD_HOSTS = range(VALIDATORS.stop, VALIDATORS.stop + 4)
 AUDITOR = LOAD_HOSTS.stop
-HOSTS = range(AUDITOR + 1)
+ABANDONING_HOST = AUDITOR + 1
+HOSTS = range(ABANDONING_HOST + 1)
 
 _table_ids = itertools.count()
 
