@@ -290,7 +290,11 @@ impl Dispersal {
             let grace_period = compute_grace_period(latency, self.is_congested());
             let (now, round) = (Instant::now(), &mut self.round);
             let check_at = *round.suspect_check_at.get_or_insert(now + grace_period);
-            let is_waiting = !self.requests.iter().all(VoteRequest::has_answered);
+            // Another reserve voter's answer would not add to the trusted votes.
+            let mut requests = (self.context.thresholds().validator_indexes()).zip(&self.requests);
+            let is_waiting = requests.any(|(validator, request)| {
+                !request.has_answered() && !round.reserve_voters.contains(&validator)
+            });
             if is_waiting && now < check_at.min(round.ends_at).min(deadline) {
                 return None;
             }

@@ -133,6 +133,29 @@ async fn congestion_leaves_out_no_validator_if_over_f_are_often_late() {
     assert_eq!(list_signer_counts(&cluster, 5).last(), Some(&7));
 }
 
+/// The silent validator is left out too, so its vote would not make the correct one's unnecessary.
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_needs_an_often_late_validator_does_not_wait_for_a_silent_one() {
+    let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(250));
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| {
+        (validator.round_trip, validator.is_congested) = (round_trip, true);
+    });
+    cluster.set_fault(0..1, Fault::Silent);
+    cluster.get_validator(2).round_trip = BLOCK_INTERVAL;
+    for block_number in 0..2 {
+        post_block(&writer, block_number).await.unwrap();
+        sleep(BLOCK_INTERVAL).await;
+    }
+    cluster.get_validator(2).round_trip = round_trip;
+    cluster.set_fault(1..2, Fault::Refuses(Refusal::CatchingUp));
+    let started_at = Instant::now();
+    for block_number in 2..7 {
+        post_block(&writer, block_number).await.unwrap();
+    }
+    assert_eq!(started_at.elapsed(), 5 * round_trip);
+}
+
 #[tokio::test(start_paused = true)]
 async fn distance_alone_does_not_make_a_proposal_wait() {
     let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(320));
