@@ -317,6 +317,45 @@ async fn after_a_restore_an_undecided_blob_delays_ready() {
     world.cluster.lock().stop_all();
 }
 
+/// Flips a bit of the fragment of `blob_id` on the disk of `TARGET`, which finds that by a read.
+async fn damage_fragment(world: &World, blob_id: BlobId) {
+    let FragmentAnswer::Found(fragment) = read_fragment_answer(world, blob_id).await else {
+        panic!("expected the fragment of blob {blob_id}");
+    };
+    let encoded = certda_core::encode(&fragment);
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    for name in certda_store::Disk::list_files(&disk).unwrap() {
+        let mut bytes = disk.get_file_content(&name).unwrap_or_default();
+        let mut windows = bytes.windows(encoded.len());
+        if let Some(offset) = windows.position(|window| window == encoded) {
+            bytes[offset + encoded.len() - 1] ^= 1;
+            disk.set_file_content(&name, bytes);
+        }
+    }
+    let answer = read_fragment_answer(world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+}
+
+/// The damage cancels the wait, and the next comparison starts its own.
+#[tokio::test(start_paused = true)]
+async fn after_damage_during_the_wait_an_undecided_blob_delays_ready() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    let other_id = post_undecided_blob(&world).await;
+    let blob_id = post_uncertified_blob(&world, &[0, 1, 2, 4]).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    for _ in 0..3 {
+        check_wait_for_holders(&world, other_id, true).await;
+    }
+    damage_fragment(&world, blob_id).await;
+    for _ in 0..3 {
+        check_wait_for_holders(&world, blob_id, false).await;
+    }
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    check_wait_for_holders(&world, blob_id, false).await;
+    wait_until_ready(&world).await;
+    world.cluster.lock().stop_all();
+}
+
 /// Turns that are repeated during the wait download the certificates that the apps are submitting anyway.
 #[tokio::test(start_paused = true)]
 async fn the_wait_for_holders_adds_little_traffic() {
