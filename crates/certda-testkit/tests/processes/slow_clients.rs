@@ -20,18 +20,18 @@ use tokio::time::{sleep, timeout};
 /// Only ends a test that would otherwise hang.
 const IO_TIMEOUT: Duration = Duration::from_secs(60);
 
-fn create_localnet(directory: &Path, validator_count: usize) -> Localnet {
+fn create_localnet(directory: &Path, spec: &LocalnetSpec) -> Localnet {
     let command = LaunchCommand {
         executable: EXECUTABLE.into(),
         arguments: vec!["validator".into(), "--exit-with-parent".into()],
     };
-    Localnet::create(directory, &LocalnetSpec::new(validator_count, 1), command).unwrap()
+    Localnet::create(directory, spec, command).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
     let directory = tempfile::tempdir().unwrap();
-    let localnet = create_localnet(directory.path(), 4);
+    let localnet = create_localnet(directory.path(), &LocalnetSpec::new(4, 1));
     localnet.start_all_validators().await.unwrap();
     let create_client = || Client::new(localnet.network().clone());
     let mut blobs = Vec::new();
@@ -139,7 +139,10 @@ async fn send_slowly(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let directory = tempfile::tempdir().unwrap();
-    let localnet = create_localnet(directory.path(), 28);
+    let mut spec = LocalnetSpec::new(28, 1);
+    // The 26 unfinished frames then exceed 512 MiB, the largest pool that senders share.
+    spec.parameters.max_blob_bytes = 192 << 20;
+    let localnet = create_localnet(directory.path(), &spec);
     let (network, target) = (localnet.network(), ValidatorIndex(0));
     localnet.start_validators(&[target]).await.unwrap();
     let read_credential = |index| {
@@ -168,6 +171,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
         stream
     };
     let max_frame_bytes = compute_max_response_bytes(&network.codec());
+    assert!(26 * max_frame_bytes > 512 << 20, "{max_frame_bytes}");
     for peer in 1..=9 {
         let mut stream = start_frame(peer, 64 << 20).await;
         let (size, max_size) = (64 << 20, max_frame_bytes as u64);
