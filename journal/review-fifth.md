@@ -16,7 +16,7 @@ Three defects cost liveness. Each was reproduced by a test, which now guards its
 | 2 | Reproduced | A proof without a quorum held its proposer's turn for 30 s plus the uploads at 1 MiB a second: by calculation 27 minutes for 16 MiB on 100 validators, also after its blob had expired. The proofs of certified blobs waited behind it (S12) | Fixed in `098a390`: while one of those is queued, it gets one round |
 | 3 | Reproduced | Since `f0acda3`, the expiry of an active app's state needed q complete histories. Beside f silent validators and one that had restarted, the read was `Unavailable`, which the promise check counts as a violation | Fixed in `e702027`: any q answers suffice. They include a correct signer of the successor, which has stored the state (S3) |
 | 4 | Certain | The rule for a lost machine attributed only the loss of a validator. A gateway that exhausted its host's memory was excused, with any wrong result in its record, and so was a machine without samples | Fixed in the rule's text, in `be44f96`, before the run |
-| 5 | Certain, bounded by time only | `post_state` takes its blob from the cache before it waits for earlier states. Each waiting call thus holds three times the blob's size until its timeout, outside the cache's 8 MiB | Open. Count those blobs against a limit |
+| 5 | Certain, bounded by time only | `post_state` takes its blob from the cache before it waits for earlier states. Each waiting call thus holds three times the blob's size until its timeout, outside the cache's 8 MiB | Fixed in `4099f49`: they hold at most 16 MiB |
 | 6 | Certain, bounded | A proposer holds its turn while it defers to another's proposal, which a faulty validator can fake. By calculation that delays its queue by up to 7 minutes for each 64 MiB | Fixed: it gives up the turn while it defers |
 
 ## Arguments checked
@@ -85,7 +85,7 @@ The review reproduced none of these. Each fix has a test that fails without it.
 | | Finding | Remedy |
 |---|---|---|
 | 7 | A voter whose download ends more than a vote window after the certificate's timestamp still promises later than the certificate. With silent validators, enough such voters leave the proof's blob undecided, and full comparisons take 60 s | Fixed: the promise dates from the certificate if that has arrived, and otherwise from the proposal, whatever the vote window |
-| 8 | `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is not current. Beside a silent validator they wait out the straggler timeout | Call `repeat_request`. `Absence` must first keep one answer for each validator, since it counts `states.len()` toward a quorum |
+| 8 | `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is not current. Beside a silent validator they wait out the straggler timeout | Fixed in `60a7dde`, with one answer for each validator in `Absence` |
 | 9 | A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second | Fixed: the summaries are updated before the flag is set, and whenever a peer reads their root |
 | 10 | If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have the app charged for the proof again, within the proposer's rate | Fixed: the backdating is limited to half of the retention |
 | 11 | No test asserts directly that a real validator reports an incomplete history while it lacks certificates | Added: `the_history_is_incomplete_until_enough_peers_are_compared` |
