@@ -11,7 +11,7 @@ proposal, for up to 250 ms plus twice the time to the quorum. Congested validato
 always votes at the last moment makes a write take 1 s. No benchmark had combined an outage with slow validators.
 
 `OUTAGE` in `scripts/bench-local` now does. With 33 validators that delay each answer by 0.25 to 4 s, **a pause of 4 s started a
-backlog that grew without bound**, by 0.7 s each second. Those validators cost twice: one of them nearly always holds the wait to its end,
+backlog that grew until the run ended**, by 0.7 s each second. Those validators cost twice: one of them nearly always holds the wait to its end,
 and those that happen to be in time make each signer bitmap different.
 
 ## Options
@@ -41,7 +41,7 @@ TMPDIR=/dev/shm FAULT=slow FAULT_DELAY=2 OUTAGE=4 scripts/bench-local --duration
 | 33 of 100 slow, 4 s outage | p50 of the last second, s | 17.7, 17.2, 17.3 | 9.2, 9.2, 8.4 | 8.5, 8.1, 9.3 | 0.1, 0.1, 0.1 |
 | | Validator, us a block | 934, 890, 885 | 893, 868, 841 | 893, 869, 873 | 689, 702, 693 |
 | 10 of 31 slow, 6 s outage | Seconds with a p50 from 0.1 s | 17, 16, 16 | 10, 11, 11 | 11, 11, 11 | 10, 10, 10 |
-| No fault, 4 s outage | The same | 15, 15, 13 | 16, 14, 13 | 14, 17, 15 | 14, 15, 14 |
+| No fault, 4 s outage | The same | 15, 15, 15 | 16, 14, 13 | 14, 17, 15 | 14, 15, 14 |
 | 33 send invalid votes, 2 s outage | p99, ms | 2,800, 2,863, 2,652 | 2,804, 2,574, 2,642 | 2,748, 2,654, 3,441 | 2,771, 2,708, 2,662 |
 
 **Wrong guess:** that the shorter wait would suffice. It does with spare CPU, as the 31 validators show.
