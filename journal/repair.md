@@ -284,3 +284,17 @@ An earlier run of the old version used 0.154 cores during the wait, against 0.10
 changes, the flag and the end of repeated turns, were not measured apart. Neither ran on 100 machines yet.
 
 A wiped or restored validator still takes the 60 s beside such a blob, and again after a restart in between, as validator 52 did.
+
+## A liar's claim kept an abandoned upload in the backlog
+
+The promise check on one machine abandoned an upload on 33 correct validators, beside a validator that claims every blob. That makes `k` claims
+and 33 fragments. Each other validator gave the blob up, found it again at the next holder's list, and so reported a backlog of 1 in
+most polls until the blob expired. The 100-machine run ended with the same symptom, but its record does not show the cause.
+
+| Option | Outcome |
+|---|---|
+| Retry as before, and leave blobs that were given up out of `repair_backlog` | Kept. Neither the repair nor a denial changes, and `ready` was already reached between two attempts |
+| Back off for each blob | Not built: it delays the repair of a hidden certified blob whose holders return (S11), and the backlog would still flicker |
+| Count a claim only with its fragment | Not built: every poll would download `k` fragments, and a liar can serve one once |
+
+The first attempt still counts, and so does each within 60 s of a start or a loss. So such a blob still delays `ready` by that time.

@@ -382,6 +382,31 @@ async fn the_wait_for_holders_adds_little_traffic() {
     world.cluster.lock().stop_all();
 }
 
+/// Liars bring the claims of an abandoned upload to `k`, and every rescan finds it again.
+#[tokio::test(start_paused = true)]
+async fn a_blob_that_was_given_up_stays_out_of_the_backlog_until_the_next_loss() {
+    let world = start_network(Some(ValidatorBehavior::FalseInventories)).await;
+    sleep(Duration::from_secs(60)).await;
+    let blob_id = post_uncertified_blob(&world, &[1, 2, 4, 5]).await;
+    let has_backlog = || get_status(&world).is_some_and(|status| status.repair_backlog > 0);
+    let timeout = Duration::from_secs(100);
+    assert!(world.wait_until(timeout, has_backlog).await);
+    assert!(world.wait_until(timeout, || !has_backlog()).await);
+    let mut is_retried = false;
+    for _ in 0..1200 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(!has_backlog());
+        is_retried |= read_fragment_answer(&world, blob_id).await == FragmentAnswer::CatchingUp;
+    }
+    assert!(is_retried);
+
+    damage_fragment(&world, post_uncertified_blob(&world, &[0]).await).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(has_backlog() && !is_ready(&world));
+    wait_until_ready(&world).await;
+    world.cluster.lock().stop_all();
+}
+
 /// Holders that return during the wait end it, and the blob is restored before `ready`.
 #[tokio::test(start_paused = true)]
 async fn an_undecided_blob_is_restored_when_its_holders_return() {

@@ -78,7 +78,6 @@ impl Repair {
 impl Validator {
     /// The blobs whose fragments this validator is known to lack.
     pub(crate) fn get_repair_backlog(&self) -> u64 {
-        self.store.get_statistics().missing_count
-            + self.repair.uncertified.get_expected_count() as u64
+        self.store.get_statistics().missing_count + self.repair.uncertified.count_backlog() as u64
     }
 }

@@ -164,7 +164,7 @@ impl Validator {
     ) -> Result<Option<MissingBlob>, Refusal> {
         let thresholds = self.network.thresholds();
         let is_restored = self.is_inventory_restored();
-        if self.get_repair_backlog() == 0 {
+        if self.get_repair_backlog() == 0 && self.repair.uncertified.get_expected_count() == 0 {
             schedule.failures.clear();
             self.metrics
                 .set_fewest_holders(thresholds.validator_count());
@@ -380,9 +380,7 @@ impl Validator {
             && repairer == self.index
             && !uncertified.is_waiting_for_holders()
         {
-            // `k` validators claimed it, but fewer delivered.
-            uncertified.remove_expected(blob_id, timestamp);
-            uncertified.schedule_rescan();
+            uncertified.give_up_blob(blob_id, timestamp);
         }
         if schedule.failures.len() >= MAX_FAILURE_COUNT {
             schedule.failures.pop_first();

@@ -64,6 +64,8 @@ struct State {
     expected: BTreeMap<BlobId, Timestamp>,
     /// The latest listed timestamp of each blob for whose holders the full comparison waits.
     undecided: BTreeMap<BlobId, Timestamp>,
+    /// The proven timestamp of each blob that was given up since the full comparison began.
+    given_up: BTreeMap<BlobId, Timestamp>,
     cursors: BTreeMap<ValidatorIndex, Cursor>,
     rescan_at: Option<Instant>,
     rescan_delay: Duration,
@@ -117,6 +119,27 @@ impl UncertifiedBlobs {
         self.state.lock().expected.len()
     }
 
+    /// The expected blobs, without those that were given up before. One liar's claim would otherwise
+    /// keep an abandoned upload in the backlog for as long as it is retained.
+    pub(super) fn count_backlog(&self) -> usize {
+        let state = self.state.lock();
+        let is_new = |(blob_id, proven): &(&BlobId, &Timestamp)| {
+            state.given_up.get(*blob_id) < Some(*proven)
+        };
+        state.expected.iter().filter(is_new).count()
+    }
+
+    /// For a blob that `k` validators claimed, but fewer delivered. A rescan expects it again.
+    pub(super) fn give_up_blob(&self, blob_id: BlobId, timestamp: Timestamp) {
+        self.remove_expected(blob_id, timestamp);
+        self.schedule_rescan();
+        let given_up = &mut self.state.lock().given_up;
+        if given_up.len() >= MAX_EXPECTED_COUNT {
+            given_up.pop_first();
+        }
+        given_up.insert(blob_id, timestamp);
+    }
+
     pub(super) fn list_expected(&self) -> Vec<(BlobId, Timestamp)> {
         self.state
             .lock()
@@ -156,6 +179,7 @@ impl UncertifiedBlobs {
         let mut state = self.state.lock();
         state.comparison_started_at = Some(Instant::now());
         state.cursors.clear();
+        state.given_up.clear();
         state.rescan_delay = Duration::ZERO;
     }
 
