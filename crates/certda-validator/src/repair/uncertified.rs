@@ -64,7 +64,7 @@ struct State {
     expected: BTreeMap<BlobId, Timestamp>,
     /// The latest listed timestamp of each blob for whose holders the full comparison waits.
     undecided: BTreeMap<BlobId, Timestamp>,
-    /// The proven timestamp of each blob that was given up since the full comparison began.
+    /// The latest proven timestamp of each blob that was given up since the full comparison began.
     given_up: BTreeMap<BlobId, Timestamp>,
     cursors: BTreeMap<ValidatorIndex, Cursor>,
     rescan_at: Option<Instant>,
@@ -137,7 +137,8 @@ impl UncertifiedBlobs {
         if given_up.len() >= MAX_EXPECTED_COUNT {
             given_up.pop_first();
         }
-        given_up.insert(blob_id, timestamp);
+        let latest = given_up.entry(blob_id).or_insert(timestamp);
+        *latest = timestamp.max(*latest);
     }
 
     pub(super) fn list_expected(&self) -> Vec<(BlobId, Timestamp)> {
@@ -398,6 +399,17 @@ mod tests {
             uncertified.state.lock().undecided[&create_id(0)],
             Timestamp(7)
         );
+    }
+
+    /// The proven timestamp varies with the validators that answer a poll.
+    #[tokio::test(start_paused = true)]
+    async fn a_blob_that_was_given_up_counts_again_only_with_a_later_timestamp() {
+        let (uncertified, blob_id) = (UncertifiedBlobs::default(), BlobId::ZERO);
+        for (proven, expected_count) in [(7, 1), (5, 0), (7, 0), (8, 1)] {
+            (uncertified.state.lock().expected).insert(blob_id, Timestamp(proven));
+            assert_eq!(uncertified.count_backlog(), expected_count, "{proven}");
+            uncertified.give_up_blob(blob_id, Timestamp(proven));
+        }
     }
 
     #[tokio::test(start_paused = true)]
