@@ -10,3 +10,5 @@ mod fixture;
 mod index;
 mod lock_loss;
 mod model;
+mod portable_disk;
+mod stored_formats;

@@ -6,7 +6,7 @@ use certda_core::*;
 use serde_json::{Value, json};
 use std::ops::Range;
 
-fn post_blocks(workspace: &Workspace, sequences: Range<u8>) {
+pub fn post_blocks(workspace: &Workspace, sequences: Range<u8>) {
     for sequence in sequences {
         let name = format!("block-{sequence}");
         workspace.write_blob(&name, 3000 * usize::from(sequence));
@@ -19,7 +19,7 @@ fn post_blocks(workspace: &Workspace, sequences: Range<u8>) {
 
 /// The JSON lines of a command that prints a result whatever its exit code.
 #[track_caller]
-fn run_lines(workspace: &Workspace, arguments: &str, exit_code: i32) -> Vec<Value> {
+pub fn run_lines(workspace: &Workspace, arguments: &str, exit_code: i32) -> Vec<Value> {
     let output = workspace.run_command(&format!("{arguments} --json"));
     assert_exit_code(&output, exit_code);
     let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
@@ -33,7 +33,7 @@ fn read_manifest(workspace: &Workspace) -> Value {
 
 /// Certifies fragments that are not a codeword at the next sequence, after showing the validators
 /// a second header for it.
-async fn post_invalid_block(workspace: &Workspace) {
+pub async fn post_invalid_block(workspace: &Workspace) {
     let client =
         Client::new(read_network_file(&workspace.resolve_path("net/network.toml")).unwrap());
     let app_directory = workspace.resolve_path("net/apps/app-0");

@@ -11,3 +11,4 @@ mod harness;
 mod localnet;
 mod setup;
 mod states;
+mod stored_formats;

@@ -1,0 +1,189 @@
+//! Opens `tests/vectors/files-v1`: the files of a local network, of its app and of an audit export.
+//! A failure means that this build cannot open what users have stored. The keys protect nothing.
+//!
+//! Never replace the fixture of a released format. For a new version, keep these tests, give
+//! `write_fixture` a new path, and run `cargo test -p certda write_fixture -- --ignored`.
+
+use crate::audit::{post_blocks, post_invalid_block, run_lines};
+use crate::harness::Workspace;
+use certda_client::{KeyRole, LogRecord, read_grant_file, read_key_file, read_network_file};
+use certda_core::*;
+use certda_validator::ValidatorConfig;
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::{fs, process::Command, sync::Arc, time::Duration};
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/files-v1");
+const LOG_FILES: [&str; 2] = ["apps/app-0/wal.0", "apps/app-0/wal.1"];
+/// The rest of each log file is preallocated zeros.
+const LOG_FILE_BYTES: u64 = 8192;
+const LAST_BLOCK_BYTES: usize = 6000;
+
+fn resolve_fixture_path(name: &str) -> PathBuf {
+    Path::new(FIXTURE_PATH).join(name)
+}
+
+fn read_network() -> Arc<Network> {
+    read_network_file(&resolve_fixture_path("network.toml")).unwrap()
+}
+
+fn read_app_id() -> AppId {
+    let seed = read_key_file(&resolve_fixture_path("apps/app-0/app.key"), KeyRole::App);
+    Ed25519SecretKey::from_seed(seed.unwrap()).app_id()
+}
+
+fn read_exported_file(name: &str) -> Vec<u8> {
+    let name = format!("export/{}/{name}", read_app_id());
+    fs::read(resolve_fixture_path(&name)).unwrap()
+}
+
+fn read_exported_certificate(sequence: u64) -> Certificate {
+    let bytes = read_exported_file(&format!("{sequence:012}.certificate"));
+    match Artifact::from_bytes(&bytes, read_network().id()).unwrap() {
+        Artifact::Certificate(certificate) => certificate,
+        artifact => panic!("expected a certificate at sequence {sequence}, found {artifact:?}"),
+    }
+}
+
+/// Sequences 0 and 2 are blocks. Sequence 1 is an invalid encoding and an equivocation.
+#[tokio::test]
+#[ignore = "writes the fixture"]
+async fn write_fixture() {
+    fs::create_dir(FIXTURE_PATH).expect("FIXTURE_PATH must be new: a fixture is never overwritten");
+    let workspace = Workspace::with_localnet(
+        "--apps 1 --max-blob-size 1MiB --vote-window 20s --clock-allowance 3s --retention 14d \
+         --quota 2MiB/s --request-quota 50",
+    );
+    post_blocks(&workspace, 0..1);
+    post_invalid_block(&workspace).await;
+    post_blocks(&workspace, 2..3);
+    run_lines(&workspace, "audit replay --all --output-dir net/export", 5);
+    let mut command = Command::new("cp");
+    command
+        .args(["-R", "--parents", "network.toml", "admin.key", "apps"])
+        .args(["validators/0/validator.key", "validators/0/validator.toml"])
+        .args(["export", FIXTURE_PATH])
+        .current_dir(workspace.resolve_path("net"));
+    assert!(command.status().unwrap().success());
+    for path in LOG_FILES.map(resolve_fixture_path) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(LOG_FILE_BYTES).unwrap();
+    }
+}
+
+#[test]
+fn keys_grant_and_configuration_match_the_network_file() {
+    let network = read_network();
+    let expected_parameters = Parameters {
+        max_blob_bytes: 1 << 20,
+        vote_window: Duration::from_secs(20),
+        clock_allowance: Duration::from_secs(3),
+        retention: Some(Duration::from_hours(14 * 24)),
+    };
+    assert_eq!(*network.parameters(), expected_parameters);
+    assert_eq!(network.validators().len(), 4);
+
+    let seed = read_key_file(&resolve_fixture_path("admin.key"), KeyRole::Admin).unwrap();
+    let admin_key = Ed25519SecretKey::from_seed(seed);
+    assert_eq!(admin_key.public_key(), network.admin_key());
+
+    let grant = read_grant_file(&resolve_fixture_path("apps/app-0/grant.toml")).unwrap();
+    let quota = Quota {
+        bytes_per_second: 2 << 20,
+        requests_per_second: 50,
+    };
+    let label = "app-0".to_owned();
+    let expected_grant = AppGrant::sign(&admin_key, network.id(), read_app_id(), label, 0, quota);
+    assert_eq!(grant, expected_grant);
+    assert_eq!(grant.verify(&network), Ok(()));
+
+    let directory = resolve_fixture_path("validators/0");
+    let config = ValidatorConfig::read(&directory.join("validator.toml")).unwrap();
+    let config_network = read_network_file(&config.network).unwrap();
+    assert_eq!(config_network.id(), network.id());
+    assert_eq!(config.data_directory, directory.join("data"));
+    let keys = ValidatorKeys::from_seed(read_key_file(&config.key, KeyRole::Validator).unwrap());
+    let address = config.listen.unwrap().to_string();
+    assert_eq!(keys.to_info(address), network.validators()[0]);
+}
+
+#[test]
+fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
+    let network = read_network();
+    let [previous, last] = [1, 2].map(read_exported_certificate);
+    let records = LOG_FILES.map(|name| {
+        let bytes = fs::read(resolve_fixture_path(name)).unwrap();
+        LogRecord::decode_slot(bytes.into()).unwrap().unwrap()
+    });
+    let heads = records.clone().map(|record| record.head);
+    // An exported certificate may have more signers than the logged one.
+    for (head, exported) in heads.iter().zip([&previous, &last]) {
+        let head = head.clone().unwrap().verify(&network).unwrap();
+        assert_eq!(
+            (head.subject, head.timestamp),
+            (exported.subject, exported.timestamp)
+        );
+    }
+    let [proposal_head, completion_head] = heads;
+    let proposal = LogRecord {
+        generation: 2,
+        network_id: network.id(),
+        app_id: read_app_id(),
+        head: proposal_head,
+        pending: last.subject.state_header().copied(),
+        block: Some(read_exported_file("000000000002.blob").into()),
+    };
+    let completion = LogRecord {
+        generation: 3,
+        head: completion_head,
+        pending: None,
+        block: None,
+        ..proposal
+    };
+    assert_eq!(records, [proposal, completion]);
+}
+
+/// A writer that overlooked a file would take its log for an empty one, and post.
+#[test]
+fn a_writer_reads_both_files_of_the_write_ahead_log() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    workspace.write_blob("block", 100);
+    let post = format!("post block --state-root {}", StateRoot([1; 32]));
+    let (app_id, network_id) = (read_app_id(), read_network().id());
+    let message = format!("belongs to app {app_id} on network {network_id}");
+    for name in LOG_FILES {
+        let copy_name = format!("net/{name}");
+        workspace.write_file(&copy_name, fs::read(resolve_fixture_path(name)).unwrap());
+        workspace.assert_failure(&post, 1, &message);
+        workspace.write_file(&copy_name, []);
+    }
+}
+
+#[test]
+fn the_export_verifies_with_its_blocks_certificates_and_proofs() {
+    let workspace = Workspace::new();
+    // The harness splits arguments at spaces, which `FIXTURE_PATH` may contain.
+    let mut command = Command::new("cp");
+    command.args(["-R", FIXTURE_PATH]);
+    command.arg(workspace.resolve_path("fixture"));
+    assert!(command.status().unwrap().success());
+
+    let verify = "audit verify-export fixture/export --network fixture/network.toml";
+    let expected_summary = json!({
+        "app_id": read_app_id(),
+        "first_sequence": 0,
+        "last_sequence": 2,
+        "block_count": 2,
+        "bytes": LAST_BLOCK_BYTES,
+        "invalid_encoding_count": 1,
+        "expired_count": 0,
+        "has_equivocation": true,
+        "last_header_hash": read_exported_certificate(2).subject.compute_hash(),
+    });
+    assert_eq!(
+        run_lines(&workspace, verify, 5),
+        [json!([expected_summary])]
+    );
+    workspace.write_blob("block-2", LAST_BLOCK_BYTES);
+    assert!(read_exported_file("000000000002.blob") == workspace.read_file("block-2"));
+}
