@@ -13,7 +13,7 @@ It found no defect that loses data or returns a wrong result with at most f faul
 |---|---|---|---|
 | 1 | Reproduced | Since `f218b1e`, a quorum that needed a reserve voter waited a grace period even if only other reserve voters had not answered. Beside a silent and a refusing validator, one correct validator that had been late twice made 5 writes take 2.5 s instead of 1.25 s | Fixed in `d12c699` |
 | 2 | Reproduced, bounded | While a correct validator is a reserve voter, faulty ones that miss no proposal can use two grace periods, and the second grows with the first. With votes after 250 ms, two of 7 validators made each write take 997 ms instead of 499 ms, for 7 writes. Two that fall silent cost 1 s more, once | Open. One deadline for both periods would end it, but reserve voters that vote early would then make correct validators miss it |
-| 3 | Certain | The checkpoint gained a byte under the same format version. By the code, an older data directory reads as a damaged checkpoint: a rebuilt index and lost locks, not the refusal that [formats.md](../docs/formats.md) promises. No golden test pins the store's formats | Open. Nothing is released, but more than f validators that upgrade together would need a forced recovery |
+| 3 | Certain | The checkpoint gained a byte under the same format version. By the code, an older data directory reads as a damaged checkpoint: a rebuilt index and lost locks, not the refusal that [formats.md](../docs/formats.md) promises. No golden test pins the store's formats | Committed fixtures now [pin the stored formats](../docs/formats.md#tests-that-pin-the-formats). Their tests fail without that byte, after each of 7 other changes to the store's formats, and with changed key, log and export formats. The version stays 1, since nothing is released: a directory from before that byte still rebuilds its index and loses its locks |
 | 4 | Certain, in the text | After an undetected rollback, `ready` no longer waits for undecided blobs; their denial and their repair still do. The fault model ends that validator's time among the f with its full pass, which restores locks but no fragments. The simulation counts it until the run ends | Fixed: for P1, both tables name the end of the repair |
 | 5 | Reproduced | The rewritten test of unfinished frames held 234 MiB, and passed with a shared pool of 512 MiB, the size of the removed one | Fixed: it holds over 512 MiB, and fails with that pool |
 | 6 | Certain | Only the store's test showed that damage clears `is_restored`. None covered damage during the wait for holders | Added `after_damage_during_the_wait_an_undecided_blob_delays_ready`. It passes, and fails if damage keeps the mark |
