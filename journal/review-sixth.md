@@ -52,3 +52,24 @@ It found no defect that loses data or returns a wrong result with at most f faul
 
 With the fix of finding 1, the writer's tests and 2,000 simulation seeds passed, and all mutation patches still apply.
 Findings 1 and 2 were measured in virtual time, against 7 scripted validators. The review did not run the promise check. The machine was shared.
+
+## The last four commits
+
+Another model that wrote none of the code reviewed `7ba98c1`, `d12c699`, `b6faf5a` and `b65df58` against S7, S11, P1 and P4.
+It found no defect that loses data, returns a wrong result or stops a write. `d12c699` only shortens a wait, and `7ba98c1` only
+replaces a panic at the start. The findings are about `b6faf5a`, which leaves blobs that were given up out of `repair_backlog`.
+
+| | Confidence | Finding | Remedy |
+|---|---|---|---|
+| 7 | By the code | `ready` no longer waits for the retry of a blob that was given up, even one that the validator promised and whose holders have returned. That needs a hidden certificate, and fewer than `k` deliveries 60 s into the comparison. Before, `ready` was set if the rest of the repair ended between two attempts; now also during one | Stated in [repair.md](../docs/repair.md#limits) |
+| 8 | By the code | `check_recovery` no longer sees a hidden blob, or its proof, that is never repaired. Before, its last poll could fall into a retry. It counts no holders of hidden blobs | Stated in [PROMISES.md](../checks/promises/PROMISES.md#not-observed). The simulation still fails, since it reads each certifiable blob from each validator |
+| 9 | By the code | A failed attempt overwrote a later timestamp with an earlier one, so a blob whose holders have two timestamps could count again and again. With 13 simulated validators, such a blob counted for at most 6.6 s in 5 minutes, and one with a single timestamp for 3.2 s | Fixed in `b65df58` |
+| 10 | By the code | Beside `k - 1` holders, a liar's claim is the `k`-th latest. If it raises that claim at every poll, the blob counts at every attempt, as before. The test kit's liar always claims the maximum | Open. It delays no write, and `ready` by the same 60 s |
+| 11 | Certain, in the text | The metric's description said that the backlog counts every missing fragment, and no runbook explained failed repairs beside a backlog of 0 | Fixed in the documentation. The API's description still names only certified blobs |
+
+- **Certified blobs** are counted from the store's missing list, which the change does not touch.
+- **Denials** depend on the expected and undecided blobs, and the sweep runs while any blob is expected. Neither changed.
+- **Losses.** Each full comparison forgets what was given up before its result is published, and gives nothing up for 60 s.
+
+On 7 validator processes with one down and an upload abandoned on two, a restart was `ready` after 2 s and a wipe after 68 s,
+with a vote window of 3 s. An availability audit that began 10 s before a quorum was back succeeded. The machine was shared.
