@@ -213,7 +213,7 @@ pub struct ValidatorStatus {
     pub problem: Option<String>,
     pub app_count: u64,
     pub stored_bytes: u64,
-    /// Certified blobs whose fragment is missing.
+    /// Blobs whose fragment is missing, without uncertified ones that repair has given up.
     pub repair_backlog: u64,
     /// The remaining fields count from the start of the process.
     pub vote_count: u64,

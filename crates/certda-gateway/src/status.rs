@@ -46,7 +46,7 @@ struct ValidatorEntry {
     problem: Option<String>,
     round_trip_ms: Option<f64>,
     stored_bytes: u64,
-    /// Certified blobs whose fragment the validator lacks.
+    /// Blobs whose fragment the validator lacks, without uncertified ones that repair has given up.
     repair_backlog: u64,
     /// Rates are null until two snapshots have seen the same process.
     votes_per_second: Option<f64>,
