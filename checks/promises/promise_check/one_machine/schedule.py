@@ -114,6 +114,7 @@ PARTS = {
             Step(385, "byzantine", select_groups(6), behaviors=["sign-everything"]),
             Step(387, "byzantine", select_groups(7), behaviors=["sign-everything"]),
             Step(389, "byzantine", select_groups(8), behaviors=["sign-everything"]),
+            Step(435, "abandoned_blob", select_groups(1, 2, 3)),
             Step(465, "byzantine", select_groups(6), behaviors=["sign-and-discard"]),
             Step(467, "byzantine", select_groups(7), behaviors=["corrupt-fragments"]),
             Step(469, "byzantine", select_groups(8), behaviors=["false-denials"]),
