@@ -49,6 +49,9 @@ TMPDIR=/dev/shm FAULT=slow FAULT_DELAY=2 OUTAGE=4 scripts/bench-local --duration
 With 13 validators, 150 apps and an 8 s outage on a shared machine, the backlog also drained within 11 s beside 4 validators that
 were killed or had one of eight other behaviors, and within 12 s for two calls. Those were single runs.
 
+Without a fault, `775d9aa..b65df58` as a whole changes nothing measurable. At nominal load for 15 s, the p99 was 64, 62 and 67 ms before and 68, 64 and 64 ms
+after, and a validator took 607, 603 and 597 us against 612, 607 and 607.
+
 ## What remains
 
 - The backlog still grows for about 5 s after the outage, and we did not find out why.
