@@ -249,3 +249,49 @@ The rehearsal ran the code of `775d9aa` for 155 s on 2-core machines, with 20 ap
 11 Byzantine validators and a large invalid blob on top, most machines stayed above 80% for 110 s, and the apps fell 45 s behind. That left no headroom, so
 the run has 3 cores a machine and 8 apps. This choice makes the run easier, and it was made after seeing that overload.
 The auditor's record of the rehearsal exceeded the platform's download limit and was lost, so the rehearsal has no verdict.
+
+## The fifth run, reduced, on `19363fb`
+
+It ran once, and the checker exited with 0. The platform listed no lost machine and no broken link; I polled it every 30 to 70 s.
+The run and its rehearsal cost 19.7 core-hours. docs/promise-check.md has the counts.
+
+| | Fourth run | Fifth run |
+|---|--:|--:|
+| Blocks a second | 300 of 512 KiB | 8 of 128 KiB |
+| Reports | 909 | 0 |
+| Slowest resumption after the power losses | 3.1 and 2.2 s | 3.1 and 3.1 s |
+| Slowest resumption after the partitions | 1.0 and 15.1 s | 1.2 and 0.8 s |
+| Unavailable audits | 5 of 75 | 0 of 77 |
+| Median recovery after a power loss | 92 s | 12 s |
+| 33 wiped at once, to `ready` | 101 s | 47 s |
+| 11 wiped, with 11 Byzantine peers | 142 to 149 s, and 306 s | 44 to 49 s |
+| Validators with a backlog, per poll, in a period without faults | 10 | 0.3 |
+| Honest validators with a backlog, in each of the last 30 polls | 0 to 11 | 0 |
+| Slowest blob read within the bound | 22 s | 1.9 s |
+
+The code, the load and the machines all differ, and the old code did not run on this set-up, so the table attributes nothing to the fixes.
+
+### What it shows about each violation of the fourth run
+
+| Violation | Evidence | Strength |
+|---|---|---|
+| Late resumption | All 8 apps timed out 30 s into the 45 s partition, as those ten had, and resumed within 0.8 s of the heal | Weak. The bug hit 1 of 20 gateways, and this run had 2 |
+| Incomplete audit listings | Audits that began 12 and 9 s after the two power losses on all validators succeeded, in 6 and 13 s, beside the same 11 Byzantine peers. Every honest validator had recovered within 15 and 22 s | Moderate. With 8 writes in flight instead of 300, a power loss is less likely to leave the undecided blob that caused the 60 s wait |
+| A recovery of 306 s | Every disk loss was repaired within 10 s of the 42 s without votes, before the next outage | None. No outage interrupted a refill |
+| Backlogs at the end | None in 30 polls | Weak. Their number may follow the write rate, which was 38 times lower |
+| The overlap of slow disks, full disks and wrong clocks, which had no clean result | No report, and the three groups' faults took effect | It has a clean result now, at this load |
+
+### Observations that are not violations
+
+- The machines with 11 validators had a median CPU use of 35%, and were at 90% or more in 5% of the seconds. They averaged about 80% after each power loss on all
+  validators, and while 33 wiped ones refilled. After those power losses writes took 0.3 to 0.5 s until the backlog was gone, within 22 s, and then 20 ms again.
+  So a restart of all validators is expensive even with 2,400 blobs. The rehearsal's lasting overload did not recur, with other code, half as many cores again, and 8 apps instead of 20.
+- Byzantine validators reported 90 times that a certificate held a vote of which their log had no record, and went back to `catching_up`. No honest validator did.
+  In the phase with 33 `sign-everything`, 30 were in that state at once. They still signed about 70% of the certificates, but S10 keeps such a validator from answering catch-up
+  queries, so they may have lied less than the behavior intends.
+
+### Deviations
+
+- The wipe of 33 disks came 38 s earlier than in the fourth run, so that the first large invalid blob was retained for all of their 240 s.
+- The replaced machine of validators 44 to 54 was wiped again after 39 s instead of 16 s, still before they voted.
+- Starting a replaced machine's validators includes 7 to 10 s of copying files. The fault log has their launch times instead, which is stricter for the check of votes.
