@@ -132,3 +132,22 @@ The scenarios, their loads and their limits are unchanged. Each ran once on this
 | `fuzz/run 60` | 14 targets clean. `artifacts` failed on [a wrong oracle](fuzzing.md#a-wrong-oracle-for-proofs), and is clean with the corrected one |
 
 Not repeated: `adversaries` and `app-crashes` at 100 validators, and the model check's slow scenarios.
+
+## The same tests on commit `19363fb`
+
+The scenarios, their loads and their limits are unchanged. Each ran once with 100 validators on 16 cores, while a promise check used the other 16.
+
+| Command or scenario | Result |
+|---|---|
+| `byzantine`, 100 apps, 30 s | Passed: 2,272 certified, 0 failed; p99 391 ms |
+| `wipe-all`, 20 apps, 3 s | Passed: 870 certified, 0 failed |
+| `wipe-all-byzantine`, 10 apps, 3 s | Passed: 624 certified, 0 failed |
+| `lost-lock`, 10 apps, 1 s | Passed: 2,457 certified, 0 failed |
+| `bit-flips`, 2 apps, 30 s | Passed: 23 certified, 0 failed |
+| `full-disk`, 8 apps, 30 s | Passed: 38 certified, and 1 failed as intended |
+| `adversaries`, 10 apps | Passed: 534 certified, 0 failed |
+| `app-crashes`, 10 apps | Passed: 111 certified, 0 failed |
+| `certda-testkit simulate`, seeds 0 to 19,999 | No failure |
+| `scripts/mutations/run`, on `b6faf5a` | All 16 mutations were caught |
+| `fuzz/run 60` | 15 targets clean |
+| The model check with `--include-ignored` | Seven scenarios passed. The one with three wipes was stopped after 9 minutes, twice |
