@@ -84,7 +84,7 @@ byte restored. The least possible is 35 for one validator, 4.4 for 10 and 2.0 fo
 ## Faulty peers
 
 The promise check saw 11 wiped validators take 200 to 254 s beside 11 Byzantine and 11 cut-off peers. In
-the simulation (13 validators, 3 faulty peers, 80 blobs, `simulation/repair_tests.rs`) the time to `ready` was:
+the simulation (13 validators, 3 faulty peers, 80 blobs, `simulation/repair_tests/`) the time to `ready` was:
 
 | Faulty peers | None | Partitioned | `lying-repairer` | `repair-flood` | `false-inventories`, `silent`, `slow` |
 |---|---|---|---|---|---|

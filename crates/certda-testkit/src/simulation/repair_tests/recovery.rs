@@ -1,0 +1,137 @@
+//! Recovery of certificates and certified blobs.
+
+use super::uncertified::post_undecided_blob;
+use super::*;
+
+/// The time from the wipe of `TARGET` until it is ready.
+async fn measure_recovery(behavior: Option<ValidatorBehavior>, is_partitioned: bool) -> Duration {
+    let world = start_network(behavior).await;
+    post_blobs(&world, BLOB_COUNT, None).await;
+    sleep(Duration::from_secs(10)).await;
+    if is_partitioned {
+        let hosts: Vec<_> = (0..world.count_hosts()).collect();
+        let peers = FAULTY_PEERS.map(usize::from);
+        world.block_links(&peers, &hosts, Duration::from_secs(3600));
+    }
+    wipe_target(&world);
+    let wiped_at = Instant::now();
+    wait_until_ready(&world).await;
+    assert!(get_status(&world).unwrap().repaired_fragment_count >= BLOB_COUNT);
+    world.cluster.lock().stop_all();
+    assert_eq!(world.take_results().0, None);
+    wiped_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn faulty_peers_add_little_to_a_recovery() {
+    use ValidatorBehavior::{FalseInventories, LyingRepairer, RepairFlood, Silent, Slow};
+    let baseline = measure_recovery(None, false).await;
+    let mut durations = vec![("partitioned".to_owned(), measure_recovery(None, true).await)];
+    for behavior in [FalseInventories, LyingRepairer, RepairFlood, Silent, Slow] {
+        durations.push((
+            behavior.to_string(),
+            measure_recovery(Some(behavior), false).await,
+        ));
+    }
+    println!("without faults {baseline:?}, with faults {durations:?}");
+    assert!((durations.iter()).all(|(_, duration)| *duration <= baseline + MAX_ADDED_DURATION));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_stays_ready_while_it_repairs_writes_that_it_missed() {
+    let world = start_network(None).await;
+    post_blobs(
+        &world,
+        20,
+        Some((1..VALIDATOR_COUNT).map(ValidatorIndex).collect()),
+    )
+    .await;
+    let has_repaired_all = || {
+        let status = get_status(&world).unwrap();
+        assert_eq!(status.state, ValidatorState::Ready);
+        status.repaired_fragment_count == 20
+    };
+    assert!(
+        world
+            .wait_until(Duration::from_secs(60), has_repaired_all)
+            .await
+    );
+    world.cluster.lock().stop_all();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_keep_arriving_late_are_not_repaired() {
+    const LAG: Duration = Duration::from_secs(5);
+    let world = start_network(None).await;
+    let app_host = world.count_hosts();
+    // The app's messages reach `TARGET` in bursts, as they do behind a backlog.
+    let count_repairs_during_delay = async || {
+        let initial_count = get_status(&world).unwrap().repaired_fragment_count;
+        world.block_links(&[app_host], &[TARGET.to_usize()], LAG);
+        sleep(LAG + Duration::from_millis(100)).await;
+        get_status(&world).unwrap().repaired_fragment_count - initial_count
+    };
+    let delay_twice = async {
+        count_repairs_during_delay().await;
+        count_repairs_during_delay().await
+    };
+    let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), delay_twice);
+    assert_eq!(repair_count, 0);
+    world.cluster.lock().stop_all();
+}
+
+/// A sampled audit draws from the summaries as soon as the history is complete.
+#[tokio::test(start_paused = true)]
+async fn the_summaries_of_a_complete_history_count_all_certificates() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_undecided_blob(&world).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    let count_keys = async || {
+        let after = CertificateKey {
+            timestamp: Timestamp(0),
+            subject_hash: SubjectHash::ZERO,
+        };
+        let until = Bucket::ROOT.time_range().end;
+        match query_target(&world, Request::ListCertificateKeys { after, until }).await {
+            Some(Response::CertificateKeys(List(keys))) => keys.len() as u64,
+            response => panic!("expected keys, found {response:?}"),
+        }
+    };
+    let check_summaries = async {
+        sleep(Duration::from_millis(100)).await;
+        while !is_history_complete(&world).await {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let parent = Bucket::ROOT;
+        let response = query_target(&world, Request::GetSummaries { parent }).await;
+        let Some(Response::Summaries(List(summaries))) = response else {
+            panic!("expected summaries, found {response:?}");
+        };
+        let counts = summaries.iter().map(|summary| summary.certificate_count);
+        let key_count = count_keys().await;
+        assert!(key_count > 0);
+        assert_eq!(counts.sum::<u64>(), key_count);
+    };
+    // Every turn of the comparison imports some of these certificates.
+    let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
+    futures::join!(post_blobs(&world, 400, Some(reachable)), check_summaries);
+    world.cluster.lock().stop_all();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_history_is_incomplete_until_enough_peers_are_compared() {
+    let world = start_network(None).await;
+    post_blobs(&world, 1, None).await;
+    // Seven peers remain, and a restarted validator needs 2f = 8.
+    world.block_links(
+        &[TARGET.to_usize()],
+        &[1, 2, 3, 4, 5],
+        Duration::from_secs(20),
+    );
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    for (delay_s, expected) in [(15, false), (20, true)] {
+        sleep(Duration::from_secs(delay_s)).await;
+        assert_eq!(is_history_complete(&world).await, expected);
+    }
+    world.cluster.lock().stop_all();
+}
