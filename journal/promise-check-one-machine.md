@@ -1,0 +1,80 @@
+# The promise check on one machine
+
+## Problem
+
+The check on 100 machines failed, and its fixes had only been tried on small networks. `run-local` has 7 validators and no partitions.
+`checks/promises/run-namespaces` runs the same schedule and the unchanged checker on 100 validators on one machine.
+[docs/promise-check.md](../docs/promise-check.md#100-validators-on-one-machine) lists what it omits. Like the checker, it was written without reading the implementation.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| A network namespace for each validator, not for each group of 11 | Validators limit readers by source address, and the 50/50 partition splits a group |
+| Rules on a bridge, and static neighbor entries | The sender must see neither a local error nor a failed ARP request |
+| A crash drops the validator's packets, kills it and destroys its sockets | A plain SIGKILL sends a FIN or RST, which a power loss does not |
+| The runner is process 1 of new namespaces | Cleanup needs no code. After SIGKILL and after SIGTERM, none of its processes remained |
+| 20 apps with 512 KiB blocks | 40 apps with 64 KiB blocks took 10 to 12 of 16 cores before most reads began. 20 with the nominal size took 6 to 7 |
+
+The faults keep the order, offsets and durations of the run on 100 machines. Slow disks and clock skew are left out, and a replaced machine is always away for 35 s.
+
+## Runs
+
+All used 16 of the 32 virtual cores of an AMD EPYC machine, with records and disks in memory. Builds and tests ran on the other 16.
+Whole runs had a median of 9 to 10 busy cores, and at most 16 GiB on the disks and 16 GiB of validators' resident memory.
+Run 1 had 40 apps with 64 KiB blocks. All others had 20 apps with 512 KiB blocks, and a dishonest app every 7 s.
+
+| Run | Product | Schedule | Abandoned uploads | Verdict |
+|--:|---|---|--:|---|
+| 1 | `775d9aa` | Last third | 0 | Stopped before the first fault: too little headroom |
+| 2 | `775d9aa` | Last third | 0 | Aborted at 505 of 735 s, not checked: 22 restarted validators panicked. One audit had failed |
+| 3 | `775d9aa` | Whole | 2 | **1 violation**: an availability audit |
+| 4 | `a70148d` | Last third | 1 | Passed |
+| 5 | Between `a70148d` and `b6faf5a` | Whole | 2 | Stopped before the load began, for a newer build |
+| 6 | `b6faf5a` | Whole | 2 | Passed |
+| 7 | `b65df58` | Whole | 3 | Passed, with [saturated cores](#the-slow-end-of-run-7) for the last 5 minutes |
+| 8 | `b65df58` | Last third | 2 | Passed. A diagnosis of run 7 |
+
+`19363fb` differs from `b65df58` only in comments, tests and documents. No checked run lost a write or had a wrong or conflicting result.
+
+| Run | 3 | 4 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|
+| Load, s | 1,830 | 645 | 1,830 | 1,830 | 620 |
+| Blocks, all certified and read back | 36,600 | 12,900 | 36,600 | 36,600 | 12,400 |
+| Certificates verified | 73,494 | 26,845 | 73,730 | 73,728 | 26,022 |
+| Invalid blobs; proofs verified | 63; 230 | 22; 94 | 63; 227 | 63; 263 | 22; 88 |
+| Writes outside outages and their backlogs: p50, ms | 21 | 17 | 20 | 24 | 24 |
+| p99, ms | 240 | 101 | 264 | 1,587 | 134 |
+| Slowest, ms (limit 10,000) | 1,205 | 251 | 1,143 | 6,107 | 310 |
+| Slowest resumption after each crash of all, s (limit 5) | 3.9, 2.9 | 2.6 | 3.0, 2.9 | 3.1, 2.8 | 2.8 |
+| After each 50/50 partition, s (limit 5) | 1.5, 1.0 | 1.0 | 1.3, 0.9 | 1.4, 0.9 | 1.3 |
+| Slowest recovery, s (limit 240) | 160 | 164 | 163 | 173 | 172 |
+| Highest resident memory of an honest validator, MiB | 217 | 144 | 243 | 327 | 162 |
+
+The slowest recovery is always that of a replaced machine. In the last third, the crash of all validators interrupts one.
+
+## Findings
+
+| Run | Finding | Outcome |
+|--:|---|---|
+| 2, 3 | `audit availability` exited with 3 when it began 0.6 s and 2 s after the launch of all validators. Its listing gave up after 5 s, and a quorum was `ready` only after 9 s or more | `77b379b`. Every audit of the later runs succeeded |
+| 2 | A validator panicked at its start if its working directory had been deleted. A `git rebase` did that by accident | `7ba98c1` |
+| 3 | One blob on exactly 33 validators, beside 11 Byzantine ones, saturated the cores for a minute after the first crash of all. Writes took 0.6 to 0.9 s, as on 100 machines, and 56 honest validators stayed `repairing`. Run 2 had no such blob and caught up in 13 s | `774e755`. In run 6 all honest validators were `ready` 12 s after that crash |
+| 3, 4 | With other Byzantine behaviors, such a blob kept a repair backlog on most of the other validators until it expired. At the end of a run that would be a violation | `b6faf5a`. The backlog now clears in about 20 s, and runs 7 and 8 abandon an upload 3 minutes before the end |
+
+These remain, and break no limit:
+
+- After the last third's crash of all validators, the 56 honest ones without the abandoned blob stay `repairing` for 60 to 80 s. Writes have caught up after 15 s.
+  The checker counts those validators as faulty for reads, so it would excuse an unavailable read in that minute.
+- A read by the id of an expired blob can wait the whole 30 s and end as `unavailable`: 9 to 20 times in a whole run.
+- In run 7, seven validators certified the same invalid encoding of 16 MiB within 10 s. Elsewhere one or two did.
+
+### The slow end of run 7
+
+From about second 1,520 to the end, the cores were never idle, and writes took 0.1 to 0.5 s at the median. About 10 cores stayed busy for 10 s after the last read,
+against 1 in runs 3 and 6. The onset coincides with an invalid encoding of 16 MiB, which suggested a repair loop. But that blob was certified once, after 24 s,
+and the validators' memory and disk use matched run 6.
+
+The sampler then counted time stolen by the hypervisor as busy. In the first minutes of run 8 that was 2 to 4 of the 16 cores, and later mostly under 1.
+Run 8 had the same binaries and faults, and no slow end. So contention on the host is the likely cause, but it was not measured during run 7.
+`usage.jsonl` now has both numbers.
