@@ -175,6 +175,11 @@ impl Dispersal {
         }
     }
 
+    pub fn list_unanswered(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let validators = self.context.thresholds().validator_indexes();
+        validators.filter(|validator| !self.requests[validator.to_usize()].has_answered())
+    }
+
     /// More than `f` reports of congestion include an honest one.
     fn is_congested(&self) -> bool {
         self.round.congested_validators.len() > self.context.thresholds().max_faulty()
@@ -288,13 +293,11 @@ impl Dispersal {
         if trusted_vote_count < quorum {
             let latency = self.round.started_at.elapsed();
             let grace_period = compute_grace_period(latency, self.is_congested());
+            // Another reserve voter's answer would not add to the trusted votes.
+            let is_waiting = (self.list_unanswered())
+                .any(|validator| !self.round.reserve_voters.contains(&validator));
             let (now, round) = (Instant::now(), &mut self.round);
             let check_at = *round.suspect_check_at.get_or_insert(now + grace_period);
-            // Another reserve voter's answer would not add to the trusted votes.
-            let mut requests = (self.context.thresholds().validator_indexes()).zip(&self.requests);
-            let is_waiting = requests.any(|(validator, request)| {
-                !request.has_answered() && !round.reserve_voters.contains(&validator)
-            });
             if is_waiting && now < check_at.min(round.ends_at).min(deadline) {
                 return None;
             }

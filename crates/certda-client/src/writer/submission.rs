@@ -7,9 +7,7 @@
 use super::context::Context;
 use super::dispersal::{Dispersal, verify_votes};
 use super::vote_request::VoteRequest;
-use certda_core::{
-    Certificate, Request, Subject, Timestamp, ValidatorIndex, Verified, VoteAggregator,
-};
+use certda_core::{Certificate, Request, Subject, Timestamp, Verified, VoteAggregator};
 use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -202,15 +200,17 @@ async fn finish_dispersal(
         let silent_validators = context.observations.lock().missed_answers.list_silent();
         let skipped = &silent_validators | &dispersal.round.reserve_voters;
         let is_waiting = |dispersal: &Dispersal| {
-            list_unanswered(dispersal).any(|validator| !skipped.contains(&validator))
+            dispersal
+                .list_unanswered()
+                .any(|validator| !skipped.contains(&validator))
         };
         exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
         submit_fullest_certificate(&context, &aggregator, &certificate).await;
     }
 
-    let is_waiting = |dispersal: &Dispersal| list_unanswered(dispersal).next().is_some();
+    let is_waiting = |dispersal: &Dispersal| dispersal.list_unanswered().next().is_some();
     exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
-    (context.observations.lock().missed_answers).record_proposal(list_unanswered(&dispersal));
+    (context.observations.lock().missed_answers).record_proposal(dispersal.list_unanswered());
 
     let is_retrying =
         |dispersal: &Dispersal| dispersal.requests.iter().any(VoteRequest::is_retrying);
@@ -221,11 +221,6 @@ async fn finish_dispersal(
         let _ = timeout_at(deadline, flush_requested).await;
         submit_fullest_certificate(&context, &aggregator, &certificate).await;
     }
-}
-
-fn list_unanswered(dispersal: &Dispersal) -> impl Iterator<Item = ValidatorIndex> {
-    let validators = dispersal.context.thresholds().validator_indexes();
-    validators.filter(|validator| !dispersal.requests[validator.to_usize()].has_answered())
 }
 
 /// Handles the answers that have already arrived even if `deadline` has passed.

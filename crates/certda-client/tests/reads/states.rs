@@ -5,6 +5,7 @@ use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::{ReadError, Reader};
 use certda_core::*;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -290,7 +291,31 @@ async fn list_of_apps_is_complete_and_ends_beside_endless_pages() {
     }
 }
 
-/// The silent validator keeps each attempt open for twice as long as the previous one.
+/// Asserts that `read` ends within a second of an outage of 5 validators of 10. A silent one keeps
+/// each attempt open for twice as long as the previous one.
+async fn read_through_outage<T>(
+    network: &Arc<ScriptedNetwork>,
+    fault: Behavior,
+    outage: Duration,
+    read: impl AsyncFnOnce(&Reader) -> T,
+) -> T {
+    network.set_behavior(0..5, fault);
+    network.set_behavior(9..10, Behavior::Silent);
+    let client = network.create_reader().client().clone();
+    let reader = Reader::new(client.with_timeout(Duration::from_secs(60)));
+    let started_at = Instant::now();
+    let (result, ()) = tokio::join!(read(&reader), async {
+        sleep(outage).await;
+        network.set_behavior(0..5, Behavior::Honest);
+    });
+    let delay = started_at.elapsed() - outage;
+    assert!(
+        delay <= Duration::from_secs(1),
+        "the read ended {delay:?} after {fault:?} for {outage:?}"
+    );
+    result
+}
+
 #[tokio::test(start_paused = true)]
 async fn head_read_ends_within_a_second_of_an_outage_despite_a_silent_validator() {
     for fault in [Behavior::Unreachable, Behavior::CatchingUp] {
@@ -298,21 +323,9 @@ async fn head_read_ends_within_a_second_of_an_outage_despite_a_silent_validator(
             let network = ScriptedNetwork::new(10);
             let app_id = network.add_app().app_id();
             let (certificate, _) = network.append_block(app_id, 1);
-            network.set_behavior(0..5, fault);
-            network.set_behavior(9..10, Behavior::Silent);
-            let mut client = network.create_reader().client().clone();
-            client.timeout = Duration::from_secs(60);
-            let (reader, started_at) = (Reader::new(client), Instant::now());
-            let (head, ()) = tokio::join!(reader.get_head(app_id), async {
-                sleep(outage).await;
-                network.set_behavior(0..5, Behavior::Honest);
-            });
+            let read = async |reader: &Reader| reader.get_head(app_id).await;
+            let head = read_through_outage(&network, fault, outage, read).await;
             assert_eq!(head.unwrap(), certificate, "{fault:?} for {outage:?}");
-            let delay = started_at.elapsed() - outage;
-            assert!(
-                delay <= Duration::from_secs(1),
-                "the read ended {delay:?} after {fault:?} for {outage:?}"
-            );
         }
     }
 }
@@ -322,21 +335,9 @@ async fn state_is_denied_within_a_second_of_a_recovery_despite_a_silent_validato
     for outage in (1..30).map(Duration::from_secs) {
         let network = ScriptedNetwork::new(10);
         let app_id = network.add_app().app_id();
-        network.set_behavior(0..5, Behavior::CatchingUp);
-        network.set_behavior(9..10, Behavior::Silent);
-        let mut client = network.create_reader().client().clone();
-        client.timeout = Duration::from_secs(60);
-        let (reader, started_at) = (Reader::new(client), Instant::now());
-        let (state, ()) = tokio::join!(reader.get_state(app_id, 0), async {
-            sleep(outage).await;
-            network.set_behavior(0..5, Behavior::Honest);
-        });
+        let read = async |reader: &Reader| reader.get_state(app_id, 0).await;
+        let state = read_through_outage(&network, Behavior::CatchingUp, outage, read).await;
         assert_matches!(state, Err(ReadError::NotFound));
-        let delay = started_at.elapsed() - outage;
-        assert!(
-            delay <= Duration::from_secs(1),
-            "the read ended {delay:?} after an outage of {outage:?}"
-        );
     }
 }
 

@@ -91,6 +91,12 @@ pub(super) fn is_kept_from(status: &BlobStatus, timestamp: Timestamp) -> bool {
         >= Some(timestamp)
 }
 
+/// Keeps the blob's present timestamp if that is later.
+fn insert_latest(blobs: &mut BTreeMap<BlobId, Timestamp>, blob_id: BlobId, timestamp: Timestamp) {
+    let latest = blobs.entry(blob_id).or_insert(timestamp);
+    *latest = timestamp.max(*latest);
+}
+
 impl UncertifiedBlobs {
     /// Whether the blob is expected, or may become so before the full comparison ends.
     pub fn may_need_blob(&self, blob_id: BlobId) -> bool {
@@ -105,8 +111,7 @@ impl UncertifiedBlobs {
             if undecided.len() >= MAX_UNDECIDED_COUNT && !undecided.contains_key(&blob_id) {
                 return false;
             }
-            let latest = undecided.entry(blob_id).or_insert(listed);
-            *latest = listed.max(*latest);
+            insert_latest(undecided, blob_id, listed);
         }
         true
     }
@@ -137,8 +142,7 @@ impl UncertifiedBlobs {
         if given_up.len() >= MAX_EXPECTED_COUNT {
             given_up.pop_first();
         }
-        let latest = given_up.entry(blob_id).or_insert(timestamp);
-        *latest = timestamp.max(*latest);
+        insert_latest(given_up, blob_id, timestamp);
     }
 
     pub(super) fn list_expected(&self) -> Vec<(BlobId, Timestamp)> {
@@ -328,9 +332,7 @@ impl Validator {
         let proven = (unknown.iter().zip(&results))
             .filter_map(|((blob_id, _), result)| Some((*blob_id, result.proven?)));
         for (blob_id, proven) in self.select_unknown_blobs(proven.collect()).await? {
-            let expected = &mut uncertified.state.lock().expected;
-            let latest = expected.entry(blob_id).or_insert(proven);
-            *latest = proven.max(*latest);
+            insert_latest(&mut uncertified.state.lock().expected, blob_id, proven);
         }
         for (&(blob_id, listed), result) in unknown.iter().zip(results) {
             if result.proven < Some(listed) {
