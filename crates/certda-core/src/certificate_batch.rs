@@ -7,7 +7,8 @@
 //! Validators that vote at random thus cannot force a Miller loop for each certificate.
 
 use crate::bls::{
-    G1Point, Pair, Residual, find_invalid_items, find_points_outside_subgroup, generate_weights,
+    Bisection, G1Point, Pair, Residual, find_invalid_items, find_points_outside_subgroup,
+    generate_weights,
 };
 use crate::{
     Certificate, CertificateError, Network, PointError, SignatureHint, SignerBitmap,
@@ -61,7 +62,8 @@ pub fn verify_certificates(
     random_seed: [u8; 32],
 ) -> Vec<Result<Verified<Certificate>, CertificateError>> {
     let (claims, mut results) = decode_claims(network, &items, random_seed);
-    for index in find_invalid_items(&claims, |claims| compute_residual(network, claims)) {
+    let compute_batch_residual = |claims: &[Claim]| compute_residual(network, claims);
+    for index in find_invalid_items(&claims, Bisection::Serial, compute_batch_residual) {
         results[claims[index].item_index] = Err(CertificateError::InvalidSignature);
     }
     results

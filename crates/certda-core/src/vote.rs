@@ -1,6 +1,6 @@
 //! Votes, and their aggregation into a certificate.
 
-use crate::bls::{G1Point, Residual, find_invalid_items, hash_message};
+use crate::bls::{Bisection, G1Point, Residual, find_invalid_items, hash_message};
 use crate::encoding::define_byte_array;
 use crate::{
     BlsSecretKey, BlsSignature, Certificate, Network, NetworkId, SignerBitmap, Subject, Timestamp,
@@ -187,7 +187,7 @@ impl VoteAggregator {
             let outside_votes = votes.extract_if(.., |vote| !vote.signature.is_in_subgroup());
             self.invalid_voters
                 .extend(outside_votes.map(|vote| vote.validator));
-            let invalid_indexes = find_invalid_items(&votes, |subset| {
+            let invalid_indexes = find_invalid_items(&votes, Bisection::Parallel, |subset| {
                 residual
                     .filter(|_| subset.len() == vote_count)
                     .unwrap_or_else(|| compute_residual(subset))

@@ -1,7 +1,7 @@
 //! A committee's vote keys: their validation, and their sums.
 
 use crate::bls::{
-    G1Point, G2Point, PreparedG2Point, Residual, find_invalid_items, generate_weights,
+    Bisection, G1Point, G2Point, PreparedG2Point, Residual, find_invalid_items, generate_weights,
 };
 use crate::{NetworkError, SignerBitmap, ValidatorIndex, ValidatorInfo, hash_with_domain};
 use std::borrow::Cow;
@@ -139,7 +139,7 @@ fn verify_keys(
             weighted_message: G1Point::sum_weighted([(weight, key.hash_possession_message())]),
         });
     }
-    let invalid_indexes = find_invalid_items(&claims, |claims| {
+    let invalid_indexes = find_invalid_items(&claims, Bisection::Serial, |claims| {
         Residual::compute(
             G1Point::sum_weighted(claims.iter().map(|claim| (claim.weight, claim.proof))),
             claims

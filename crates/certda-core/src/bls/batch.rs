@@ -1,7 +1,6 @@
-//! What every batched check shares: the weights, the subgroup check, and the search for the
-//! invalid items.
+//! What every batched check shares: the weights and the subgroup check.
 
-use super::{G1Point, Residual};
+use super::G1Point;
 
 /// A round misses a point outside the subgroup with probability at most 1/3, and 3^81 > 2^128.
 const SUBGROUP_ROUND_COUNT: usize = 81;
@@ -50,33 +49,4 @@ fn are_all_in_subgroup(points: &[G1Point], seed: &[u8; 32]) -> bool {
         });
         G1Point::sum(terms).is_in_subgroup()
     })
-}
-
-/// Returns the indexes of invalid items, ascending. The other items are valid together.
-///
-/// A failed set is bisected. Only the left half costs a pairing, since the right half's residual
-/// is a quotient, so even the worst case takes no more pairings than there are items.
-pub(crate) fn find_invalid_items<T>(
-    items: &[T],
-    compute_residual: impl Fn(&[T]) -> Residual,
-) -> Vec<usize> {
-    let mut invalid_indexes = Vec::new();
-    if items.is_empty() {
-        return invalid_indexes;
-    }
-    let mut stack = vec![(0..items.len(), compute_residual(items))];
-    while let Some((range, residual)) = stack.pop() {
-        if residual.is_valid() {
-            continue;
-        }
-        if range.len() == 1 {
-            invalid_indexes.push(range.start);
-            continue;
-        }
-        let middle = range.start.midpoint(range.end);
-        let left_residual = compute_residual(&items[range.start..middle]);
-        stack.push((middle..range.end, residual.remove_subset(left_residual)));
-        stack.push((range.start..middle, left_residual));
-    }
-    invalid_indexes
 }

@@ -1,10 +1,12 @@
 //! BLS12-381 keys and signatures (minimal signature size, proof-of-possession suite).
 
 mod batch;
+mod bisection;
 mod curve;
 mod pairing;
 
-pub(crate) use batch::{find_invalid_items, find_points_outside_subgroup, generate_weights};
+pub(crate) use batch::{find_points_outside_subgroup, generate_weights};
+pub(crate) use bisection::{Bisection, find_invalid_items};
 pub use curve::PointError;
 pub(crate) use curve::{G1Point, G2Point};
 pub(crate) use pairing::{Pair, PreparedG2Point, Residual};
