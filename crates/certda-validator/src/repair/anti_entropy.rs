@@ -7,6 +7,7 @@
 //! After its turns, a full comparison waits for unreachable validators that may hold an uncertified
 //! blob. That delays the denial of that blob, and `ready` if this validator may have lost its fragment.
 
+use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -32,13 +33,6 @@ const EXTRA_TURN_INTERVAL: Duration = Duration::from_millis(50);
 const CONCURRENT_PERIODIC_TURN_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-/// The losses that a full comparison covers. It is out of date once either count rises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Comparison {
-    lock_loss_count: u32,
-    damage_count: u64,
-}
-
 /// How far one turn with a peer got.
 #[derive(Default)]
 struct TurnResult {
@@ -50,31 +44,27 @@ impl Validator {
     /// Whether this validator has the certificates of a full comparison. That comparison may still be
     /// reading lists of uncertified blobs.
     pub(crate) fn is_history_compared(&self) -> bool {
-        let current = self.get_current_comparison();
-        *self.repair.history_comparison.lock() == Some(current)
+        (self.repair.progress).has_reached(self.get_current_comparison(), Stage::HistoryCompared)
     }
 
     /// Whether every blob that this validator has lost is listed as missing, expected or undecided.
     pub(crate) fn is_inventory_scanned(&self) -> bool {
-        let current = self.get_current_comparison();
-        *self.repair.scanned_comparison.lock() == Some(current)
+        (self.repair.progress).has_reached(self.get_current_comparison(), Stage::Scanned)
     }
 
     /// Whether the lists of missing blobs have been empty since the last full comparison. What they
     /// gain later are writes that passed this validator by, of which it promised nothing.
     pub(crate) fn is_inventory_restored(&self) -> bool {
-        let current = self.get_current_comparison();
+        let (progress, current) = (&self.repair.progress, self.get_current_comparison());
         // Sampled first, because a comparison adds to the backlog before it ends.
-        let is_scanned = *self.repair.scanned_comparison.lock() == Some(current);
+        let is_scanned = progress.has_reached(current, Stage::Scanned);
         // Without a loss, this validator has promised nothing that it lacks of an undecided blob.
-        let is_compared = *self.repair.comparison.lock() == Some(current)
+        let is_compared = progress.has_reached(current, Stage::HoldersAwaited)
             || (is_scanned && self.store.get_statistics().is_restored);
-        let is_empty = is_compared && self.get_repair_backlog() == 0;
-        let mut restored = self.repair.restored_comparison.lock();
-        if is_empty {
-            *restored = Some(current);
+        if is_compared && self.get_repair_backlog() == 0 {
+            progress.record_stage(current, Stage::Restored);
         }
-        *restored == Some(current)
+        progress.has_reached(current, Stage::Restored)
     }
 
     /// Lets later starts report `ready` without the wait for holders, until the next loss.
@@ -112,7 +102,7 @@ impl Validator {
             let finish_comparison = async {
                 self.wait_for_holders().await;
                 tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
-                *self.repair.comparison.lock() = Some(comparison);
+                (self.repair.progress).record_stage(comparison, Stage::HoldersAwaited);
                 std::future::pending::<()>().await;
             };
             tokio::select! {
@@ -127,8 +117,7 @@ impl Validator {
     async fn publish_scan(&self, comparison: Comparison) -> Result<(), Refusal> {
         self.run_on_store(JobClass::Background, Store::flush)
             .await?;
-        *self.repair.history_comparison.lock() = Some(comparison);
-        *self.repair.scanned_comparison.lock() = Some(comparison);
+        (self.repair.progress).record_stage(comparison, Stage::Scanned);
         Ok(())
     }
 
@@ -172,7 +161,7 @@ impl Validator {
                         && history_peers.len() == required_count
                         && self.publish_certificates().await.is_ok()
                     {
-                        *self.repair.history_comparison.lock() = Some(comparison);
+                        (self.repair.progress).record_stage(comparison, Stage::HistoryCompared);
                     }
                 }
                 () = sleep_until(next_extra_at) => {}

@@ -11,6 +11,7 @@ mod claims;
 mod deliveries;
 mod invalid_encoding;
 mod leases;
+mod progress;
 mod proof_voting;
 mod receiver;
 mod recovery;
@@ -22,11 +23,11 @@ mod write_lag;
 
 use crate::config::Limits;
 use crate::validator::Validator;
-use anti_entropy::Comparison;
 use certda_core::Thresholds;
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
+use progress::ComparisonProgress;
 use proof_voting::ProofVoting;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
@@ -38,14 +39,7 @@ use write_lag::WriteLag;
 const CONCURRENT_IMPORT_COUNT: usize = 3;
 
 pub(crate) struct Repair {
-    /// The last full comparison with the peers.
-    comparison: Mutex<Option<Comparison>>,
-    /// The last one whose certificates are all stored.
-    history_comparison: Mutex<Option<Comparison>>,
-    /// The last one that has finished its turns. It may still wait for the holders of undecided blobs.
-    scanned_comparison: Mutex<Option<Comparison>>,
-    /// The last one after which nothing was missing.
-    restored_comparison: Mutex<Option<Comparison>>,
+    progress: ComparisonProgress,
     leases: KeyLeases,
     imports: Semaphore,
     history_imported_at: Mutex<Option<Instant>>,
@@ -59,10 +53,7 @@ pub(crate) struct Repair {
 impl Repair {
     pub fn new(thresholds: Thresholds, limits: &Limits) -> Self {
         Self {
-            comparison: Mutex::default(),
-            history_comparison: Mutex::default(),
-            scanned_comparison: Mutex::default(),
-            restored_comparison: Mutex::default(),
+            progress: ComparisonProgress::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             history_imported_at: Mutex::default(),
