@@ -297,4 +297,14 @@ most polls until the blob expired. The 100-machine run ended with the same sympt
 | Back off for each blob | Not built: it delays the repair of a hidden certified blob whose holders return (S11), and the backlog would still flicker |
 | Count a claim only with its fragment | Not built: every poll would download `k` fragments, and a liar can serve one once |
 
-The first attempt still counts, and so does each within 60 s of a start or a loss. So such a blob still delays `ready` by that time.
+The first attempt still counts, and so does each within 60 s of a start or a loss. That left two problems.
+
+**It delayed `ready` after every restart**, so one liar and one abandoned upload slowed every rolling upgrade. `ready` ends a validator's time among
+the `f`, and one with an intact disk lacks nothing that it promised. So with the checkpoint's flag set, `ready` now waits for certified blobs only.
+Giving the blob up sooner was rejected on paper: it would also shorten the wait before its denial, which an undetected rollback needs (S7).
+With 13 simulated validators, a restarted one is now `ready` at the test's first sample, after 15 s, and a wiped one still is not after 45 s.
+
+**A liar could make it count again at every attempt.** Beside `k - 1` holders, the liar's claim is the `k`-th latest while it is below theirs,
+and it can raise that claim by 1 ms at each poll. It cannot exceed the latest honest claim, which precedes the time at which the blob was given up, within the clock allowance.
+So a blob now counts again only above that time, which takes a new upload. Never counting it again would be simpler, but would hide that upload's repair.
+The cost: if holders of a later, but still old, promise return after the 60 s, the repair no longer counts, as was already so for holders of the same promise.

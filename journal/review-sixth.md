@@ -64,7 +64,7 @@ replaces a panic at the start. The findings are about `b6faf5a`, which leaves bl
 | 7 | By the code | `ready` no longer waits for the retry of a blob that was given up, even one that the validator promised and whose holders have returned. That needs a hidden certificate, and fewer than `k` deliveries 60 s into the comparison. Before, `ready` was set if the rest of the repair ended between two attempts; now also during one | Stated in [repair.md](../docs/repair.md#limits) |
 | 8 | By the code | `check_recovery` no longer sees a hidden blob, or its proof, that is never repaired. Before, its last poll could fall into a retry. It counts no holders of hidden blobs | Stated in [PROMISES.md](../checks/promises/PROMISES.md#not-observed). The simulation still fails, since it reads each certifiable blob from each validator |
 | 9 | By the code | A failed attempt overwrote a later timestamp with an earlier one, so a blob whose holders have two timestamps could count again and again. With 13 simulated validators, such a blob counted for at most 6.6 s in 5 minutes, and one with a single timestamp for 3.2 s | Fixed in `b65df58` |
-| 10 | By the code | Beside `k - 1` holders, a liar's claim is the `k`-th latest. If it raises that claim at every poll, the blob counts at every attempt, as before. The test kit's liar always claims the maximum | Open. It delays no write, and `ready` by the same 60 s |
+| 10 | By the code | Beside `k - 1` holders, a liar's claim is the `k`-th latest. If it raises that claim at every poll, the blob counts at every attempt, as before. The test kit's liar always claims the maximum | [Fixed](repair.md#a-liars-claim-kept-an-abandoned-upload-in-the-backlog): a blob counts again only if its claim is later than the time at which it was given up |
 | 11 | Certain, in the text | The metric's description said that the backlog counts every missing fragment, and no runbook explained failed repairs beside a backlog of 0 | Fixed in the documentation. The API's description still names only certified blobs |
 
 - **Certified blobs** are counted from the store's missing list, which the change does not touch.

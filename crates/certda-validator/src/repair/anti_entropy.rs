@@ -52,16 +52,21 @@ impl Validator {
         (self.repair.progress).has_reached(self.get_current_comparison(), Stage::Scanned)
     }
 
-    /// Whether the lists of missing blobs have been empty since the last full comparison. What they
-    /// gain later are writes that passed this validator by, of which it promised nothing.
+    /// Whether this validator has restored what the last full comparison found missing. Later additions
+    /// to the backlog are writes that it did not receive, of which it promised nothing.
     pub(crate) fn is_inventory_restored(&self) -> bool {
         let (progress, current) = (&self.repair.progress, self.get_current_comparison());
         // Sampled first, because a comparison adds to the backlog before it ends.
         let is_scanned = progress.has_reached(current, Stage::Scanned);
-        // Without a loss, this validator has promised nothing that it lacks of an undecided blob.
-        let is_compared = progress.has_reached(current, Stage::HoldersAwaited)
-            || (is_scanned && self.store.get_statistics().is_restored);
-        if is_compared && self.get_repair_backlog() == 0 {
+        let statistics = self.store.get_statistics();
+        let is_complete = if statistics.is_restored {
+            // Without a loss, this validator lacks no fragment that it promised. Uncertified blobs
+            // must not count then, because one false claim can keep them unrepaired for the whole wait.
+            is_scanned && statistics.missing_count == 0
+        } else {
+            progress.has_reached(current, Stage::HoldersAwaited) && self.get_repair_backlog() == 0
+        };
+        if is_complete {
             progress.record_stage(current, Stage::Restored);
         }
         progress.has_reached(current, Stage::Restored)

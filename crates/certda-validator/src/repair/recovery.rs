@@ -380,7 +380,7 @@ impl Validator {
             && repairer == self.index
             && !uncertified.is_waiting_for_holders()
         {
-            uncertified.give_up_blob(blob_id, timestamp);
+            uncertified.give_up_blob(blob_id, timestamp, self.environment.now());
         }
         if schedule.failures.len() >= MAX_FAILURE_COUNT {
             schedule.failures.pop_first();

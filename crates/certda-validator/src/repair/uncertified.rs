@@ -64,7 +64,7 @@ struct State {
     expected: BTreeMap<BlobId, Timestamp>,
     /// The latest listed timestamp of each blob for whose holders the full comparison waits.
     undecided: BTreeMap<BlobId, Timestamp>,
-    /// The latest proven timestamp of each blob that was given up since the full comparison began.
+    /// The blobs given up since the full comparison began. One counts again above this timestamp.
     given_up: BTreeMap<BlobId, Timestamp>,
     cursors: BTreeMap<ValidatorIndex, Cursor>,
     rescan_at: Option<Instant>,
@@ -135,14 +135,19 @@ impl UncertifiedBlobs {
     }
 
     /// For a blob that `k` validators claimed, but fewer delivered. A rescan expects it again.
-    pub(super) fn give_up_blob(&self, blob_id: BlobId, timestamp: Timestamp) {
+    ///
+    /// A liar can raise the proven `timestamp` at every poll, but never above the latest honest claim.
+    /// So the blob counts in the backlog again only if it is posted again after `now`.
+    pub(super) fn give_up_blob(&self, blob_id: BlobId, timestamp: Timestamp, now: Timestamp) {
         self.remove_expected(blob_id, timestamp);
         self.schedule_rescan();
         let given_up = &mut self.state.lock().given_up;
-        if given_up.len() >= MAX_EXPECTED_COUNT {
-            given_up.pop_first();
+        if given_up.get(&blob_id) < Some(&timestamp) {
+            if given_up.len() >= MAX_EXPECTED_COUNT {
+                given_up.pop_first();
+            }
+            given_up.insert(blob_id, timestamp.max(now));
         }
-        insert_latest(given_up, blob_id, timestamp);
     }
 
     pub(super) fn list_expected(&self) -> Vec<(BlobId, Timestamp)> {
@@ -403,15 +408,32 @@ mod tests {
         );
     }
 
-    /// The proven timestamp varies with the validators that answer a poll.
-    #[tokio::test(start_paused = true)]
-    async fn a_blob_that_was_given_up_counts_again_only_with_a_later_timestamp() {
+    /// Each attempt is its proven timestamp, the time at which it fails, and the backlog during it.
+    fn check_failed_attempts(attempts: &[(u64, u64, usize)]) {
         let (uncertified, blob_id) = (UncertifiedBlobs::default(), BlobId::ZERO);
-        for (proven, expected_count) in [(7, 1), (5, 0), (7, 0), (8, 1)] {
+        for &(proven, now, expected_count) in attempts {
             (uncertified.state.lock().expected).insert(blob_id, Timestamp(proven));
             assert_eq!(uncertified.count_backlog(), expected_count, "{proven}");
-            uncertified.give_up_blob(blob_id, Timestamp(proven));
+            uncertified.give_up_blob(blob_id, Timestamp(proven), Timestamp(now));
         }
+    }
+
+    /// The proven timestamp varies with the validators that answer a poll, and may lead the clock.
+    #[tokio::test(start_paused = true)]
+    async fn a_blob_that_was_given_up_counts_again_only_with_a_later_timestamp() {
+        check_failed_attempts(&[(7, 4, 1), (5, 4, 0), (7, 4, 0), (8, 4, 1)]);
+    }
+
+    /// Beside `k - 1` holders, a liar's claim is the proven timestamp while it is below theirs.
+    #[tokio::test(start_paused = true)]
+    async fn a_rising_claim_adds_no_backlog_until_the_blob_is_posted_again() {
+        check_failed_attempts(&[
+            (1, 50, 1),
+            (2, 60, 0),
+            (40, 70, 0),
+            (65, 80, 1),
+            (66, 90, 0),
+        ]);
     }
 
     #[tokio::test(start_paused = true)]

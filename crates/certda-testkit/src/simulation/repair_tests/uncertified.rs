@@ -174,6 +174,43 @@ async fn a_blob_that_was_given_up_stays_out_of_the_backlog_until_the_next_loss()
     world.cluster.lock().stop_all();
 }
 
+/// Liars bring the claims of an abandoned upload to `k`, so its repair fails throughout the wait.
+#[tokio::test(start_paused = true)]
+async fn an_undeliverable_blob_delays_ready_only_after_a_loss() {
+    let world = start_network(Some(ValidatorBehavior::FalseInventories)).await;
+    let blob_id = post_uncertified_blob(&world, &[1, 2, 4, 5]).await;
+    let restart_target = || (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    restart_target();
+    for _ in 0..3 {
+        check_wait_for_holders(&world, blob_id, true).await;
+        assert_eq!(get_status(&world).unwrap().repair_backlog, 1);
+    }
+    wipe_target(&world);
+    for _ in 0..3 {
+        check_wait_for_holders(&world, blob_id, false).await;
+    }
+    restart_target();
+    for _ in 0..3 {
+        check_wait_for_holders(&world, blob_id, false).await;
+    }
+    wait_until_ready(&world).await;
+    world.cluster.lock().stop_all();
+}
+
+/// Only uncertified blobs are exempt: a rolling upgrade must not leave validators without certified ones.
+#[tokio::test(start_paused = true)]
+async fn with_an_intact_disk_a_missing_certified_blob_delays_ready() {
+    let world = start_network(None).await;
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(5));
+    post_blobs(&world, BLOB_COUNT, None).await;
+    while !is_ready(&world) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let status = get_status(&world).unwrap();
+    assert_eq!(status.repaired_fragment_count, BLOB_COUNT);
+    world.cluster.lock().stop_all();
+}
+
 /// Holders that return during the wait end it, and the blob is restored before `ready`.
 #[tokio::test(start_paused = true)]
 async fn an_undecided_blob_is_restored_when_its_holders_return() {
