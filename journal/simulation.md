@@ -74,3 +74,20 @@ No seed is known to have failed because of these.
 - An attack with blobs of zero bytes sent "a fragment of another blob" that was the same blob, and the
   checker blamed the validator.
 - Violations printed `Instant`s, so two runs of one failing seed had different reports.
+
+## Liars that told the truth about catching up
+
+A Byzantine validator distorts the answers of a real one. `sign-everything` votes without that validator, which then finds its own vote in a
+certificate, concludes that it has lost its locks, and refuses catch-up queries. A refusal counts toward no quorum, so it tests less than a lie.
+Readers likewise do not count a state that is marked as outdated. A temporary log of every answer in seeds 0 to 999 showed how often that happened:
+
+| Behavior | Catch-up queries refused | States marked as outdated |
+|---|--:|--:|
+| `sign-everything` | 945 of 4,064 | 326 of 1,428 |
+| `catch-up-lies` | 0 of 2,941 | 154 of 999 |
+| `false-denials` | 0 of 3,415 | 0 of 1,457 |
+| `stale-heads` | 0 of 1,560 | 0 of 529 |
+
+These four now take their page from `ListApps`, which is not refused, and mark every state as current. The check `ineffective_liar` keeps both counts at 0.
+A switch in the validator that ignores the loss was rejected: it would put an unsafe path in the product. The other behaviors still refuse, and `sign-and-discard`
+did so in 129 of 1,748 queries. Seeds 0 to 4,999 pass with the stricter liars.

@@ -267,6 +267,11 @@ impl World {
     ) -> impl FnOnce(&Response) + Send + use<> {
         let description = tracing::enabled!(tracing::Level::TRACE).then(|| format!("{request:?}"));
         let is_honest = self.scenario.is_honest(validator);
+        let is_liar = (self.scenario.byzantine.get(&validator)).is_some_and(|behaviors| {
+            behaviors
+                .iter()
+                .all(|behavior| behavior.falsifies_app_states())
+        });
         let is_catch_up = matches!(request, Request::CatchUp { .. });
         let vote = match request {
             Request::Propose(proposal) => Some(ObservedVote {
@@ -295,6 +300,16 @@ impl World {
                     let detail =
                         format!("validator {validator} reports lost locks on an intact disk");
                     world.report_violation("false_lock_loss", detail);
+                }
+                (Response::Refused(Refusal::CatchingUp), _) if is_liar && is_catch_up => {
+                    let detail =
+                        format!("Byzantine validator {validator} refuses a catch-up query");
+                    world.report_violation("ineffective_liar", detail);
+                }
+                (Response::States(answer), _) if is_liar && !answer.is_app_state_current => {
+                    let detail =
+                        format!("Byzantine validator {validator} marks its state as outdated");
+                    world.report_violation("ineffective_liar", detail);
                 }
                 _ => {}
             }

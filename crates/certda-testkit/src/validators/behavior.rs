@@ -53,6 +53,14 @@ impl ValidatorBehavior {
         }
     }
 
+    /// Whether it misreports heads or locks. It does so even while the real validator is catching up.
+    pub fn falsifies_app_states(self) -> bool {
+        matches!(
+            self,
+            Self::SignEverything | Self::FalseDenials | Self::CatchUpLies | Self::StaleHeads
+        )
+    }
+
     pub(super) async fn answer_request(
         self,
         adversary: &ByzantineValidator,

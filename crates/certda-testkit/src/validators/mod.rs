@@ -141,12 +141,14 @@ impl Exchange {
         response
     }
 
-    /// The honest response, with `edit` applied to every app state in it.
+    /// The honest response, with `edit` applied to every app state in it. It claims to be current and
+    /// complete, or readers would not count it.
     async fn edit_app_states(self, mut edit: impl FnMut(AppId, &mut AppState)) -> Response {
         let mut response = self.honest_response.await;
         match (&self.request, &mut response) {
             (Request::GetStates { app_id, .. }, Response::States(answer)) => {
                 edit(*app_id, &mut answer.app_state);
+                (answer.is_app_state_current, answer.is_history_complete) = (true, true);
             }
             (_, Response::Apps(page)) => {
                 for (app_id, state) in &mut page.apps.0 {
@@ -196,8 +198,16 @@ impl Session for ByzantineSession {
         if behavior == ValidatorBehavior::Honest || is_exempt || is_one_way {
             return session.handle_request(request, is_one_way);
         }
+        // The real validator refuses `CatchUp` once a certificate holds a vote that the adversary
+        // signed without it. `ListApps` returns the same page, and is not refused.
+        let forwarded_request = match request {
+            Request::CatchUp { after } if behavior.falsifies_app_states() => {
+                Request::ListApps { after }
+            }
+            _ => request.clone(),
+        };
         let exchange = Exchange {
-            honest_response: session.handle_request(request.clone(), is_one_way),
+            honest_response: session.handle_request(forwarded_request, is_one_way),
             request,
         };
         Box::pin(async move { behavior.answer_request(&adversary, exchange).await })

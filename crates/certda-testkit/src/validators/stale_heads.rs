@@ -17,7 +17,6 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             (certificate.subject.state_header())
                 .is_some_and(|header| header.sequence < next_sequence)
         });
-        (answer.is_app_state_current, answer.is_history_complete) = (true, true);
     }
     response
 }
