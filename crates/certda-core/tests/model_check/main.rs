@@ -1,15 +1,20 @@
-//! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes.
+//! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes of CPU time.
 
 mod model;
 
-use model::Scenario;
-use stateright::{Checker, Model};
+use model::{ReducedScenario, Scenario};
+use stateright::{Checker, HasDiscoveries, Model};
 
 fn check_scenario(scenario: Scenario) {
     let thread_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(8);
-    let checker = scenario.checker().threads(thread_count).spawn_dfs().join();
+    let checker = ReducedScenario::new(scenario)
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
     println!("{} distinct states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -42,7 +47,6 @@ fn four_validators_with_submitted_certificates() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn four_validators_wiped_in_turn() {
     check_scenario(Scenario {
         wipe_count: 2,
@@ -70,7 +74,6 @@ fn seven_validators_with_rollbacks_during_a_full_pass() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn four_validators_with_skewed_clocks() {
     check_scenario(Scenario {
         wipe_count: 1,
@@ -81,7 +84,7 @@ fn four_validators_with_skewed_clocks() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes minutes of CPU time"]
 fn four_validators_all_wiped_in_turn() {
     check_scenario(Scenario {
         wipe_count: 3,
@@ -91,7 +94,7 @@ fn four_validators_all_wiped_in_turn() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes minutes of CPU time"]
 fn seven_validators_with_a_wipe() {
     check_scenario(Scenario {
         wipe_count: 1,

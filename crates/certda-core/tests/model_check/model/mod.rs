@@ -3,6 +3,10 @@
 //! Decisions come from the product's `AppState` and `CatchUp`. Byzantine validators are not nodes:
 //! they vote for everything, and answer every catch-up query at once with nothing.
 
+mod reduction;
+
+pub use reduction::ReducedScenario;
+
 use certda_core::{
     AppId, AppState, BlobId, BlsSignature, BootId, CatchUp, Certificate, Ed25519Signature,
     Parameters, Record, Round, SignedHeader, SignerBitmap, StateHeader, StateRoot, Subject,
@@ -13,6 +17,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 const HEADERS: [u8; 2] = [0, 1];
+/// The timestamp under which [`ReducedScenario`] keeps the signers of past certificates.
+const CLOSED_TIMESTAMP: u8 = u8::MAX;
 
 /// The bounds of one exhaustive search. Time is in whole seconds, and the vote window is zero.
 #[derive(Clone, Default)]
@@ -60,6 +66,7 @@ pub struct State {
     nodes: Vec<Node>,
     /// Every honest vote that ever left its validator: header, timestamp, node.
     votes: BTreeSet<(u8, u8, u8)>,
+    has_accepted_proposal: bool,
     crash_count: u8,
     wipe_count: u8,
     rollback_count: u8,
@@ -109,6 +116,14 @@ fn to_timestamp(second: u8) -> Timestamp {
 
 fn to_duration(seconds: u8) -> Duration {
     Duration::from_secs(seconds.into())
+}
+
+impl State {
+    fn list_voters(&self, header: u8, timestamp: u8) -> impl Iterator<Item = u8> {
+        self.votes
+            .range((header, timestamp, 0)..=(header, timestamp, u8::MAX))
+            .map(|vote| vote.2)
+    }
 }
 
 impl Node {
@@ -162,14 +177,13 @@ impl Scenario {
         0..u8::try_from(self.validator_count - self.byzantine_count).expect("a small committee")
     }
 
-    fn get_clock(&self, state: &State, node: u8) -> Timestamp {
+    fn get_clock(&self, now: u8, node: u8) -> Timestamp {
         to_timestamp(
-            state.now
-                + if node == 0 {
-                    self.clock_allowance_seconds
-                } else {
-                    0
-                },
+            now + if node == 0 {
+                self.clock_allowance_seconds
+            } else {
+                0
+            },
         )
     }
 
@@ -177,20 +191,17 @@ impl Scenario {
         0..=self.last_second + 2 * self.clock_allowance_seconds
     }
 
+    fn has_quorum(&self, state: &State, header: u8, timestamp: u8) -> bool {
+        state.list_voters(header, timestamp).count() + self.byzantine_count
+            >= self.get_thresholds().quorum()
+    }
+
     /// The honest signers of the certificates for `header` that could be assembled.
     fn find_signers(&self, state: &State, header: u8) -> BTreeSet<u8> {
-        let voters = |timestamp| {
-            state
-                .votes
-                .range((header, timestamp, 0)..=(header, timestamp, u8::MAX))
-                .map(|vote| vote.2)
-        };
-        let is_quorum = |timestamp: &u8| {
-            voters(*timestamp).count() + self.byzantine_count >= self.get_thresholds().quorum()
-        };
         self.list_timestamps()
-            .filter(is_quorum)
-            .flat_map(voters)
+            .chain([CLOSED_TIMESTAMP])
+            .filter(|timestamp| self.has_quorum(state, header, *timestamp))
+            .flat_map(|timestamp| state.list_voters(header, timestamp))
             .collect()
     }
 
@@ -268,7 +279,7 @@ impl Scenario {
                     .handle_proposal(
                         &proposal,
                         &self.get_parameters(),
-                        self.get_clock(previous, index),
+                        self.get_clock(now, index),
                     )
                     .ok()?;
                 accepted
@@ -276,6 +287,7 @@ impl Scenario {
                     .iter()
                     .for_each(|lock| node.apply_record(lock));
                 node.unsynced_vote = Some((header, timestamp));
+                state.has_accepted_proposal = true;
                 if state.crash_count == self.crash_count {
                     self.apply_action(previous, state, Action::Sync(index))?;
                 }
@@ -365,6 +377,7 @@ impl Model for Scenario {
             now: 0,
             nodes,
             votes: BTreeSet::new(),
+            has_accepted_proposal: false,
             crash_count: 0,
             wipe_count: 0,
             rollback_count: 0,
@@ -398,13 +411,7 @@ impl Model for Scenario {
         let full_pass_delay =
             CatchUp::new(self.get_thresholds(), &self.get_parameters(), true).full_pass_delay();
         // The headers are interchangeable, so the first vote is always for header 0.
-        let header_count = if state.votes.is_empty()
-            && state.nodes.iter().all(|node| node.unsynced_vote.is_none())
-        {
-            1
-        } else {
-            2
-        };
+        let header_count = if state.has_accepted_proposal { 2 } else { 1 };
         for (index, node) in self.list_nodes().zip(&state.nodes) {
             let has_state = node.memory != AppState::default();
             // After the prelude the second header needs no votes: a forgotten lock is the failure.
@@ -466,39 +473,46 @@ impl Model for Scenario {
         self.apply_action(previous, &mut state, action)?;
         (state != *previous).then_some(state)
     }
+}
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always("at most one header is certified", |model: &Self, state| {
-                !HEADERS
-                    .iter()
-                    .all(|header| model.is_certified(state, *header))
-            }),
-            Property::always(
-                "a correct signer of a certificate refuses the other header",
-                |model: &Self, state| {
-                    HEADERS.into_iter().all(|header| {
-                        let mut signers = model
-                            .find_signers(state, header)
-                            .into_iter()
-                            .map(|index| &state.nodes[usize::from(index)]);
-                        signers.all(|node| {
-                            node.rolled_back_at.is_some()
-                                || !node.can_vote(state.now)
-                                || !model.would_accept(node, 1 - header)
-                        })
+/// The properties, for a model that wraps a scenario.
+fn list_properties<M: Model<State = State> + AsRef<Scenario>>() -> Vec<Property<M>> {
+    vec![
+        Property::always("at most one header is certified", |model: &M, state| {
+            !HEADERS
+                .iter()
+                .all(|header| model.as_ref().is_certified(state, *header))
+        }),
+        Property::always(
+            "a correct signer of a certificate refuses the other header",
+            |model: &M, state| {
+                let scenario = model.as_ref();
+                HEADERS.into_iter().all(|header| {
+                    let mut signers = scenario
+                        .find_signers(state, header)
+                        .into_iter()
+                        .map(|index| &state.nodes[usize::from(index)]);
+                    signers.all(|node| {
+                        node.rolled_back_at.is_some()
+                            || !node.can_vote(state.now)
+                            || !scenario.would_accept(node, 1 - header)
                     })
-                },
-            ),
-            Property::sometimes(
-                "a header is certified, and all vote again after every fault",
-                |model: &Self, state| {
-                    model.is_certified(state, 0)
-                        && (state.crash_count, state.wipe_count, state.rollback_count)
-                            == (model.crash_count, model.wipe_count, model.rollback_count)
-                        && state.nodes.iter().all(|node| node.can_vote(state.now))
-                },
-            ),
-        ]
-    }
+                })
+            },
+        ),
+        Property::sometimes(
+            "a header is certified, and all vote again after every fault",
+            |model: &M, state| {
+                let scenario = model.as_ref();
+                scenario.is_certified(state, 0)
+                    && (state.crash_count, state.wipe_count, state.rollback_count)
+                        == (
+                            scenario.crash_count,
+                            scenario.wipe_count,
+                            scenario.rollback_count,
+                        )
+                    && state.nodes.iter().all(|node| node.can_vote(state.now))
+            },
+        ),
+    ]
 }
