@@ -99,3 +99,57 @@ fn open_slot_file(path: &Path, directory: &File) -> io::Result<File> {
     directory.sync_all()?;
     Ok(file)
 }
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+    use std::fs;
+    use tempfile::TempDir;
+
+    const RECORD: &[u8] = &[7; 64 * PAGE_BYTES];
+
+    /// The bytes that this thread has fetched from storage devices, if the kernel counts them.
+    fn get_device_read_bytes() -> Option<usize> {
+        let text = fs::read_to_string("/proc/thread-self/io").ok()?;
+        let mut lines = text.lines();
+        lines.find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
+    }
+
+    /// Whether `read_record` fetches most of the record from a device: eviction skips busy pages.
+    fn is_read_from_device(read_record: impl FnOnce() -> io::Result<Vec<u8>>) -> bool {
+        let start_bytes = get_device_read_bytes();
+        assert!(read_record().unwrap() == RECORD);
+        Option::zip(start_bytes, get_device_read_bytes())
+            .is_some_and(|(start, end)| end - start > RECORD.len() / 2)
+    }
+
+    /// A directory in which an eviction is observable. On tmpfs the page cache is the only copy.
+    fn create_device_directory() -> Option<TempDir> {
+        let parents = [std::env::temp_dir(), "/var/tmp".into()].into_iter();
+        let mut directories = parents.filter_map(|parent| tempfile::tempdir_in(parent).ok());
+        directories.find(|directory| {
+            let path = directory.path().join("probe");
+            fs::write(&path, RECORD).unwrap();
+            let file = File::open(&path).unwrap();
+            file.sync_data().unwrap();
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            is_read_from_device(|| fs::read(&path))
+        })
+    }
+
+    #[tokio::test]
+    async fn a_reopened_log_is_read_from_the_device_and_not_the_page_cache() {
+        let Some(directory) = create_device_directory() else {
+            eprintln!("skipped: no eviction is observable in $TMPDIR or /var/tmp");
+            return;
+        };
+        for slot in [LogSlot::First, LogSlot::Second] {
+            let mut log = FileLog::open(directory.path()).await.unwrap();
+            log.write_slot(slot, &[RECORD]).unwrap();
+            drop(log);
+            let mut log = FileLog::open(directory.path()).await.unwrap();
+            assert!(is_read_from_device(|| log.read_slot(slot, RECORD.len())));
+        }
+    }
+}
