@@ -37,13 +37,13 @@ impl Retention {
 
 /// A lower bound on the real time. It advances with the monotonic clock, and jumps only as far as
 /// a certificate proves, since a quorum's clocks accepted that timestamp.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExpiryClock {
     proven_time: Timestamp,
     evidence: TimeEvidence,
 }
 
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum TimeEvidence {
     #[default]
     None,
@@ -101,5 +101,33 @@ impl ExpiryClock {
         let evident_time = evidence.unwrap_or_default() - retention.clock_allowance;
         self.proven_time = now.min(evident_time.max(self.proven_time + interval));
         self.proven_time - retention.period - retention.clock_allowance
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::{decode, encode, parse_hex};
+
+    /// The committed data directory holds only the variant with a certificate.
+    #[test]
+    fn the_encoding_of_the_expiry_clock_is_pinned() {
+        let (timestamp, age_ms) = (Timestamp(2), 3);
+        for (evidence, text) in [
+            (TimeEvidence::None, "00"),
+            (TimeEvidence::Certificate(timestamp), "010200000000000000"),
+            (
+                TimeEvidence::FirstFragment { timestamp, age_ms },
+                "0202000000000000000300000000000000",
+            ),
+        ] {
+            let clock = ExpiryClock {
+                proven_time: Timestamp(1),
+                evidence,
+            };
+            let bytes = parse_hex(&format!("0100000000000000{text}")).unwrap();
+            assert_eq!(encode(&clock), bytes);
+            assert_eq!(decode(&bytes), Ok(clock));
+        }
     }
 }

@@ -242,3 +242,27 @@ async fn shutdown_answers_the_requests_in_progress() {
     fixture.server_task.await.unwrap();
     assert_eq!(fixture.service.count_sessions(), 0);
 }
+
+/// Both ends take these from the same constants, so only literals detect a change.
+#[tokio::test]
+async fn handshake_parameters_are_pinned() {
+    let fixture = Fixture::start();
+    let (network_id, key) = (
+        fixture.network.id(),
+        fixture.network.validators()[0].identity_key,
+    );
+    let result = open_raw_stream(fixture.get_address(), network_id, key).await;
+    let (stream, binding) = result.unwrap();
+    let (_, connection) = stream.get_ref();
+    let protocol = format!("certda/1/{}", hex::encode(network_id.0));
+    assert_eq!(connection.alpn_protocol(), Some(protocol.as_bytes()));
+    let suite = connection.negotiated_cipher_suite().unwrap().suite();
+    assert_eq!(suite, rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let group = connection.negotiated_key_exchange_group().unwrap().name();
+    assert_eq!(group, rustls::NamedGroup::X25519);
+    let label = b"EXPORTER-certda-channel-binding";
+    assert_eq!(
+        connection.export_keying_material([0; 32], label, None),
+        Ok(binding)
+    );
+}

@@ -104,6 +104,8 @@ fn a_power_loss_after_expiry_without_a_checkpoint_is_no_lock_loss() {
         disk.set_capacity(Some(0));
         maintain_past_retention(&store);
         assert!(fixture.list_segments().len() < segment_count / 2);
+        let tombstone = disk.get_file_content("expired-0000000001.log");
+        assert_eq!(tombstone, Some(Vec::new()));
         drop(store);
         disk.crash(crash_seed);
 

@@ -8,14 +8,17 @@ use crate::fixture::*;
 use crate::model::{check_store, fold_apps};
 use crate::portable_disk::open_portable_disk;
 use certda_core::*;
-use certda_store::{BlobStatus, Disk, MemoryDisk, OpenedStore, Store, open_directory};
-use std::collections::BTreeSet;
-use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
+use certda_store::{BlobStatus, Changes, Disk, MemoryDisk, OpenedStore, Store, open_directory};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/store-v1");
 const RETENTION: Duration = Duration::from_secs(60);
 /// Long after the retention from `START`.
 const WRITE_TIME: Timestamp = Timestamp(START.0 + 1_000_000);
+const LOCK_LOSS_REASON: &str = "a lock was lost";
+/// Files that replace those of `data`, each with whether its format mark says the index is corrupt.
+const MARK_DIRECTORIES: [(&str, bool); 2] = [("lock-loss", false), ("corrupt-index", true)];
 
 /// What the fixture holds.
 struct Content {
@@ -155,14 +158,52 @@ fn write_fixture() {
     store.mark_restored(|| true).unwrap();
 
     commit_records(&store, &create_records(&content.chains[1]));
+    drop(store);
+
+    for (name, is_index_corrupt) in MARK_DIRECTORIES {
+        fs::create_dir(path.join(name)).unwrap();
+        for (file_name, bytes) in create_mark_files(&content, is_index_corrupt) {
+            fs::write(path.join(name).join(file_name), bytes).unwrap();
+        }
+    }
+}
+
+/// The format mark and the anchor in `path`, by name.
+fn read_mark_files(path: &Path) -> BTreeMap<String, Vec<u8>> {
+    let names = fs::read_dir(path)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names
+        .filter(|name| name == "format" || name.starts_with("anchor-"))
+        .map(|name| (name.clone(), fs::read(path.join(name)).unwrap()))
+        .collect()
+}
+
+/// What this build writes when a copy of `data` has a lock loss.
+fn create_mark_files(content: &Content, is_index_corrupt: bool) -> BTreeMap<String, Vec<u8>> {
+    let directory = copy_data_directory();
+    let open_store = || {
+        content
+            .open_store(open_portable_disk(directory.path()))
+            .store
+    };
+    open_store().mark_lock_loss(LOCK_LOSS_REASON).unwrap();
+    if is_index_corrupt {
+        let app_id = content.expired_block.header.app_id;
+        let key = [b"e", &app_id.0[..]].concat();
+        let disk = open_directory(directory.path()).unwrap();
+        let changes = Changes::from([(key, Some(vec![u8::MAX]))]);
+        disk.open_index().unwrap().write_batch(&changes).unwrap();
+        drop(disk);
+        assert!(open_store().read_last_expired(app_id).is_err());
+    }
+    read_mark_files(directory.path())
 }
 
 /// Opening writes to the directory, so each test has its own copy.
 fn copy_data_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    let mut command = Command::new("cp");
-    command.arg("-R").arg(format!("{FIXTURE_PATH}/data/."));
-    assert!(command.arg(directory.path()).status().unwrap().success());
+    dircpy::copy_dir(format!("{FIXTURE_PATH}/data"), directory.path()).unwrap();
     directory
 }
 
@@ -238,6 +279,42 @@ fn a_copy_is_complete_and_counts_as_a_restored_backup() {
         Some("the data directory was copied or restored from a backup")
     );
     check_content(&content, &opened);
+}
+
+#[test]
+fn marks_with_a_lock_loss_are_written_and_read_as_stored() {
+    let content = Content::new();
+    for (name, is_index_corrupt) in MARK_DIRECTORIES {
+        let path = Path::new(FIXTURE_PATH).join(name);
+        let is_equal = create_mark_files(&content, is_index_corrupt) == read_mark_files(&path);
+        assert!(is_equal, "this build no longer writes {}", path.display());
+
+        let directory = copy_data_directory();
+        dircpy::CopyBuilder::new(path, directory.path())
+            .overwrite(true)
+            .run()
+            .unwrap();
+        let opened = content.open_store(open_portable_disk(directory.path()));
+        assert_eq!(opened.lock_loss.as_deref(), Some(LOCK_LOSS_REASON));
+        // A rebuilt index lacks this flag.
+        assert_eq!(opened.store.get_statistics().is_restored, !is_index_corrupt);
+    }
+}
+
+/// A tombstone is an empty file, so its name is its whole format.
+#[test]
+fn a_tombstone_stands_for_its_segment() {
+    let content = Content::new();
+    for has_tombstone in [true, false] {
+        let directory = copy_data_directory();
+        fs::remove_file(directory.path().join("segment-0000000002.log")).unwrap();
+        if has_tombstone {
+            fs::write(directory.path().join("expired-0000000002.log"), []).unwrap();
+        }
+        let opened = content.open_store(open_portable_disk(directory.path()));
+        assert_eq!(opened.lock_loss.is_none(), has_tombstone);
+        assert_eq!(opened.apps, fold_apps(&content.list_intact_records()));
+    }
 }
 
 #[test]

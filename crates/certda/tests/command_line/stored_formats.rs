@@ -11,7 +11,7 @@ use certda_core::*;
 use certda_validator::ValidatorConfig;
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use std::{fs, process::Command, sync::Arc, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/files-v1");
 const LOG_FILES: [&str; 2] = ["apps/app-0/wal.0", "apps/app-0/wal.1"];
@@ -58,13 +58,19 @@ async fn write_fixture() {
     post_invalid_block(&workspace).await;
     post_blocks(&workspace, 2..3);
     run_lines(&workspace, "audit replay --all --output-dir net/export", 5);
-    let mut command = Command::new("cp");
-    command
-        .args(["-R", "--parents", "network.toml", "admin.key", "apps"])
-        .args(["validators/0/validator.key", "validators/0/validator.toml"])
-        .args(["export", FIXTURE_PATH])
-        .current_dir(workspace.resolve_path("net"));
-    assert!(command.status().unwrap().success());
+    let source = workspace.resolve_path("net");
+    for name in ["apps", "export"] {
+        dircpy::copy_dir(source.join(name), resolve_fixture_path(name)).unwrap();
+    }
+    fs::create_dir_all(resolve_fixture_path("validators/0")).unwrap();
+    for name in [
+        "network.toml",
+        "admin.key",
+        "validators/0/validator.key",
+        "validators/0/validator.toml",
+    ] {
+        fs::copy(source.join(name), resolve_fixture_path(name)).unwrap();
+    }
     for path in LOG_FILES.map(resolve_fixture_path) {
         let file = fs::File::options().write(true).open(path).unwrap();
         file.set_len(LOG_FILE_BYTES).unwrap();
@@ -163,10 +169,7 @@ fn a_writer_reads_both_files_of_the_write_ahead_log() {
 fn the_export_verifies_with_its_blocks_certificates_and_proofs() {
     let workspace = Workspace::new();
     // The harness splits arguments at spaces, which `FIXTURE_PATH` may contain.
-    let mut command = Command::new("cp");
-    command.args(["-R", FIXTURE_PATH]);
-    command.arg(workspace.resolve_path("fixture"));
-    assert!(command.status().unwrap().success());
+    dircpy::copy_dir(FIXTURE_PATH, workspace.resolve_path("fixture")).unwrap();
 
     let verify = "audit verify-export fixture/export --network fixture/network.toml";
     let expected_summary = json!({

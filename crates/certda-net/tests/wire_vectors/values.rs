@@ -1,0 +1,104 @@
+//! Values for the fields of the messages. Fields of one type differ from each other, so that a
+//! changed field order changes the bytes. No signature or Merkle path is valid.
+
+use certda_core::*;
+
+pub const APP_ID: AppId = AppId([0xa1; 32]);
+pub const BLOB_ID: BlobId = BlobId([0xb1; 32]);
+pub const PROOF_BLOB_ID: BlobId = BlobId([0xb2; 32]);
+pub const BOOT_ID: BootId = BootId([0xb0; 16]);
+pub const TIMESTAMP: Timestamp = Timestamp(1_800_000_000_000);
+pub const LATER_TIMESTAMP: Timestamp = Timestamp(1_800_000_001_000);
+pub const BLOB_SUBJECT: Subject = Subject::Blob {
+    app_id: APP_ID,
+    blob_id: BLOB_ID,
+};
+pub const BLOB_HEADER: BlobHeader = BlobHeader {
+    app_id: APP_ID,
+    size: 7,
+    merkle_root: MerkleHash([0xc0; 32]),
+};
+pub const BUCKET: Bucket = Bucket {
+    level: 2,
+    index: 1_716_613,
+};
+pub const CERTIFICATE_KEY: CertificateKey = CertificateKey {
+    timestamp: TIMESTAMP,
+    subject_hash: SubjectHash([0xd2; 32]),
+};
+
+pub fn create_signed_header(state_root_byte: u8) -> SignedHeader {
+    SignedHeader {
+        header: StateHeader {
+            app_id: APP_ID,
+            sequence: 258,
+            previous_header_hash: SubjectHash([0xd1; 32]),
+            blob_id: BLOB_ID,
+            state_root: StateRoot([state_root_byte; 32]),
+        },
+        timestamp: TIMESTAMP,
+        signature: Ed25519Signature([0xe1; 64]),
+    }
+}
+
+pub fn create_certificate() -> Certificate {
+    Certificate {
+        subject: BLOB_SUBJECT,
+        timestamp: TIMESTAMP,
+        signers: SignerBitmap(vec![0xfd, 0x02]),
+        signature: BlsSignature([0xf1; 48]),
+    }
+}
+
+pub fn create_fragment() -> Fragment {
+    Fragment {
+        header: BLOB_HEADER,
+        index: FragmentIndex(3),
+        merkle_path: vec![MerkleHash([0xc1; 32]), MerkleHash([0xc2; 32])],
+        data: vec![1, 2, 3, 4].into(),
+    }
+}
+
+pub fn create_grant() -> AppGrant {
+    AppGrant {
+        app_id: APP_ID,
+        label: "ledger".to_owned(),
+        serial_number: 9,
+        signature: Ed25519Signature([0xe2; 64]),
+        quota: Quota {
+            bytes_per_second: 1000,
+            requests_per_second: 20,
+        },
+    }
+}
+
+pub fn create_app_state() -> AppState {
+    AppState {
+        grant: Some(create_grant()),
+        head: Some(create_certificate()),
+        locks: vec![create_signed_header(0x51)],
+        equivocation: Some(EquivocationProof {
+            first: create_signed_header(0x52),
+            second: create_signed_header(0x53),
+        }),
+    }
+}
+
+pub fn create_status() -> ValidatorStatus {
+    ValidatorStatus {
+        state: ValidatorState::Repairing,
+        boot_id: BOOT_ID,
+        time: TIMESTAMP,
+        problem: Some("disk full".to_owned()),
+        app_count: 1,
+        stored_bytes: 2,
+        repair_backlog: 3,
+        vote_count: 4,
+        repaired_fragment_count: 5,
+        repaired_bytes: 6,
+        peer_bytes_received: 7,
+        client_bytes_received: 8,
+        cpu_time_us: 9,
+        resident_bytes: 10,
+    }
+}

@@ -1,0 +1,208 @@
+//! At least one value of each variant of each enum on the wire. Every `Option` is `Some` in one.
+
+use crate::values::*;
+use certda_core::*;
+
+pub fn list_requests() -> Vec<Request> {
+    let blob_ids = || List(vec![BLOB_ID, PROOF_BLOB_ID]);
+    let [blob_body, _] = list_proposal_bodies();
+    vec![
+        Request::Authenticate(Authentication {
+            principal: Principal::Validator(ValidatorIndex(5)),
+            signature: Ed25519Signature([0xe3; 64]),
+        }),
+        Request::Propose(Proposal {
+            body: blob_body,
+            fragment: Some(create_fragment()),
+        }),
+        Request::SubmitCertificate {
+            certificate: create_certificate(),
+            signature_hint: Some(SignatureHint([0xf2; 48])),
+        },
+        Request::GetFragments {
+            blob_ids: blob_ids(),
+        },
+        Request::GetStates {
+            app_id: APP_ID,
+            from: 258,
+            count: 3,
+        },
+        Request::ListApps {
+            after: Some(APP_ID),
+        },
+        Request::ListApps { after: None },
+        Request::GetStatus,
+        Request::GetSummaries { parent: BUCKET },
+        Request::ListCertificateKeys {
+            after: CERTIFICATE_KEY,
+            until: LATER_TIMESTAMP,
+        },
+        Request::GetCertificates {
+            keys: List(vec![CERTIFICATE_KEY]),
+        },
+        Request::CatchUp {
+            after: Some(APP_ID),
+        },
+        Request::ListUncertified {
+            after_position: 259,
+        },
+        Request::GetPromises {
+            blob_ids: blob_ids(),
+        },
+        Request::GetNeeds {
+            blob_ids: blob_ids(),
+        },
+        Request::RepairBlobs {
+            blob_ids: blob_ids(),
+        },
+        Request::StoreFragments {
+            fragments: List(vec![create_fragment()]),
+        },
+        Request::ProposeInvalidEncoding {
+            header: BLOB_HEADER,
+            proof_blob_id: PROOF_BLOB_ID,
+            timestamp: TIMESTAMP,
+        },
+        Request::GetProofFragments {
+            proof_blob_id: PROOF_BLOB_ID,
+            offset: 2,
+        },
+    ]
+}
+
+pub fn list_responses() -> Vec<Response> {
+    vec![
+        Response::Done,
+        Response::Refused(Refusal::MissingPredecessor { next_sequence: 258 }),
+        Response::Vote {
+            vote: Vote([0xf3; 96]),
+            is_congested: true,
+        },
+        Response::Fragments(List(list_fragment_answers().into())),
+        Response::States(Box::new(StatesAnswer {
+            certificates: List(vec![create_certificate()]),
+            last_expired: Some(create_certificate()),
+            app_state: AppState::default(),
+            is_app_state_current: true,
+            is_history_complete: false,
+        })),
+        Response::Apps(AppsPage {
+            boot_id: BOOT_ID,
+            apps: List(vec![(APP_ID, create_app_state())]),
+        }),
+        Response::Status(Box::new(create_status())),
+        Response::Summaries(List(vec![BucketSummary {
+            bucket: BUCKET,
+            certificate_count: 260,
+            hash: BucketHash([0xd3; 16]),
+        }])),
+        Response::CertificateKeys(List(vec![CERTIFICATE_KEY])),
+        Response::Certificates(List(vec![create_certificate()])),
+        Response::Uncertified {
+            boot_id: BOOT_ID,
+            blobs: List(vec![UncertifiedBlob {
+                position: 259,
+                blob_id: BLOB_ID,
+                timestamp: TIMESTAMP,
+            }]),
+        },
+        Response::Promises(List(vec![Some(TIMESTAMP), None])),
+        Response::Needs(List(vec![true, false])),
+        Response::Repaired { attempted_count: 2 },
+    ]
+}
+
+pub fn list_refusals() -> Vec<Refusal> {
+    let cause = || "cause".to_owned();
+    vec![
+        Refusal::MalformedRequest { cause: cause() },
+        Refusal::FrameTooLarge {
+            size: 513,
+            max_size: 512,
+        },
+        Refusal::InvalidGrant { app_id: APP_ID },
+        Refusal::InvalidAuthentication,
+        Refusal::UnknownApp { app_id: APP_ID },
+        Refusal::NotAValidator,
+        Refusal::InvalidAppSignature { app_id: APP_ID },
+        Refusal::BlobTooLarge {
+            size: 1025,
+            max_size: 1024,
+        },
+        Refusal::InvalidFragment { cause: cause() },
+        Refusal::InvalidCertificate { cause: cause() },
+        Refusal::MissingFragment { blob_id: BLOB_ID },
+        Refusal::MissingPredecessor { next_sequence: 258 },
+        Refusal::WrongPredecessor,
+        Refusal::SequenceCertified {
+            head: Box::new(create_certificate()),
+        },
+        Refusal::Locked {
+            lock: Box::new(create_signed_header(0x51)),
+        },
+        Refusal::OutsideVoteWindow {
+            validator_time: TIMESTAMP,
+        },
+        Refusal::CatchingUp,
+        Refusal::QuotaExceeded {
+            retry_after_ms: 300,
+        },
+        Refusal::Overloaded,
+        Refusal::DiskFull,
+        Refusal::StorageFailed { cause: cause() },
+        Refusal::ShuttingDown,
+        Refusal::LoadShed {
+            retry_after_ms: 400,
+        },
+    ]
+}
+
+pub fn list_principals() -> [Principal; 2] {
+    [
+        Principal::App(create_grant()),
+        Principal::Validator(ValidatorIndex(5)),
+    ]
+}
+
+pub fn list_proposal_bodies() -> [ProposalBody; 2] {
+    [
+        ProposalBody::Blob {
+            app_id: APP_ID,
+            blob_id: BLOB_ID,
+            timestamp: TIMESTAMP,
+        },
+        ProposalBody::State {
+            signed_header: create_signed_header(0x51),
+            predecessor: Some(create_certificate()),
+        },
+    ]
+}
+
+pub fn list_subjects() -> [Subject; 3] {
+    [
+        BLOB_SUBJECT,
+        Subject::State(create_signed_header(0x51).header),
+        Subject::InvalidEncoding {
+            app_id: APP_ID,
+            blob_id: BLOB_ID,
+            proof_blob_id: PROOF_BLOB_ID,
+        },
+    ]
+}
+
+pub fn list_fragment_answers() -> [FragmentAnswer; 4] {
+    [
+        FragmentAnswer::Found(create_fragment()),
+        FragmentAnswer::InvalidEncoding(create_certificate()),
+        FragmentAnswer::NotFound,
+        FragmentAnswer::CatchingUp,
+    ]
+}
+
+pub fn list_validator_states() -> [ValidatorState; 3] {
+    [
+        ValidatorState::CatchingUp,
+        ValidatorState::Repairing,
+        ValidatorState::Ready,
+    ]
+}
