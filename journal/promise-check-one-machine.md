@@ -18,6 +18,28 @@ The check on 100 machines failed, and its fixes had only been tried on small net
 
 The faults keep the order, offsets and durations of the run on 100 machines. Slow disks and clock skew are left out, and a replaced machine is always away for 35 s.
 
+## Counting the holders of hidden blobs
+
+Since `b6faf5a`, a blob that repair has given up leaves `repair_backlog`, and `audit availability` lists only submitted certificates.
+So a hidden blob that was never repaired passed every check.
+
+| Option | Outcome |
+|---|---|
+| Submit the certificate, then audit | Not built: the certificate starts the very repair that is in question |
+| `certda get`, with a network file in which only k validators are reachable | Not built: the recorder would have to know which are honest, and a failure names none |
+| `GetFragments` through `gnutls-cli` | Failed: the validator closed each connection. The client reported no ALPN name, probably because the name has 73 bytes |
+| `GetFragments` through `openssl s_client` | Kept. The checker verifies each fragment's path and index, and each proof's certificate |
+
+docs/wire.md gave the tags but not the payloads, so their layout comes from a validator's responses.
+
+On 7 validators, one was cut off from its peers while an app hid a blob, a state and an invalid blob. After 30 s all were `ready` with no backlog, and the audit listed
+only the proof. `check_holders` reported that validator for all three, and nothing 30 s after the heal.
+With binaries of about `19363fb`, `run-local` passed, and so did 55 s on 100 validators, 33 of them Byzantine.
+
+The rule for the last poll is unchanged. An upload abandoned just before it would be reported, although docs/operations.md allows that backlog.
+But nothing is uploaded in the 30 s before the poll, and the last abandoned upload is 210 s before it. On 7 validators with one false claim,
+the honest backlogs were empty within 10 s of the upload's start, in three of three trials.
+
 ## Runs
 
 All used 16 of the 32 virtual cores of an AMD EPYC machine, with records and disks in memory. Builds and tests ran on the other 16.

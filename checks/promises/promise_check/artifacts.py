@@ -97,8 +97,13 @@ class Verifier:
     def parse_certificate(self, artifact: str) -> Certificate:
         """Checks everything except the signature."""
         file_kind, body = self.split_file(artifact)
-        if file_kind != CERTIFICATE_FILE or body[0] not in SUBJECT_LENGTHS:
-            raise ValueError(f"file kind {file_kind}, subject kind {body[0]} is not a certificate")
+        if file_kind != CERTIFICATE_FILE:
+            raise ValueError(f"file kind {file_kind} is not a certificate")
+        return self.parse_certificate_body(body)
+
+    def parse_certificate_body(self, body: bytes) -> Certificate:
+        if not body or body[0] not in SUBJECT_LENGTHS:
+            raise ValueError(f"subject kind {body[:1].hex()!r} is unknown")
         count = self.network.validator_count
         subject_length, bitmap_length = SUBJECT_LENGTHS[body[0]], (count + 7) // 8
         if len(body) != subject_length + 12 + bitmap_length + 48:

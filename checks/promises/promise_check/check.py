@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from . import liveness, safety
+from . import holders, liveness, safety
 from .faults import read_faults
 from .history import History, Violation
 from .network import Network
@@ -36,6 +36,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     liveness.check_uptime,
     liveness.check_readiness,
     liveness.check_recovery,
+    holders.check_holders,
 ]
 
 

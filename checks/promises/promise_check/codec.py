@@ -1,6 +1,7 @@
-"""Blob ids and invalid encoding proofs, from docs/encoding.md, by Lagrange interpolation."""
+"""Blob ids, fragments and invalid encoding proofs, from docs/encoding.md, by interpolation."""
 
 import struct
+from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
@@ -30,6 +31,13 @@ def build_tables() -> tuple[Symbols, Symbols]:
     logarithms = np.full(GROUP_ORDER + 1, 2 * GROUP_ORDER, dtype=np.int64)
     logarithms[cycle] = np.arange(GROUP_ORDER)
     return logarithms, np.array(cycle * 2 + [0] * GROUP_ORDER, dtype=np.int64)
+
+
+@dataclass(frozen=True)
+class Fragment:
+    blob_id: str
+    index: int
+    data: bytes
 
 
 class Codec:
@@ -95,29 +103,46 @@ class Codec:
         size = struct.pack("<Q", len(blob))
         return self._hash_header(bytes.fromhex(app_id) + size + self._compute_root(blob))
 
+    def get_fragment_index(self, blob_id: str, validator_index: int) -> int:
+        rotation = int.from_bytes(bytes.fromhex(blob_id)[:4], "little")
+        return (validator_index + rotation) % self._total_count
+
+    def _get_encoded_fragment_length(self, size: int) -> int:
+        return 82 + 32 * self._depth + self._get_fragment_length(size)
+
+    def verify_fragment(self, body: bytes) -> Fragment:
+        """Raises `ValueError` unless `body` is one fragment with a valid Merkle path."""
+        size, root = int.from_bytes(body[32:40], "little"), body[40:72]
+        if len(body) != self._get_encoded_fragment_length(size):
+            raise ValueError(f"fragment length {len(body)} does not match blob size {size}")
+        length = self._get_fragment_length(size)
+        layout = f"<72sHI{32 * self._depth}sI{length}s"
+        header, index, depth, path, data_length, data = struct.unpack(layout, body)
+        node = self._hash_leaf(index, data)
+        for level in range(self._depth):
+            sibling = path[32 * level : 32 * level + 32]
+            pair = sibling + node if index >> level & 1 else node + sibling
+            node = blake3(pair, key=NODE_KEY).digest()
+        if (depth, data_length, node) != (self._depth, length, root):
+            raise ValueError(f"fragment {index} does not belong to root {root.hex()}")
+        return Fragment(self._hash_header(header), index, data)
+
     def verify_proof(self, body: bytes) -> str:
         """Returns the id of the blob that `body` proves invalid, or raises `ValueError`."""
         header = body[4:76]
         size, root = int.from_bytes(header[32:40], "little"), header[40:]
-        length = self._get_fragment_length(size)
-        stride = 82 + 32 * self._depth + length
+        blob_id, stride = self._hash_header(header), self._get_encoded_fragment_length(size)
         count = self._data_count
         if len(body) != 4 + count * stride or body[:4] != struct.pack("<I", count):
             raise ValueError(f"proof length {len(body)} is not that of {count} fragments")
         known = {}
-        layout = f"<72sHI{32 * self._depth}sI{length}s"
-        for fragment in struct.iter_unpack(layout, body[4:]):
-            fragment_header, index, depth, path, data_length, data = fragment
-            node = self._hash_leaf(index, data)
-            for level in range(self._depth):
-                sibling = path[32 * level : 32 * level + 32]
-                pair = sibling + node if index >> level & 1 else node + sibling
-                node = blake3(pair, key=NODE_KEY).digest()
-            if (fragment_header, depth, data_length, node) != (header, self._depth, length, root):
-                raise ValueError(f"fragment {index} does not belong to root {root.hex()}")
-            if index in known or index >= self._total_count:
-                raise ValueError(f"fragment index {index} is repeated or out of range")
-            known[index] = data
+        for offset in range(4, len(body), stride):
+            fragment = self.verify_fragment(body[offset : offset + stride])
+            if fragment.blob_id != blob_id:
+                raise ValueError(f"fragment {fragment.index} does not belong to blob {blob_id}")
+            if fragment.index in known or fragment.index >= self._total_count:
+                raise ValueError(f"fragment index {fragment.index} is repeated or out of range")
+            known[fragment.index] = fragment.data
         if self._compute_root(b"".join(self._interpolate_fragments(known, count))[:size]) == root:
             raise ValueError(f"root {root.hex()} is a valid encoding")
-        return self._hash_header(header)
+        return blob_id

@@ -38,21 +38,24 @@ def run_dishonest_app(
     blob_size: str,
     end_ms: int,
     retention_ms: int,
-) -> None:
-    """Runs one behavior, and reads its certified blobs at each of `READ_AGES` of the retention."""
+) -> dict[str, int]:
+    """Runs one behavior, and reads its certified blobs at each of `READ_AGES` of the retention.
+
+    Returns the ids of those blobs, each with the time at which the app reported it.
+    """
     call = Call(f"dishonest_app:{behavior}")
     options = [f"--behavior={behavior}", f"--app-dir={directory}", f"--size={blob_size}"]
     output = testkit.run_command(call, "dishonest-app", *options)
     testkit.log.append_call(call)
     if not output:
-        return
+        return {}
     report = json.loads(output)
     app_id = report["app_id"]
     for request in report["invalid_requests"]:
         testkit.log.append_call(Call("invalid_request", app_id=app_id, detail=json.dumps(request)))
     for entry in report["certificates"]:
         testkit.log.append_call(
-            Call("dishonest_post", app_id=app_id, artifact=entry["certificate"])
+            Call("dishonest_post", app_id=app_id, artifact=entry["certificate"], detail=behavior)
         )
     for age in READ_AGES:
         sleep_until(min(end_ms, call.end_ms + int(age * retention_ms)))
@@ -61,7 +64,8 @@ def run_dishonest_app(
         if age == READ_AGES[1]:
             record_replay_proofs(auditor, app_id)
         if get_time_ms() >= end_ms:
-            return
+            break
+    return {entry["blob_id"]: call.end_ms for entry in report["certificates"]}
 
 
 def record_replay_proofs(auditor: Observer, app_id: str) -> None:

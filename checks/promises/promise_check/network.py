@@ -28,6 +28,7 @@ class Network:
     retention_ms: int | None
     identity_keys: tuple[bytes, ...]
     vote_keys: tuple[bytes, ...]
+    addresses: tuple[str, ...]
 
     @classmethod
     def parse_toml(cls, text: str) -> Self:
@@ -41,6 +42,7 @@ class Network:
             parse_quantity(parameters["retention"]) if "retention" in parameters else None,
             tuple(bytes.fromhex(validator["identity_key"]) for validator in validators),
             tuple(bytes.fromhex(validator["vote_key"]) for validator in validators),
+            tuple(validator["address"] for validator in validators),
         )
 
     @property

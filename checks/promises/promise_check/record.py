@@ -5,7 +5,9 @@ new, from `certda network generate` or `certda localnet up`.
 """
 
 import argparse
+import json
 import shutil
+import subprocess
 import tomllib
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -17,6 +19,7 @@ from .network import Network
 from .observer import Observer
 from .reader import Reader
 from .records import CallLog, get_time_ms, sleep_until
+from .wire import FragmentClient, verify_openssl_version
 from .writer import PERIOD_MS, Writer
 
 TWO_STEP_APP_INTERVAL = 10
@@ -31,6 +34,7 @@ class Recorder:
     work_directory: Path
     certda: str
     testkit: str
+    openssl: str
     app_count: int
     dishonest_app_count: int
     host_count: int
@@ -45,7 +49,8 @@ class Recorder:
     def __post_init__(self) -> None:
         network_file = self.network_directory / "network.toml"
         self._options = ["--network", str(network_file), "--json"]
-        self._retention_ms = Network.parse_toml(network_file.read_text()).get_retention_ms()
+        self._network = Network.parse_toml(network_file.read_text())
+        self._retention_ms = self._network.get_retention_ms()
         self._end_ms = self.start_ms + self.duration_seconds * 1000
         app_ids = [
             tomllib.loads((self._get_app_directory(index) / "grant.toml").read_text())["app_id"]
@@ -103,6 +108,7 @@ class Recorder:
 
     def record_audits(self) -> None:
         log = CallLog(self.work_directory / "calls.jsonl", "auditor")
+        fragment_client = self._create_fragment_client(log)
         auditor = Observer([self.certda, *self._options], log)
         testkit = Observer([self.testkit, *self._options], log)
         settled_ms = self._end_ms + self.settle_seconds * 1000
@@ -110,15 +116,32 @@ class Recorder:
         sleep_until(self.start_ms)
         tasks.append(self._pool.submit(auditor.audit_apps, self._honest_ids, self._end_ms))
         tasks.append(self._pool.submit(self._sample_availability, auditor))
+        dishonest_tasks = []
         for offset_ms, index, behavior, blob_size in self._schedule_dishonest_apps():
             sleep_until(self.start_ms + offset_ms)
             arguments = testkit, auditor, self._copy_app(index), behavior, blob_size
-            tasks.append(
+            dishonest_tasks.append(
                 self._pool.submit(run_dishonest_app, *arguments, self._end_ms, self._retention_ms)
             )
         sleep_until(settled_ms)
         auditor.audit_availability("final_availability", FINAL_AVAILABILITY_SAMPLE_COUNT)
+        post_times_ms = dict(item for task in dishonest_tasks for item in task.result().items())
+        self._record_holders(fragment_client, post_times_ms)
         wait_for_tasks(tasks)
+
+    def _create_fragment_client(self, log: CallLog) -> FragmentClient:
+        verify_openssl_version(self.openssl)
+        output = subprocess.check_output([self.certda, *self._options, "network", "show"])
+        network_id = json.loads(output)["network_id"]
+        return FragmentClient(self.openssl, network_id, self._network.addresses, log)
+
+    def _record_holders(self, client: FragmentClient, post_times_ms: dict[str, int]) -> None:
+        """A dishonest app may finish after the load. Its blobs get `settle_seconds` too."""
+        sleep_until(max(post_times_ms.values(), default=0) + self.settle_seconds * 1000)
+        cutoff_ms = get_time_ms() - self._retention_ms
+        client.record_fragments(
+            [blob_id for blob_id, time_ms in post_times_ms.items() if time_ms > cutoff_ms]
+        )
 
     def _schedule_dishonest_apps(self) -> list[tuple[int, int, str, str]]:
         """Returns each one's offset from the start in ms, app index, behavior and blob size."""
@@ -156,6 +179,7 @@ def main() -> None:
     parser.add_argument("--work-directory", type=Path, required=True, help="must not exist")
     parser.add_argument("--certda", default="certda")
     parser.add_argument("--testkit", default="certda-testkit")
+    parser.add_argument("--openssl", default="openssl", help="the auditor needs 3.2 or later")
     parser.add_argument("--app-count", type=int, default=300, help="honest apps of all hosts")
     parser.add_argument("--dishonest-app-count", type=int, default=0, help="the apps after those")
     parser.add_argument(

@@ -26,6 +26,7 @@ class Call:
     state_root: str = ""
     content_hash: str = ""
     size: int = 0
+    validator_index: int = -1
     scheduled_ms: int = 0
     start_ms: int = 0
     end_ms: int = 0

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from .faults import DISK_LOSS_KINDS
 from .history import BLOB_READS, History
+from .holders import count_holders
 from .liveness import measure_recoveries, measure_resumption, measure_writes
 
 
@@ -51,6 +52,21 @@ def measure_peak_memory(history: History) -> list[int]:
     return list(peaks.values())
 
 
+def summarize_holders(history: History) -> dict[str, Counter[str]]:
+    """By behavior. Only repair can have given a fragment to a validator that did not sign."""
+    summaries: dict[str, Counter[str]] = defaultdict(Counter)
+    for count in count_holders(history):
+        signers = history.certificates[count.post.artifact].signers
+        summaries[count.post.detail].update(
+            blob_count=1,
+            proof_count=int(count.has_proof),
+            holder_count=len(count.holders),
+            non_signer_holder_count=sum(not signers >> index & 1 for index in count.holders),
+            missing_holder_count=len(count.missing_holders),
+        )
+    return summaries
+
+
 def summarize_history(history: History) -> dict[str, object]:
     outcomes: dict[str, Counter[str]] = defaultdict(Counter)
     for call in history.calls:
@@ -77,6 +93,7 @@ def summarize_history(history: History) -> dict[str, object]:
         "invalid_blob_count": len(invalid_ids),
         "blobs_with_several_readers": sum(len(clients) > 1 for clients in readers.values()),
         "outcomes": outcomes,
+        "final_holders": summarize_holders(history),
         "write_latency_ms": compute_percentiles(
             [latency_ms for _, latency_ms, is_delayed in measurements if not is_delayed]
         ),

@@ -23,6 +23,7 @@ NETWORK = Network(
     retention_ms=RETENTION_MS,
     identity_keys=tuple(bytes([index]) * 32 for index in range(4)),
     vote_keys=tuple((G2Point() * Scalar(key)).to_compressed_bytes() for key in SECRET_KEYS),
+    addresses=(),
 )
 VERIFIER = Verifier(NETWORK)
 

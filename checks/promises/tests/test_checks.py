@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from promise_check import liveness, safety
+from promise_check import holders, liveness, safety
 from promise_check.check import CHECKS
 from promise_check.faults import Fault
 from promise_check.history import History, Violation
@@ -107,6 +107,7 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_recovery, {"new": BACKLOG, "last": LATE_BACKLOG}, OUTAGE),
     (liveness.check_recovery, {}, build_fault("wiped_disk", [0], 0, 0)),
     (liveness.check_recovery, {"audit": SHORT_AUDIT}, []),
+    (holders.check_holders, {"new": replace(WRITE, operation="dishonest_post")}, []),
     (liveness.check_uptime, {"new": UNREACHABLE}, []),
     (liveness.check_uptime, {"new": UNREACHABLE}, LOST_MACHINE),
     # A validator is held to every promise until it becomes Byzantine.

@@ -36,6 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("directory", type=Path, help="for records and logs; must not exist")
     parser.add_argument("--certda", default="certda")
     parser.add_argument("--testkit", default="certda-testkit")
+    parser.add_argument("--openssl", default="openssl")
+    parser.add_argument("--host-proc", type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--parts", type=int, nargs="+", choices=PARTS, default=list(PARTS))
     parser.add_argument("--warm-up-seconds", type=int, default=5, help="load before the faults")
     parser.add_argument("--app-count", type=int, default=20, help="honest apps")
@@ -69,7 +71,9 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
     directory.mkdir()
     create_hosts()
     validators = start_validators(arguments, recorded_app_count + 1)
-    threading.Thread(target=record_usage, args=(directory,), daemon=True).start()
+    threading.Thread(
+        target=record_usage, args=(directory, arguments.host_proc), daemon=True
+    ).start()
 
     start_ms = get_time_ms() + START_DELAY_MS
     print(f"{schedule.duration_seconds} s of load start at {start_ms}", flush=True)
@@ -78,6 +82,7 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
         f"--network-directory={directory}/net",
         f"--certda={arguments.certda}",
         f"--testkit={arguments.testkit}",
+        f"--openssl={arguments.openssl}",
         f"--host-count={len(LOAD_HOSTS)}",
         f"--app-count={arguments.app_count}",
         f"--dishonest-app-count={dishonest_app_count}",

@@ -1,41 +1,89 @@
 """Samples the CPU and memory use, which shows whether the machine itself caused a delay."""
 
+import hashlib
 import json
 import os
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 from ..records import get_time_ms
+from .processes import (
+    TICKS_PER_SECOND,
+    read_kernel_threads,
+    read_processes,
+    sum_kernel_seconds,
+    sum_role_seconds,
+)
+
+CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+BENCHMARK_INPUT = bytes(2**20)
 
 
-def read_core_seconds() -> tuple[float, float]:
-    """Returns the idle time of this process's cores, and the time that a hypervisor stole."""
-    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    idle_ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
-    steal_ticks = sum(int(row[8]) for row in rows if row[0] in names)
-    ticks_per_second = os.sysconf("SC_CLK_TCK")
-    return idle_ticks / ticks_per_second, steal_ticks / ticks_per_second
+def read_core_ticks(cores: set[int]) -> Counter[str]:
+    """Returns the time that `cores` have spent in each of `CORE_STATES`."""
+    names = {f"cpu{core}" for core in cores}
+    ticks: Counter[str] = Counter()
+    for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in names:
+            ticks.update(dict(zip(CORE_STATES, map(int, values), strict=False)))
+    return ticks
 
 
-def record_usage(run_directory: Path) -> None:
+def measure_hash_time_us() -> int:
+    """Fixed work takes more CPU time on a shared or throttled core, with no steal time."""
+    start_ns = time.thread_time_ns()
+    hashlib.blake2b(BENCHMARK_INPUT)
+    return (time.thread_time_ns() - start_ns) // 1000
+
+
+class Snapshot:
+    def __init__(self, host_proc: Path) -> None:
+        self._cores = os.sched_getaffinity(0)
+        self._seconds = time.monotonic()
+        self._ticks = read_core_ticks(self._cores)
+        self._processes = read_processes()
+        self._kernel_threads = read_kernel_threads(host_proc)
+
+    def compute_core_usage(self, earlier: "Snapshot") -> dict[str, float]:
+        """Returns mean numbers of cores since `earlier`. docs/promise-check.md lists the fields."""
+        elapsed_seconds = self._seconds - earlier._seconds
+        states = {
+            state: (self._ticks[state] - earlier._ticks[state]) / TICKS_PER_SECOND
+            for state in CORE_STATES
+        }
+        unused_seconds = states["idle"] + states["iowait"] + states["steal"]
+        busy_seconds = len(self._cores) * elapsed_seconds - unused_seconds
+        seconds = sum_role_seconds(earlier._processes, self._processes)
+        seconds["kernel_threads"] = sum_kernel_seconds(
+            earlier._kernel_threads, self._kernel_threads, self._cores
+        )
+        seconds["other"] = busy_seconds - sum(seconds.values())
+        seconds |= {
+            "busy": busy_seconds,
+            "steal": states["steal"],
+            "system": states["system"],
+            "interrupt": states["irq"] + states["softirq"],
+        }
+        return {
+            f"{name}_cores": round(value / elapsed_seconds, 2) for name, value in seconds.items()
+        }
+
+
+def record_usage(run_directory: Path, host_proc: Path) -> None:
     """Appends a line to `usage.jsonl` every second, until the process exits."""
-    core_count = len(os.sched_getaffinity(0))
     disks = list(run_directory.glob("validators/*/disk"))
+    later = Snapshot(host_proc)
     with (run_directory / "usage.jsonl").open("w", buffering=1) as log:
         while True:
-            start_seconds, start_core_seconds = time.monotonic(), read_core_seconds()
             time.sleep(1)
-            idle_cores, steal_cores = (
-                (end - start) / (time.monotonic() - start_seconds)
-                for start, end in zip(start_core_seconds, read_core_seconds(), strict=True)
-            )
+            earlier, later = later, Snapshot(host_proc)
             used_mib = [shutil.disk_usage(disk).used >> 20 for disk in disks]
             sample = {
                 "time_ms": get_time_ms(),
-                "busy_cores": round(core_count - idle_cores - steal_cores, 1),
-                "steal_cores": round(steal_cores, 1),
+                **later.compute_core_usage(earlier),
+                "hash_time_us": measure_hash_time_us(),
                 "total_disk_mib": sum(used_mib),
                 "max_disk_mib": max(used_mib),
             }
