@@ -54,12 +54,19 @@ pub fn write_output(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(write_file_atomically(&resolve_target(path)?, bytes)?)
 }
 
-/// Fails if [`write_output`] cannot succeed, so that a command stops before it has any effect.
-pub fn check_output(path: &Path) -> Result<()> {
+/// Fails if [`write_output`] cannot succeed, or would replace one of the command's `input_paths`,
+/// so that the command stops before it has any effect.
+pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
     if is_standard_output(path) {
         return Ok(());
     }
     let target = resolve_target(path)?;
+    let is_target = |input: &&Path| input.canonicalize().is_ok_and(|input| input == target);
+    ensure!(
+        !(target.is_file() && input_paths.iter().flatten().any(is_target)),
+        "cannot write {}: it is also an input of this command",
+        path.display()
+    );
     if target.is_file() || !target.exists() {
         tempfile::tempfile_in(target.parent().unwrap_or(&target))
             .with_context(|| format!("cannot write {}", path.display()))?;

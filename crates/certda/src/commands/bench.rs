@@ -121,7 +121,9 @@ pub fn run_bench(options: &GlobalOptions, arguments: BenchArguments) -> Result<(
 
 async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<()> {
     let output_path = arguments.output.as_deref();
-    output_path.map(check_output).transpose()?;
+    if let Some(path) = output_path {
+        check_output(path, &[options.network.as_deref()])?;
+    }
     let start = arguments.start_at.map(Timestamp);
     let now = get_system_environment().now();
     if let Some(start) = start.filter(|start| !(now..now + MAX_START_DELAY).contains(start)) {

@@ -35,8 +35,10 @@ pub struct GetArguments {
 
 pub async fn run_get(options: &GlobalOptions, arguments: GetArguments) -> Result<()> {
     let client = options.create_client()?;
-    check_output(&arguments.output)?;
-    arguments.proof.as_deref().map(check_output).transpose()?;
+    let input_paths = [options.network.as_deref(), arguments.certificate.as_deref()];
+    for path in arguments.proof.iter().chain([&arguments.output]) {
+        check_output(path, &input_paths)?;
+    }
     let network = client.network.clone();
     let reader = Reader::new(client);
 

@@ -21,7 +21,9 @@ pub struct HeadArguments {
 pub async fn run_head(options: &GlobalOptions, arguments: HeadArguments) -> Result<()> {
     let client = options.create_client()?;
     let output_path = arguments.certificate.as_deref();
-    output_path.map(check_output).transpose()?;
+    if let Some(path) = output_path {
+        check_output(path, &[options.network.as_deref()])?;
+    }
     let head = Reader::new(client.clone())
         .get_head(arguments.app_id)
         .await

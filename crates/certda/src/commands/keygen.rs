@@ -69,7 +69,7 @@ fn create_validator_keys(
     address: String,
     public_path: &Path,
 ) -> Result<()> {
-    check_output(public_path)?;
+    check_output(public_path, &[])?;
     ensure!(
         !public_path.is_file()
             && std::path::absolute(public_path)? != std::path::absolute(key_path)?,

@@ -48,6 +48,7 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
     run_write(
         options,
         client,
+        &arguments.file,
         output_path,
         async |writer| match arguments.state_root {
             Some(root) => writer.post_block(bytes, root, arguments.sequence).await,
@@ -59,9 +60,10 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
 
 pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArguments) -> Result<()> {
     let client = options.create_client()?;
-    let blob_certificate = read_certificate(&arguments.blob_certificate, &client.network)?;
+    let input_path = &arguments.blob_certificate;
+    let blob_certificate = read_certificate(input_path, &client.network)?;
     let output_path = arguments.certificate.as_deref();
-    run_write(options, client, output_path, async |writer| {
+    run_write(options, client, input_path, output_path, async |writer| {
         writer
             .post_state(&blob_certificate, arguments.state_root, arguments.sequence)
             .await
@@ -72,11 +74,14 @@ pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArgumen
 async fn run_write(
     options: &GlobalOptions,
     client: Client,
+    input_path: &Path,
     output_path: Option<&Path>,
     write: impl AsyncFnOnce(&Writer) -> Result<Verified<Certificate>, WriteError>,
 ) -> Result<()> {
     // A mistyped path must not consume a sequence.
-    output_path.map(check_output).transpose()?;
+    if let Some(path) = output_path {
+        check_output(path, &[options.network.as_deref(), Some(input_path)])?;
+    }
     let network = client.network.clone();
     let writer = options.open_writer(client).await?;
     let result = match write(&writer).await {

@@ -239,6 +239,35 @@ fn output_flags_never_overwrite_a_secret_key() {
 }
 
 #[test]
+fn output_flags_never_overwrite_an_input_of_the_command() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_blob("blob", 100);
+    workspace.run_json("post blob --certificate certificate");
+    let post_state = format!(
+        "post-state --blob-certificate certificate --state-root {} --certificate",
+        format_root(1)
+    );
+    let head = format!("head --app-id {} --certificate", workspace.get_app_id());
+    for (command, input_path) in [
+        ("post blob --certificate", "blob"),
+        ("post blob --certificate", "net/network.toml"),
+        (&post_state, "certificate"),
+        ("get --certificate certificate --output", "certificate"),
+        (
+            "get --certificate certificate --output - --proof",
+            "net/network.toml",
+        ),
+        (&head, "net/network.toml"),
+        ("bench --apps-dir net/apps --output", "net/network.toml"),
+    ] {
+        let bytes = workspace.read_file(input_path);
+        workspace.assert_failure(&format!("{command} ./{input_path}"), 1, "also an input");
+        assert_eq!(workspace.read_file(input_path), bytes);
+    }
+    workspace.run_json("post /dev/null --certificate /dev/null");
+}
+
+#[test]
 fn blob_written_to_dev_stdout_has_no_summary_appended() {
     let workspace = Workspace::with_localnet("");
     workspace.write_blob("blob", 100);
