@@ -5,6 +5,7 @@
 mod audit;
 mod bad_input;
 mod bench;
+mod environment;
 mod faults;
 mod forced_recovery;
 mod harness;

@@ -1,0 +1,31 @@
+//! Environment variables, as shells and service files set them.
+
+use crate::harness::{Workspace, assert_exit_code};
+
+#[test]
+fn only_a_log_level_or_a_matching_target_hides_warnings() {
+    let workspace = Workspace::new();
+    workspace.write_file(
+        "hosts",
+        "127.0.0.1:1\n127.0.0.1:2\n127.0.0.1:3\n127.0.0.1:4\n",
+    );
+    let cases = [
+        ("", true),
+        ("verbose", true),
+        ("certda_validator=debug", true),
+        ("certda=no_such_level", true),
+        ("DEBUG", true),
+        ("error", false),
+        ("certda_validator=debug, error", false),
+        ("certda=error", false),
+    ];
+    for (index, (filter, is_warning_expected)) in cases.into_iter().enumerate() {
+        let mut command = workspace.build_command(&format!(
+            "network generate --dir {index} --hosts hosts --apps 0"
+        ));
+        let output = command.env("CERTDA_LOG", filter).output().unwrap();
+        assert_exit_code(&output, 0);
+        let has_warning = String::from_utf8_lossy(&output.stderr).contains("for tests only");
+        assert_eq!(has_warning, is_warning_expected, "CERTDA_LOG={filter}");
+    }
+}
