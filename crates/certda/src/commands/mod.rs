@@ -28,7 +28,7 @@ use crate::logging::initialize_logging;
 use crate::options::GlobalOptions;
 use crate::output::{replace_control_characters, write_standard_output};
 use anyhow::Result;
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use std::io::Write;
 
 const EXIT_CODE_HELP: &str = "Exit codes: 0 success; 1 other error; 2 usage; 3 unavailable, \
@@ -88,8 +88,22 @@ enum Command {
 
 /// Runs the command that the process's arguments name, and returns its exit code.
 pub fn run_command_line() -> u8 {
-    let CommandLine { command, options } = CommandLine::parse();
+    let matches = ignore_empty_variables(CommandLine::command()).get_matches();
+    let CommandLine { command, options } =
+        CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     run_main(&options, || run_command(&options, command))
+}
+
+/// Makes an empty environment variable count as unset. clap takes it for a flag without a value.
+fn ignore_empty_variables(command: clap::Command) -> clap::Command {
+    command
+        .mut_args(
+            |argument| match argument.get_env().and_then(std::env::var_os) {
+                Some(value) if value.is_empty() => argument.env(None),
+                _ => argument,
+            },
+        )
+        .mut_subcommands(ignore_empty_variables)
 }
 
 /// Sets the process up, runs `command`, reports its error, and returns the exit code.

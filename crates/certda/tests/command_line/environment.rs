@@ -29,3 +29,19 @@ fn only_a_log_level_or_a_matching_target_hides_warnings() {
         assert_eq!(has_warning, is_warning_expected, "CERTDA_LOG={filter}");
     }
 }
+
+#[test]
+fn empty_variables_count_as_unset() {
+    let workspace = Workspace::new();
+    let run_command = |arguments| {
+        let names = ["CERTDA_NETWORK", "CERTDA_APP_DIR", "CERTDA_LOG_FORMAT"];
+        let mut command = workspace.build_command(arguments);
+        command.envs(names.map(|name| (name, ""))).output().unwrap()
+    };
+    assert_exit_code(&run_command("keygen admin --output admin.key"), 0);
+    // The gateway has its own `--app-dir`.
+    let output = run_command("gateway");
+    assert_exit_code(&output, 2);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("needs --network FILE"), "{message}");
+}
