@@ -13,7 +13,7 @@ use crate::resources::{
 };
 use crate::units::parse_positive_duration;
 use anyhow::{Context, Result, ensure};
-use certda_client::{APP_GRANT_FILE, Client, Reader, read_grant_file};
+use certda_client::{APP_GRANT_FILE, Client, Reader, create_directory, read_grant_file};
 use certda_core::{Artifact, MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
@@ -96,6 +96,7 @@ pub async fn run_demo(options: &GlobalOptions, arguments: DemoArguments) -> Resu
     let mut hangup = signal(SignalKind::hangup())?;
 
     let parent = arguments.dir.unwrap_or_else(std::env::temp_dir);
+    create_directory(&parent)?;
     let directory = tempfile::Builder::new()
         .prefix("certda-demo-")
         .tempdir_in(&parent)?;

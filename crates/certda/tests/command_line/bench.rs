@@ -83,11 +83,11 @@ fn unfinished_writes_are_failures_and_the_run_ends() {
 #[test]
 fn demo_certifies_through_a_failure_and_cleans_up() {
     let workspace = Workspace::new();
-    let summary = workspace.run_json("demo --dir . --validators 4 --apps 2 --duration 2s");
+    let summary = workspace.run_json("demo --dir new --validators 4 --apps 2 --duration 2s");
     assert_eq!(summary["killed"], 1);
     assert_eq!(summary["certified"], 4);
     assert_eq!(summary["first_blocks_verified"], 2);
-    assert_eq!(workspace.resolve_path(".").read_dir().unwrap().count(), 0);
+    assert_eq!(workspace.resolve_path("new").read_dir().unwrap().count(), 0);
 }
 
 #[test]
