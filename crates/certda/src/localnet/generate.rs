@@ -2,9 +2,9 @@
 //! party holds every key.
 
 use super::NetworkLayout;
-use super::layout::{DATA_DIRECTORY, NETWORK_FILE, VALIDATOR_KEY_FILE};
+use super::layout::{DATA_DIRECTORY, INCOMPLETE_MARKER_FILE, NETWORK_FILE, VALIDATOR_KEY_FILE};
 use crate::resources::{get_core_count, map_in_parallel};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, KeyRole, create_directory, create_key_file, read_key_file,
     write_file_atomically, write_grant_file,
@@ -104,6 +104,17 @@ pub fn generate_apps(
     .map(drop)
 }
 
+/// Refuses a partly written network, whose uninitialized validators would never vote.
+pub(super) fn check_not_incomplete(directory: &Path) -> Result<()> {
+    ensure!(
+        !directory.join(INCOMPLETE_MARKER_FILE).exists(),
+        "the creation of the network in {} is still running or was interrupted; to start again, \
+         delete its {INCOMPLETE_MARKER_FILE}, {NETWORK_FILE}, admin.key and validators/",
+        directory.display()
+    );
+    Ok(())
+}
+
 /// Refuses to touch an existing network, and removes what it wrote if it fails.
 fn write_new_network(
     directory: &Path,
@@ -113,6 +124,7 @@ fn write_new_network(
     let indexes: Vec<_> = Thresholds::new(spec.addresses.len())?
         .validator_indexes()
         .collect();
+    check_not_incomplete(directory)?;
     let layout = NetworkLayout::new(directory);
     let paths = [
         layout.network_file(),
@@ -128,6 +140,11 @@ fn write_new_network(
         );
     }
     create_directory(directory)?;
+    let incomplete_marker = tempfile::Builder::new()
+        .prefix(INCOMPLETE_MARKER_FILE)
+        .rand_bytes(0)
+        .tempfile_in(directory)
+        .context("cannot create a network")?;
     // Never overwrites, so only one of two concurrent calls continues.
     let admin_seed = create_key_file(&layout.admin_key_file(), KeyRole::Admin)?;
     let admin_key = Ed25519SecretKey::from_seed(admin_seed).public_key();
@@ -145,6 +162,8 @@ fn write_new_network(
         map_in_parallel(&indexes, WRITER_THREAD_COUNT, |index| {
             configure_validator(&layout, *index)
         })?;
+        // A repeated `localnet up` adds the apps that are missing.
+        incomplete_marker.close()?;
         generate_apps(&layout, network.id(), spec.app_count, spec.quota)?;
         Ok(network)
     };
@@ -171,4 +190,28 @@ fn write_config(
     config.extend(settings);
     let path = layout.validator(index).config_file();
     Ok(write_file_atomically(&path, config.to_string().as_bytes())?)
+}
+
+#[test]
+fn partly_written_network_is_neither_opened_nor_created_again() {
+    use super::{LaunchCommand, Localnet};
+
+    let directory = tempfile::tempdir().unwrap();
+    let spec = NetworkSpec {
+        addresses: (1..=4).map(|port| format!("127.0.0.1:{port}")).collect(),
+        app_count: 1,
+        parameters: Parameters::default(),
+        quota: Quota::default(),
+    };
+    let open_localnet = || Localnet::open(directory.path(), LaunchCommand::for_certda("certda"));
+    // The callback sees the files that a signal would leave at that point.
+    write_new_network(directory.path(), &spec, |_, _| {
+        let create_error = generate_network(directory.path(), &spec).err();
+        for error in [open_localnet().err(), create_error] {
+            assert!(error.unwrap().to_string().contains("was interrupted"));
+        }
+        Ok(())
+    })
+    .unwrap();
+    open_localnet().unwrap();
 }

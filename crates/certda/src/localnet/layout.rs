@@ -4,6 +4,8 @@ use certda_core::ValidatorIndex;
 use std::path::{Path, PathBuf};
 
 pub(super) const NETWORK_FILE: &str = "network.toml";
+/// Exists while a network is being written, and stays if that process is killed.
+pub(super) const INCOMPLETE_MARKER_FILE: &str = "network.incomplete";
 pub(super) const VALIDATOR_KEY_FILE: &str = "validator.key";
 pub(super) const DATA_DIRECTORY: &str = "data";
 

@@ -91,6 +91,7 @@ impl Localnet {
 
     /// `command` starts each validator that has no command of its own.
     pub fn open(directory: &Path, command: LaunchCommand) -> Result<Self> {
+        generate::check_not_incomplete(directory)?;
         let layout = NetworkLayout::new(std::path::absolute(directory)?);
         let network = read_network_file(&layout.network_file())
             .with_context(|| format!("{} holds no local network", directory.display()))?;
