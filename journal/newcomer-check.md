@@ -64,7 +64,50 @@ Over 150 commands and requests covered wrong files and networks, mistyped hex an
 order mark and CRLF (keys, public files, network file, configuration, grant, token, trace, JSON body), and
 repeated steps. Exit codes 0 to 6 were each seen where documented.
 
-## Not checked
+## Not checked in the first pass
 
 The systemd installation (the runbooks ran through the tutorial's shell functions), separate hosts, a skewed
 clock, a corrupt index, `--skip-peers`, `network generate`, `bench merge`, the Rust SDK, and a rollback of a block device.
+
+## Second pass, before the first release
+
+Another model that had written none of the code repeated the check with a release build, on 8 cores of a shared
+machine, with 4 to 13 validators. It read the command line's source beside the docs. The three tutorials ran as written, with the
+sample ledger, and so did the SDK's example. The metric tables match what a validator and a gateway export.
+
+| Runbook | What was done | Result |
+|---|---|---|
+| Restore; corrupt index | At the same time: a `tar` backup with `--recover`, and random bytes in every index table | Both `ready` after about 42 s. The start rebuilt the index by itself |
+| Move, full disk, damaged segment | `cp -a` to a tmpfs, which was then filled; 100 random bytes in another validator's segment | `disk_full` was 0 within 1.5 s of the deletion; one damaged record |
+| Rolling restart, quota, failover | One build throughout; a stale app directory, and then none of its log | 2 s for each validator; posts continued at the next sequence |
+| 3 of 7 disks lost, 1 survivor down | `--skip-peers 3` on two validators | Exit code 3 without the flag; 40 s for each with it; the third recovered by itself |
+| Skewed clock | libfaketime: a validator 120 s ahead, and writers an hour ahead and behind | `/health` failed after 5 s and recovered 3 s after the correction; every post succeeded |
+| Repair does not finish | A wiped validator with a closed port as its own address | Not reproduced: its 20 blobs were repaired anyway |
+
+In the first four rows no post failed, and at the end all 57 blocks equalled their source files and had 7 holders.
+
+| Defect | Outcome |
+|---|---|
+| `post FILE --certificate FILE` replaced the block with its certificate. `get` did the reverse, and an output could replace the network file | Refused |
+| `CERTDA_LOG=certda_validator=debug`, from the runbooks, turned off every other crate's warnings and errors. An empty value or a mistyped level turned off warnings too | Targets extend the default filter |
+| After Ctrl-C in the first `localnet up`, a second one waited for uninitialized validators until its timeout, and reported "no problem" | A marker file, and an error with the remedy |
+| An empty `CERTDA_APP_DIR`, `CERTDA_NETWORK` or `CERTDA_LOG_FORMAT` failed every command | It counts as unset |
+| `demo --dir` did not create its directory | It does |
+| `validator.toml` accepts a byte rate of 0, which stops reads or repair | Open |
+| A parse error of the network file quotes the line, which is secret if the file is a token or starts with a key's seed | Open |
+| `bench merge` counts a file twice if it is named twice; `app show` prints another app's grant without a warning | Left: `post` refuses that grant |
+
+Each fix has a test that failed without it. Already handled: wrong keys, networks and data directories, a second process on a
+directory, a full output disk (`get` leaves no file, and an export resumes), Ctrl-C in `post`, `get`, `audit replay`, `bench` and `demo`,
+and a closed pipe.
+
+| Single runs, in ms | 6 B | 64 MiB | 1,000 blocks of 200 B |
+|---|---|---|---|
+| `post`, with a state | 143 | 1,565 | |
+| `get` | 136 | 585 | |
+| Gateway post | 35 | 1,194 | |
+| Gateway read | | 868 | |
+| `audit replay`, with an export, `verify-export`, `availability --all` | | | 563, 1,176, 152, 573 |
+
+The slowest results had a cause in the docs or the input: repeated 64 MiB posts wait up to 4 s for the default quota, and
+`verify` takes 1.3 s to refuse 64 MiB of random bytes. Still not checked: systemd, separate hosts, a failing sync, and a rollback of a block device.
