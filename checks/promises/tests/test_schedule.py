@@ -1,9 +1,18 @@
 """The checker excuses delays beyond the fault bound, so only planned outages may exceed it."""
 
-from promise_check.one_machine.schedule import PARTS, Step, join_parts
+from dataclasses import replace
+
+import pytest
+
+from promise_check.one_machine.schedule import (
+    PARTS,
+    VALIDATOR_COUNTS,
+    Step,
+    join_parts,
+    scale_schedule,
+)
 from promise_check.one_machine.topology import VALIDATORS
 
-FAULT_BOUND = 33
 # A validator that lost its disk abstains for the vote window and the clock allowances.
 ABSTENTION_SECONDS = 45
 SCHEDULE = join_parts(list(PARTS), warm_up_seconds=5)
@@ -18,14 +27,22 @@ def is_step_active(step: Step, seconds: int) -> bool:
     return step.start_seconds <= seconds < step.start_seconds + duration_seconds
 
 
-def test_only_the_four_outages_exceed_the_fault_bound() -> None:
-    steps = [step for step in SCHEDULE.steps if len(step.hosts) <= FAULT_BOUND]
+@pytest.mark.parametrize("validator_count", VALIDATOR_COUNTS)
+def test_only_the_four_outages_exceed_the_fault_bound(validator_count: int) -> None:
+    fault_bound = (validator_count - 1) // 3
+    schedule = scale_schedule(SCHEDULE, validator_count)
+    steps = [step for step in schedule.steps if len(step.hosts) <= fault_bound]
     assert len(SCHEDULE.steps) - len(steps) == 4
     faulty_counts = [
         len({host for step in steps if is_step_active(step, seconds) for host in step.hosts})
         for seconds in range(SCHEDULE.duration_seconds)
     ]
-    assert max(faulty_counts) == FAULT_BOUND
+    assert max(faulty_counts) == fault_bound
+
+
+def test_scaling_to_100_validators_changes_no_step() -> None:
+    expected_steps = [replace(step, hosts=list(step.hosts)) for step in SCHEDULE.steps]
+    assert scale_schedule(SCHEDULE, 100) == replace(SCHEDULE, steps=expected_steps)
 
 
 def test_a_single_part_starts_after_the_warm_up() -> None:

@@ -1,4 +1,4 @@
-"""Records the load and the faults of 100 validators. Start it through `run-namespaces`."""
+"""Records the load and the faults of up to 100 validators. Start it through `run-namespaces`."""
 
 import argparse
 import os
@@ -11,11 +11,10 @@ from pathlib import Path
 
 from ..records import get_time_ms
 from .injector import Injector
-from .schedule import PARTS, Schedule, join_parts
+from .schedule import PARTS, VALIDATOR_COUNTS, Schedule, join_parts, scale_schedule
 from .topology import (
     AUDITOR,
     LOAD_HOSTS,
-    VALIDATORS,
     create_hosts,
     get_address,
     get_host_command,
@@ -40,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--host-proc", type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--parts", type=int, nargs="+", choices=PARTS, default=list(PARTS))
     parser.add_argument("--warm-up-seconds", type=int, default=5, help="load before the faults")
+    parser.add_argument("--validator-count", type=int, choices=VALIDATOR_COUNTS, default=100)
     parser.add_argument("--app-count", type=int, default=20, help="honest apps")
     parser.add_argument("--block-size", type=int, default=512 * 1024, help="in bytes")
     parser.add_argument("--disk-mib", type=int, default=320, help="each validator's tmpfs")
@@ -47,13 +47,13 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def start_validators(arguments: argparse.Namespace, app_count: int) -> list[Validator]:
-    directory = arguments.directory
+    directory, indexes = arguments.directory, range(arguments.validator_count)
     hosts_file = directory / "hosts.txt"
-    hosts_file.write_text("".join(f"{get_address(host)}:{VALIDATOR_PORT}\n" for host in VALIDATORS))
+    hosts_file.write_text("".join(f"{get_address(host)}:{VALIDATOR_PORT}\n" for host in indexes))
     options = [f"--dir={directory}/net", f"--hosts={hosts_file}", f"--apps={app_count}"]
     run_command(arguments.certda, "network", "generate", *options, "--retention=5m")
     validators = [
-        Validator(index, directory, arguments.certda, arguments.testkit) for index in VALIDATORS
+        Validator(index, directory, arguments.certda, arguments.testkit) for index in indexes
     ]
     for validator in validators:
         validator.create_disk(arguments.disk_mib)
@@ -119,8 +119,9 @@ def main() -> None:
         sys.exit(f"expected to be process 1 of new namespaces, but the pid is {os.getpid()}")
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    schedule = join_parts(arguments.parts, arguments.warm_up_seconds)
     try:
-        record_run(arguments, join_parts(arguments.parts, arguments.warm_up_seconds))
+        record_run(arguments, scale_schedule(schedule, arguments.validator_count))
     except (Exception, KeyboardInterrupt):
         traceback.print_exc()
         # A normal exit would wait for the threads of the remaining steps.

@@ -6,6 +6,9 @@ from dataclasses import dataclass, replace
 from .topology import LOAD_HOSTS, VALIDATORS
 
 GROUP_SIZE = 11
+GROUP_COUNT = 9
+# Equal groups and one more validator, so that three groups are exactly the fault bound.
+VALIDATOR_COUNTS = range(GROUP_COUNT + 1, len(VALIDATORS) + 1, GROUP_COUNT)
 BEHAVIORS = [
     "sign-everything",
     "sign-and-discard",
@@ -135,3 +138,16 @@ def join_parts(part_numbers: list[int], warm_up_seconds: int) -> Schedule:
         steps += [replace(step, start_seconds=offset + step.start_seconds) for step in part.steps]
         offset += part.duration_seconds
     return Schedule(offset, large_blob_seconds, steps)
+
+
+def scale_schedule(schedule: Schedule, validator_count: int) -> Schedule:
+    """Shrinks each group, for one of `VALIDATOR_COUNTS`. Other hosts keep their numbers."""
+    group_size = validator_count // GROUP_COUNT
+
+    def scale_host(host: int) -> int:
+        return host * group_size // GROUP_SIZE if host in VALIDATORS else host
+
+    steps = [
+        replace(step, hosts=sorted(set(map(scale_host, step.hosts)))) for step in schedule.steps
+    ]
+    return replace(schedule, steps=steps)
