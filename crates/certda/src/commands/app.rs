@@ -87,11 +87,15 @@ fn print_app(options: &GlobalOptions) -> Result<()> {
     let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
     let grant_path = directory.join(APP_GRANT_FILE);
     let grant = grant_path.exists().then(|| read_grant_file(&grant_path));
-    let summary = json!({
-        "app_id": Ed25519SecretKey::from_seed(seed).app_id(),
-        "grant": grant.transpose()?,
-    });
-    print_result(options.json, &summary)
+    let (app_id, grant) = (
+        Ed25519SecretKey::from_seed(seed).app_id(),
+        grant.transpose()?,
+    );
+    if let Some(grant) = grant.as_ref().filter(|grant| grant.app_id != app_id) {
+        let (path, granted_id) = (grant_path.display(), grant.app_id);
+        tracing::warn!("{path} is for app {granted_id}, so app {app_id} cannot post with it");
+    }
+    print_result(options.json, &json!({ "app_id": app_id, "grant": grant }))
 }
 
 fn parse_label(text: &str) -> Result<String, String> {

@@ -10,6 +10,7 @@ use crate::units::{parse_positive_duration, parse_rate, parse_size};
 use anyhow::{Context, Result};
 use certda_core::{Codec, MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, Thresholds, Timestamp};
 use certda_net::get_system_environment;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -163,9 +164,18 @@ async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<
 
 fn merge_results(paths: &[PathBuf]) -> Result<RunResult> {
     let mut merged: Option<RunResult> = None;
+    let mut paths_by_text = HashMap::new();
     for path in paths {
-        let result = serde_json::from_str(&read_text(path)?)
+        let text = read_text(path)?;
+        let result = serde_json::from_str(&text)
             .with_context(|| format!("{} is not a file from `bench --output`", path.display()))?;
+        if let Some(earlier_path) = paths_by_text.insert(text, path) {
+            return Err(ExitReason::Usage.to_error(format!(
+                "{} and {} hold the same result, which would count twice",
+                earlier_path.display(),
+                path.display()
+            )));
+        }
         match &mut merged {
             Some(merged) => merged
                 .merge(&result)

@@ -58,6 +58,12 @@ fn results_of_two_hosts_merge() {
     assert_eq!(report["app_count"], 4);
     assert_eq!(report["certified"], 8);
     assert_eq!(report["timeline"][0]["count"], 4);
+
+    workspace.write_file("copy.json", workspace.read_file("0.json"));
+    let output = workspace.run_command("bench merge 0.json 2.json copy.json");
+    assert_exit_code(&output, 2);
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("0.json and copy.json"), "{message}");
     workspace.assert_failure("bench merge net/network.toml", 1, "bench --output");
 }
 
