@@ -93,9 +93,9 @@ In the first four rows no post failed, and at the end all 57 blocks equalled the
 | After Ctrl-C in the first `localnet up`, a second one waited for uninitialized validators until its timeout, and reported "no problem" | A marker file, and an error with the remedy |
 | An empty `CERTDA_APP_DIR`, `CERTDA_NETWORK` or `CERTDA_LOG_FORMAT` failed every command | It counts as unset |
 | `demo --dir` did not create its directory | It does |
-| `validator.toml` accepts a byte rate of 0, which stops reads or repair | Open |
-| A parse error of the network file quotes the line, which is secret if the file is a token or starts with a key's seed | Open |
-| `bench merge` counts a file twice if it is named twice; `app show` prints another app's grant without a warning | Left: `post` refuses that grant |
+| `validator.toml` accepts a byte rate of 0, which stops reads or repair | Refused, for the scrubber too |
+| A parse error of the network file quotes the line, which is secret if the file is a token or starts with a key's seed | One parser for all TOML files, which names the line by its number |
+| `bench merge` counts a file twice if it is named twice; `app show` prints another app's grant without a warning | Refused; a warning |
 
 Each fix has a test that failed without it. Already handled: wrong keys, networks and data directories, a second process on a
 directory, a full output disk (`get` leaves no file, and an export resumes), Ctrl-C in `post`, `get`, `audit replay`, `bench` and `demo`,

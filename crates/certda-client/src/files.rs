@@ -1,6 +1,6 @@
 //! The network file, secret key files and app directories.
 
-use certda_core::{AppGrant, Network, parse_hex_array};
+use certda_core::{AppGrant, Network, parse_hex_array, parse_toml};
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{File, Permissions};
@@ -192,17 +192,14 @@ fn format_versioned_file(path: &Path, content: impl Serialize) -> Result<String,
 
 fn read_versioned_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
     let text = read_text_file(path)?;
-    // The error's `Display` quotes the file's text, which may be a secret; its message does not.
-    let describe_error = |error: toml::de::Error| {
-        FileError::new(path, format!("not a {kind} file: {}", error.message()))
-    };
+    let describe_error = |cause| FileError::new(path, format!("not a {kind} file: {cause}"));
     let Versioned::<toml::Table> { version, content } =
-        toml::from_str(&text).map_err(describe_error)?;
+        parse_toml(&text).map_err(describe_error)?;
     if version != FILE_VERSION {
         let cause = format!("expected {kind} file version {FILE_VERSION}, found {version}");
         return Err(FileError::new(path, cause));
     }
-    content.try_into().map_err(describe_error)
+    (content.try_into()).map_err(|error| describe_error(error.message().to_owned()))
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! The network file: a [`Network`] as TOML.
 
-use crate::{Ed25519PublicKey, Network, NetworkError, Parameters, ValidatorInfo};
+use crate::{Ed25519PublicKey, Network, NetworkError, Parameters, ValidatorInfo, parse_toml};
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, Serializer};
 use std::time::Duration;
 
 const FORMAT_VERSION: u32 = 1;
@@ -51,10 +51,6 @@ fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result
     serializer.collect_str(&format_args!("{}{unit}", size.0 >> shift))
 }
 
-fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, NetworkError> {
-    toml::from_str(text).map_err(|error| NetworkError::Syntax(error.to_string()))
-}
-
 impl Network {
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
         if text.len() > MAX_FILE_BYTES {
@@ -63,14 +59,14 @@ impl Network {
                 max_size: MAX_FILE_BYTES,
             });
         }
-        let VersionField { format_version } = parse_toml(text)?;
+        let VersionField { format_version } = parse_toml(text).map_err(NetworkError::Syntax)?;
         if format_version != FORMAT_VERSION {
             return Err(NetworkError::UnsupportedVersion {
                 expected: FORMAT_VERSION,
                 actual: format_version,
             });
         }
-        let file: NetworkFile = parse_toml(text)?;
+        let file: NetworkFile = parse_toml(text).map_err(NetworkError::Syntax)?;
         let parameters = Parameters {
             max_blob_bytes: file.parameters.max_blob_bytes.0,
             vote_window: file.parameters.vote_window,

@@ -2,6 +2,7 @@
 
 use bytesize::ByteSize;
 use certda_client::{FileError, read_text_file};
+use certda_core::parse_toml;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -31,26 +32,8 @@ impl ValidatorConfig {
     /// Reads a TOML file. Relative paths in it start at the file's directory.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let text = read_text_file(path)?;
-        // The error's `Display` quotes the line, which is secret if `path` is a key file.
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line_index = text
-                .bytes()
-                .take(offset)
-                .filter(|byte| *byte == b'\n')
-                .count();
-            FileError::new(
-                path,
-                format!("line {}: {}", line_index + 1, error.message()),
-            )
-        })?;
-        let commit_interval = config.limits.commit_interval;
-        if commit_interval > MAX_COMMIT_INTERVAL {
-            let cause = format!(
-                "limits.commit_interval is {commit_interval:?}, expected at most {MAX_COMMIT_INTERVAL:?}"
-            );
-            return Err(FileError::new(path, cause));
-        }
+        let mut config: Self = parse_toml(&text).map_err(|cause| FileError::new(path, cause))?;
+        (config.limits.check_ranges()).map_err(|cause| FileError::new(path, cause))?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for (name, field) in [
             ("network", &mut config.network),
@@ -93,6 +76,28 @@ pub struct Limits {
     pub plain_repair: bool,
 }
 
+impl Limits {
+    fn check_ranges(&self) -> Result<(), String> {
+        let commit_interval = self.commit_interval;
+        if commit_interval > MAX_COMMIT_INTERVAL {
+            return Err(format!(
+                "limits.commit_interval is {commit_interval:?}, expected at most {MAX_COMMIT_INTERVAL:?}"
+            ));
+        }
+        // An operator may mean "unlimited" by 0, but it would stop that work.
+        for (name, rate) in [
+            ("read_bytes_per_second", self.read_bytes_per_second),
+            ("repair_bytes_per_second", self.repair_bytes_per_second),
+            ("scrub_bytes_per_second", self.scrub_bytes_per_second),
+        ] {
+            if rate.as_u64() == 0 {
+                return Err(format!("limits.{name} is 0, expected a positive size"));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -132,6 +137,16 @@ mod tests {
             cause,
             "limits.commit_interval is 8s, expected at most 100ms"
         );
+    }
+
+    #[test]
+    fn zero_rates_are_refused() {
+        for work in ["read", "repair", "scrub"] {
+            let name = format!("limits.{work}_bytes_per_second");
+            let text = format!("network = 'n'\nkey = 'k'\ndata_directory = 'd'\n{name} = 0");
+            let expected = format!("{name} is 0, expected a positive size");
+            assert_eq!(read_error(&text), expected);
+        }
     }
 
     #[test]

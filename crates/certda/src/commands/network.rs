@@ -8,7 +8,7 @@ use crate::localnet::{NetworkSpec, generate_network};
 use crate::options::GlobalOptions;
 use crate::output::{is_standard_output, print_result, print_summary, write_output};
 use anyhow::{Context, Result, anyhow, ensure};
-use certda_core::{Ed25519PublicKey, Network, ValidatorInfo, to_milliseconds};
+use certda_core::{Ed25519PublicKey, Network, ValidatorInfo, parse_toml, to_milliseconds};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 
@@ -84,12 +84,10 @@ fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> 
         arguments.output.display()
     );
     let read_public_file = |path: &PathBuf| {
-        // The parser's full message quotes the line, which is secret if the file is a key file.
-        toml::from_str::<ValidatorInfo>(&read_text(path)?).map_err(|error| {
+        parse_toml::<ValidatorInfo>(&read_text(path)?).map_err(|cause| {
             anyhow!(
-                "{} is not a validator's public file: {}",
-                path.display(),
-                error.message()
+                "{} is not a validator's public file: {cause}",
+                path.display()
             )
         })
     };

@@ -310,6 +310,28 @@ fn grant_can_be_written_to_a_pipe() {
 }
 
 #[test]
+fn app_show_warns_of_a_grant_for_another_app() {
+    let workspace = Workspace::with_localnet("");
+    let get_warnings = || String::from_utf8(workspace.run_command("app show").stderr).unwrap();
+    assert_eq!(get_warnings(), "");
+    let other_grant = workspace.read_file("net/apps/app-1/grant.toml");
+    workspace.write_file("net/apps/app-0/grant.toml", other_grant);
+    assert!(get_warnings().contains("cannot post with it"));
+}
+
+#[test]
+fn a_secret_file_in_place_of_the_network_file_is_not_printed() {
+    let workspace = Workspace::new();
+    for text in ["secret_seed = 'abababab'", "abababab"] {
+        workspace.write_file("secret", text);
+        let output = workspace.run_command("network show --network secret");
+        let message = String::from_utf8(output.stderr).unwrap();
+        let is_safe = message.contains("line 1: ") && !message.contains("abab");
+        assert!(is_safe, "{message}");
+    }
+}
+
+#[test]
 fn errors_state_each_cause_once() {
     let workspace = Workspace::with_localnet("");
     workspace.write_file("result.json", "{}");
