@@ -228,3 +228,18 @@ impl Index {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::{decode, encode};
+
+    /// The committed data directory reads alike with these two tags exchanged.
+    #[test]
+    fn the_tags_of_absent_fragments_are_pinned() {
+        for (state, tag) in [(FragmentState::NeverStored, 0), (FragmentState::Lost, 2)] {
+            assert_eq!(encode(&state), [tag]);
+            assert_eq!(decode(&[tag]), Ok(state));
+        }
+    }
+}

@@ -250,3 +250,40 @@ impl Index {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::FrameCounts;
+    use certda_core::{decode, encode, parse_hex};
+
+    /// Some of these fields are zero in the committed data directory, which hides their order.
+    #[test]
+    fn the_encoding_of_the_checkpoint_is_pinned() {
+        let progress = Progress {
+            cursor: LogCursor {
+                segment_id: 1,
+                offset: 2,
+                counts: FrameCounts {
+                    record_count: 3,
+                    state_record_count: 4,
+                },
+            },
+            app_count: 5,
+            missing_count: 6,
+            last_uncertified_position: 7,
+            clock: ExpiryClock::default(),
+            horizon: Timestamp(8),
+            sweep_key: vec![9],
+            damage_pass_count: 10,
+            scrub_position: (11, 12),
+            is_restored: true,
+        };
+        let text = "01000000 02000000 03000000 0400 0500000000000000 0600000000000000 \
+                    0700000000000000 000000000000000000 0800000000000000 0100000009 0a \
+                    0b000000 0c000000 01";
+        let bytes = parse_hex(&text.replace(' ', "")).unwrap();
+        assert_eq!(encode(&progress), bytes);
+        assert_eq!(encode(&decode::<Progress>(&bytes).unwrap()), bytes);
+    }
+}
