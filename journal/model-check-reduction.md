@@ -1,0 +1,43 @@
+# Finishing the model check with three wipes
+
+## Problem
+
+The scenario with three wipes had been stopped after 280 s, and twice after 9 minutes. A state held every vote ever
+cast, so each further second of the scenario multiplied the states by the ways to vote in it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compact hashing | Already there: stateright keeps 64 bits for each visited state. Time was the limit, not memory |
+| Symmetry between validators | Not built. It gains at most 6 times with three honest nodes, and `CatchUp` holds peer indexes in private fields, so the product would need a renaming method for the test alone |
+| Merging the votes of timestamps at which nobody can vote any more | Chosen. It was enough |
+
+| Scenario | States before | After |
+|---|---|---|
+| A rollback | 46,192 | 15,214 |
+| A wipe, with submitted certificates | 177,712 | 110,071 |
+| A crash and a wipe | 2,344,151 | 1,337,996 |
+| Three rollbacks during a full pass | 183,695 | 183,695 |
+| Two wipes | 7,252,793 | 1,335,670 |
+| A wipe, with skewed clocks | 21,689,193 | 628,352 |
+| A wipe, 7 validators | 18,224,686 | 7,478,681 |
+| Three wipes | unknown | 25,893,175 |
+
+Three wipes took 50 s and 73 s on 8 threads of a shared machine (384 s and 405 s of CPU time, 310 MB), and passed.
+
+## Soundness
+
+The reduction asks the product's `handle_proposal` which timestamps are still open. Assuming the vote window
+instead would have hidden the `no-vote-window` mutation.
+
+The committed test compares the reduced search with the reductions of all states of the full one, on three small
+scenarios. Run once on four real ones (the rollback, submitted certificates, the crash and wipe, two wipes), it also found equal sets.
+
+The old symmetry between the two headers allowed only header 0 while no vote was recorded or unsynced. That
+is wrong once votes are dropped. By reading, it also had a gap before: a peer can adopt the lock of an unsynced vote that a crash
+then loses. The symmetry now ends at the first accepted proposal.
+
+The four mutations that the model check caught are still caught. Skewed clocks now run by default and add `no-wait` and
+`one-clock-allowance`. Three wipes alone catches `no-vote-window`, `quorum-minus-one` and
+`full-pass-peers-minus-one`, each within 2 s; the other mutations were not run against it.
