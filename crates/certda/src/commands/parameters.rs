@@ -85,7 +85,8 @@ pub fn create_count_parser(min: u64, max: u64) -> clap::builder::RangedU64ValueP
     clap::builder::RangedU64ValueParser::new().range(min..=max)
 }
 
-/// Parses the `host:port` at which other hosts reach a validator.
+/// Parses the `host:port` at which other hosts reach a validator. The error omits a malformed `text`,
+/// which is secret if a key file or a token file is named as the hosts file.
 pub fn parse_address(text: &str) -> Result<String, String> {
     let text = text.trim();
     if (text.parse::<SocketAddr>()).is_ok_and(|address| address.ip().is_unspecified()) {
@@ -97,5 +98,5 @@ pub fn parse_address(text: &str) -> Result<String, String> {
     let has_port_zero = text.trim_end_matches('0').ends_with(':');
     (is_valid_address(text) && !has_port_zero)
         .then(|| text.to_owned())
-        .ok_or_else(|| format!("expected HOST:PORT, found {text:?}"))
+        .ok_or_else(|| "expected HOST:PORT".to_owned())
 }

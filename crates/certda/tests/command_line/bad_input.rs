@@ -332,6 +332,15 @@ fn a_secret_file_in_place_of_the_network_file_is_not_printed() {
 }
 
 #[test]
+fn a_secret_file_in_place_of_the_hosts_file_is_not_printed() {
+    let workspace = Workspace::new();
+    workspace.write_file("secret", "abababab");
+    let output = workspace.run_command("network generate --dir net --hosts secret --apps 1");
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(message, "error: secret, line 1: expected HOST:PORT\n");
+}
+
+#[test]
 fn errors_state_each_cause_once() {
     let workspace = Workspace::with_localnet("");
     workspace.write_file("result.json", "{}");
