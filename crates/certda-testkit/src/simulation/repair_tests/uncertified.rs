@@ -1,6 +1,8 @@
 //! Blobs without a certificate, whose holders may be unreachable or lying.
 
 use super::*;
+use crate::simulation::faults::take_backup;
+use certda_core::{AppGrant, Ed25519SecretKey};
 
 /// A power loss leaves such blobs behind: silent validators could be the rest of their holders.
 pub(super) async fn post_undecided_blob(world: &Arc<World>) -> BlobId {
@@ -9,8 +11,16 @@ pub(super) async fn post_undecided_blob(world: &Arc<World>) -> BlobId {
 
 /// Returns after 100 ms, before the other validators repair the blob.
 async fn post_uncertified_blob(world: &Arc<World>, holders: &[u16]) -> BlobId {
+    upload_fragments(world, world.admit_app("interrupted"), holders).await
+}
+
+/// Posts the same bytes at every call, and abandons the write after 100 ms.
+async fn upload_fragments(
+    world: &Arc<World>,
+    (key, grant): (Ed25519SecretKey, AppGrant),
+    holders: &[u16],
+) -> BlobId {
     let process = Process::start(world, world.add_host());
-    let (key, grant) = world.admit_app("interrupted");
     let (app_id, blob) = (key.app_id(), bytes::Bytes::from_static(b"undecided"));
     let reachable = holders.iter().copied().map(ValidatorIndex).collect();
     let client = world.create_client(&process, Some(reachable));
@@ -255,5 +265,57 @@ async fn a_later_promise_of_fewer_than_k_validators_adds_no_backlog() {
         sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(count_backlog_samples(&world).await, 0);
+    world.cluster.lock().stop_all();
+}
+
+/// The second upload brings the correct holders to `k`, so the blob may have a hidden certificate.
+#[tokio::test(start_paused = true)]
+async fn a_blob_that_was_given_up_is_repaired_after_a_new_upload() {
+    for retention in [None, RETENTION] {
+        let behavior = Some(ValidatorBehavior::FalseInventories);
+        let world = start_network_with_retention(behavior, retention).await;
+        sleep(Duration::from_secs(60)).await;
+        let app = world.admit_app("interrupted");
+        let blob_id = upload_fragments(&world, app.clone(), &[1, 2, 4, 5]).await;
+        sleep(Duration::from_secs(100)).await;
+        let status = get_status(&world).unwrap();
+        assert_eq!(
+            (status.repair_backlog, status.repaired_fragment_count),
+            (0, 0)
+        );
+
+        upload_fragments(&world, app, &[1, 2, 4, 5, 6]).await;
+        let is_repaired = || get_status(&world).unwrap().repaired_fragment_count > 0;
+        assert!(world.wait_until(Duration::from_secs(30), is_repaired).await);
+        let answer = read_fragment_answer(&world, blob_id).await;
+        assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
+        world.cluster.lock().stop_all();
+    }
+}
+
+/// Its disk looks intact, so `ready` does not wait for the blob that it promised. A denial must (S7).
+#[tokio::test(start_paused = true)]
+async fn after_an_undetected_rollback_an_uncertified_blob_is_repaired_and_never_denied() {
+    let world = start_network(None).await;
+    take_backup(&world, TARGET);
+    let blob_id = post_uncertified_blob(&world, &[0, 1, 2, 4, 5, 6]).await;
+    {
+        let mut cluster = world.cluster.lock();
+        let node = cluster.get_node(TARGET);
+        node.stop_for(Duration::ZERO);
+        node.disk.roll_back(node.backup.as_ref().unwrap());
+    }
+    let has_started = || get_status(&world).is_some();
+    assert!(world.wait_until(Duration::from_secs(1), has_started).await);
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while read_fragment_answer(&world, blob_id).await == FragmentAnswer::CatchingUp {
+        assert!(Instant::now() < deadline);
+        sleep(Duration::from_millis(1)).await;
+    }
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
+    wait_until_ready(&world).await;
     world.cluster.lock().stop_all();
 }
