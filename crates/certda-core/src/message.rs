@@ -190,7 +190,8 @@ pub enum ValidatorState {
     CatchingUp,
     /// Votes, and is comparing its inventory or restoring fragments.
     Repairing,
-    /// Votes, and a full comparison with its peers found nothing missing.
+    /// Votes, and has restored what its last full comparison found missing. With no recorded loss,
+    /// uncertified blobs may still await repair.
     Ready,
 }
 

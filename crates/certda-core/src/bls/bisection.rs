@@ -13,9 +13,9 @@ const MIN_PARALLEL_LENGTH: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Bisection {
-    /// For a validator, where a sender of invalid items must not occupy further cores.
+    /// For input such as certificates, whose sender must not occupy further cores.
     Serial,
-    /// For a search that delays a write. Its threads inherit the caller's priority.
+    /// For votes that the caller requested and waits for. Its threads inherit the caller's priority.
     Parallel,
 }
 
