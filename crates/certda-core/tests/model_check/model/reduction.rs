@@ -75,7 +75,16 @@ impl Model for ReducedScenario {
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
-        let state = self.scenario.next_state(previous, action)?;
+        let state = self.scenario.next_state(previous, action.clone())?;
+        // `open_timestamps` comes from an empty `AppState`. If a lock or a head changed the vote
+        // window, the reduction would drop votes that can still complete a quorum.
+        if let Action::Propose { timestamp, .. } = action {
+            assert!(
+                self.open_timestamps[usize::from(state.now)].contains(&timestamp),
+                "{action:?} is accepted at a closed timestamp in second {}",
+                state.now
+            );
+        }
         Some(self.reduce_state(state))
     }
 
