@@ -15,6 +15,7 @@ mod mark;
 mod phase;
 mod reads;
 mod recovery;
+mod relocation;
 mod retention;
 mod scrub;
 mod store;

@@ -46,6 +46,7 @@ pub(crate) struct Maintenance {
     segment: Option<OpenSegment>,
     /// Appends wait for this: a replay must not find new groups after a torn one.
     has_checkpoint: bool,
+    is_rollover_requested: bool,
     elapsed: Duration,
     /// The last call that left no change for a checkpoint.
     checkpointed_at: Duration,
@@ -65,6 +66,7 @@ impl Maintenance {
         Self {
             segment: None,
             has_checkpoint: false,
+            is_rollover_requested: false,
             elapsed: Duration::ZERO,
             checkpointed_at: Duration::ZERO,
             checkpointed_segment_id: index.loaded_segment_id,
@@ -118,6 +120,14 @@ impl Store {
         self.commit()?;
         self.run_maintenance(|state| {
             self.sweep_entries(0)?;
+            self.write_checkpoint(state)
+        })
+    }
+
+    /// Checkpoints, and directs later commits to a new segment.
+    pub(crate) fn close_segment(&self) -> Result<(), StoreError> {
+        self.run_maintenance(|state| {
+            state.is_rollover_requested = true;
             self.write_checkpoint(state)
         })
     }
@@ -242,7 +252,8 @@ impl Store {
                 .has_period_ended(period, open.empty_at, state.elapsed)
         });
         index.segments.get(&open.segment_id).is_none_or(|segment| {
-            segment.length >= self.disk.get_segment_bytes()
+            state.is_rollover_requested
+                || segment.length >= self.disk.get_segment_bytes()
                 || !segment.damaged_ranges.is_empty()
                 || (is_old && !segment.is_empty())
         })
@@ -257,11 +268,7 @@ impl Store {
             self.phase
                 .has_period_ended(interval, state.checkpointed_at, state.elapsed);
         self.read_index(|index| {
-            let has_expired = || {
-                !index
-                    .list_droppable_segments(self.retention.as_ref())
-                    .is_empty()
-            };
+            let has_expired = || !index.list_droppable_segments().is_empty();
             Ok(!state.has_checkpoint
                 || self.is_rollover_due(state, index)
                 || committed.record_count - checkpointed.record_count >= CHECKPOINT_RECORD_COUNT
@@ -274,7 +281,7 @@ impl Store {
 
     /// Rollover and expiry happen only here, so the checkpoint lists the segments that must exist.
     fn write_checkpoint(&self, state: &mut Maintenance) -> io::Result<()> {
-        let dropped = self.update_index(|index| index.drop_segments(self.retention.as_ref()))?;
+        let dropped = self.update_index(Index::drop_segments)?;
         state.dropped_segments.extend(dropped);
         let result = self.write_index_batch(state);
         let is_covered = |segment_id: &SegmentId| *segment_id < state.checkpointed_segment_id;
@@ -349,6 +356,7 @@ impl Store {
         let info = SegmentInfo::new(segment.salt, file.get_length()?);
         self.lock_index(|index| index.add_segment(segment_id, info));
         self.log.switch_segment(segment);
+        state.is_rollover_requested = false;
         let open = OpenSegment {
             segment_id,
             file,

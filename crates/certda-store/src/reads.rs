@@ -17,10 +17,11 @@ impl Store {
         &self,
         blob_id: BlobId,
     ) -> Result<Option<(Fragment, FragmentInfo)>, StoreError> {
-        let Some(location) = self.read_index(|index| index.locate_fragment(blob_id))? else {
+        let locate = |index: &Index| index.locate_fragment(blob_id);
+        let Some((location, record)) = self.follow_record(self.read_index(locate)?, locate)? else {
             return Ok(None);
         };
-        match self.read_record(location)? {
+        match record {
             Some(Record::Fragment {
                 fragment,
                 timestamp,
@@ -73,12 +74,10 @@ impl Store {
         &self,
         key: &CertificateKey,
     ) -> Result<Option<Certificate>, StoreError> {
-        let Some(location) = self.read_index(|index| index.locate_certificate(key))? else {
-            return Ok(None);
-        };
+        let locate = |index: &Index| index.locate_certificate(key);
         let is_expected =
             |certificate: &Certificate| CertificateKey::from_certificate(certificate) == *key;
-        Ok(self.read_certificate_at(location, is_expected)?)
+        Ok(self.read_certificate_at(self.read_index(locate)?, locate, is_expected)?)
     }
 
     /// For each sequence in `from..from + count` that has one, the certificate with the latest timestamp.
@@ -100,17 +99,27 @@ impl Store {
         })?;
         let mut certificates = Vec::with_capacity(entries.len());
         for (key, location) in entries {
-            certificates.extend(self.read_certificate_at(location, |certificate| {
-                let header = certificate.subject.state_header();
-                header.is_some_and(|header| {
-                    keys::encode_state_key(header.app_id, header.sequence) == key
-                })
-            })?);
+            let locate = |index: &Index| {
+                let entry: Option<StateEntry> = index.tables.get_value(&key)?;
+                Ok(entry
+                    .map(|entry| entry.location)
+                    .filter(|location| index.is_intact(*location)))
+            };
+            certificates.extend(self.read_certificate_at(
+                Some(location),
+                locate,
+                |certificate| {
+                    let header = certificate.subject.state_header();
+                    header.is_some_and(|header| {
+                        keys::encode_state_key(header.app_id, header.sequence) == key
+                    })
+                },
+            )?);
         }
         Ok(certificates)
     }
 
-    /// The app's highest state certificate among those dropped with their segments.
+    /// The app's highest state certificate among the expired ones that have left the log, or are about to.
     pub fn read_last_expired(&self, app_id: AppId) -> Result<Option<Certificate>, StoreError> {
         let key = keys::encode_last_expired_key(app_id);
         Ok(self.read_index(|index| index.tables.get_value(&key))?)
@@ -118,15 +127,37 @@ impl Store {
 
     fn read_certificate_at(
         &self,
-        location: Location,
+        location: Option<Location>,
+        locate: impl Fn(&Index) -> io::Result<Option<Location>>,
         is_expected: impl FnOnce(&Certificate) -> bool,
     ) -> io::Result<Option<Certificate>> {
-        if let Some(Record::Certificate(certificate)) = self.read_record(location)?
+        let Some((location, record)) = self.follow_record(location, locate)? else {
+            return Ok(None);
+        };
+        if let Some(Record::Certificate(certificate)) = record
             && is_expected(&certificate)
         {
             return Ok(Some(certificate));
         }
         self.report_damage(location, None)?;
+        Ok(None)
+    }
+
+    /// Reads the record at `location`. If its segment was dropped since the lookup, the record may
+    /// have been relocated, so `locate` finds it again. The inner `None` is damage.
+    fn follow_record(
+        &self,
+        mut location: Option<Location>,
+        locate: impl Fn(&Index) -> io::Result<Option<Location>>,
+    ) -> io::Result<Option<(Location, Option<Record>)>> {
+        while let Some(current) = location {
+            let record = self.read_record(current)?;
+            let has_segment = |index: &Index| index.segments.contains_key(&current.segment_id);
+            if record.is_some() || self.peek_index(has_segment) {
+                return Ok(Some((current, record)));
+            }
+            location = self.read_index(&locate)?;
+        }
         Ok(None)
     }
 

@@ -12,6 +12,7 @@ use crate::log::segment::{
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
+use crate::retention::Retention;
 use certda_core::{BlobHeader, Codec, Network, Timestamp};
 use std::{collections::BTreeSet, io, mem};
 
@@ -23,7 +24,7 @@ pub(crate) fn recover_index(
     owner: Owner,
     mark: &mut Mark,
 ) -> io::Result<Index> {
-    let has_retention = network.parameters().retention.is_some();
+    let retention = Retention::from_parameters(network.parameters());
     let replay_log = |index: Index, mark: &mut Mark| {
         let replay = Replay {
             disk,
@@ -44,7 +45,7 @@ pub(crate) fn recover_index(
     } else {
         let index = disk
             .open_index()
-            .and_then(|base| Index::load(base, has_retention));
+            .and_then(|base| Index::load(base, retention));
         index.and_then(|index| replay_log(index, mark))
     };
     match result {
@@ -53,7 +54,7 @@ pub(crate) fn recover_index(
             mark.add_lock_loss(&error.to_string());
             disk.remove_index()?;
             (mark.is_index_corrupt, mark.is_saved) = (false, false);
-            replay_log(Index::new(disk.open_index()?, has_retention), mark)
+            replay_log(Index::new(disk.open_index()?, retention), mark)
         }
         result => result,
     }

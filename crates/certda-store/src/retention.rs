@@ -6,6 +6,9 @@ use std::time::Duration;
 
 const MAX_PROMISE_SLACK: Duration = Duration::from_secs(600);
 const MIN_SEGMENT_AGE: Duration = Duration::from_secs(1);
+const MAX_SEGMENT_AGE: Duration = Duration::from_secs(3600);
+/// A segment counts its bytes in this many time slots for each retention period.
+const TIME_SLOT_COUNT: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Retention {
@@ -25,8 +28,19 @@ impl Retention {
             period,
             clock_allowance: parameters.clock_allowance,
             promise_slack: (period / 8).min(MAX_PROMISE_SLACK),
-            max_segment_age: (period / 6).max(MIN_SEGMENT_AGE),
+            max_segment_age: (period / 6).clamp(MIN_SEGMENT_AGE, MAX_SEGMENT_AGE),
         })
+    }
+
+    /// Whether what was promised at `timestamp` may be deleted.
+    pub fn is_deletable(&self, timestamp: Timestamp, horizon: Timestamp) -> bool {
+        timestamp + self.promise_slack < horizon
+    }
+
+    /// The end of the time slot that holds `timestamp`.
+    pub fn round_up_to_slot(&self, timestamp: Timestamp) -> Timestamp {
+        let slot_ms = (to_milliseconds(self.period) / TIME_SLOT_COUNT).max(1);
+        Timestamp(timestamp.0.div_ceil(slot_ms).saturating_mul(slot_ms))
     }
 
     /// Whether a fragment stored at `stored` can back a promise at `promised`.

@@ -8,13 +8,14 @@ use crate::log::segment::{SEGMENT_HEADER_BYTES, format_segment_name};
 use crate::log::{Location, SegmentId};
 use crate::{Store, StoreError};
 use certda_core::{BlobId, Record};
-use std::{io, ops::Range};
+use std::io;
+use std::ops::{ControlFlow, Range};
 
 /// Consecutive frames with no known damage.
-struct IntactRun {
+pub(crate) struct IntactRun {
     segment_id: SegmentId,
     salt: u64,
-    range: Range<u32>,
+    pub range: Range<u32>,
 }
 
 /// What is wrong with a frame.
@@ -31,7 +32,13 @@ impl Store {
             if remaining_bytes == 0 {
                 return Ok(false);
             }
-            let end = self.scrub_run(&run, remaining_bytes)?;
+            let end = self.check_run(&run, |location, _| {
+                let checked_bytes = u64::from(location.compute_end() - run.range.start);
+                Ok(match checked_bytes >= remaining_bytes {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                })
+            })?;
             let scrubbed_bytes = u64::from(end - run.range.start);
             remaining_bytes = remaining_bytes.saturating_sub(scrubbed_bytes);
             self.published.lock().0.scrubbed_bytes += scrubbed_bytes;
@@ -51,8 +58,13 @@ impl Store {
         Ok(true)
     }
 
+    /// Reports damage, and calls `visit` for each frame or gap, with the record if it is intact.
     /// Returns the offset that it reached.
-    fn scrub_run(&self, run: &IntactRun, max_bytes: u64) -> io::Result<u32> {
+    pub(crate) fn check_run(
+        &self,
+        run: &IntactRun,
+        mut visit: impl FnMut(Location, Option<Record>) -> io::Result<ControlFlow<()>>,
+    ) -> io::Result<u32> {
         let segment_id = run.segment_id;
         let Some(file) = allow_missing(self.disk.open_file(&format_segment_name(segment_id)))?
         else {
@@ -61,44 +73,40 @@ impl Store {
         };
         let mut scanner = Scanner::new(&*file, run.salt, run.range.clone());
         while let Some(ScannedRange { range, frame }) = scanner.scan_next()? {
+            let location = Location {
+                segment_id,
+                offset: range.start,
+                length: range.end - range.start,
+            };
             let result = match frame {
                 // The frame reaches into known damage.
-                Some((header, _)) if header.compute_frame_length() > range.end - range.start => {
-                    Ok(())
-                }
-                Some((header, bytes)) => self.check_frame(&header, &bytes),
+                Some((header, _)) if header.compute_frame_length() > location.length => Ok(None),
+                Some((header, bytes)) => self.check_frame(&header, &bytes).map(Some),
                 None => Err(Damage { blob_id: None }),
             };
             if let Err(Damage { blob_id }) = result {
-                let location = Location {
-                    segment_id,
-                    offset: range.start,
-                    length: range.end - range.start,
-                };
                 self.report_damage(location, blob_id)?;
             }
-            if u64::from(range.end - run.range.start) >= max_bytes {
+            if visit(location, result.ok().flatten())?.is_break() {
                 return Ok(range.end);
             }
         }
         Ok(run.range.end)
     }
 
-    fn check_frame(&self, header: &FrameHeader, frame: &[u8]) -> Result<(), Damage> {
-        match header.decode_record(frame) {
-            Some(Record::Fragment { fragment, .. }) => {
-                let blob_id = self.codec.compute_blob_id(&fragment.header);
-                let result = self.codec.verify_fragment(blob_id, fragment);
-                result.map(drop).map_err(|_| Damage {
-                    blob_id: Some(blob_id),
-                })
-            }
-            Some(_) => Ok(()),
-            None => Err(Damage {
-                blob_id: (header.identify_fragment(frame))
-                    .map(|(header, _)| self.codec.compute_blob_id(&header)),
-            }),
+    fn check_frame(&self, header: &FrameHeader, frame: &[u8]) -> Result<Record, Damage> {
+        let record = header.decode_record(frame).ok_or_else(|| Damage {
+            blob_id: (header.identify_fragment(frame))
+                .map(|(header, _)| self.codec.compute_blob_id(&header)),
+        })?;
+        if let Record::Fragment { fragment, .. } = &record {
+            let blob_id = self.codec.compute_blob_id(&fragment.header);
+            let result = self.codec.verify_fragment(blob_id, fragment.clone());
+            result.map_err(|_| Damage {
+                blob_id: Some(blob_id),
+            })?;
         }
+        Ok(record)
     }
 }
 
@@ -107,27 +115,37 @@ fn find_next_run(index: &Index) -> Option<IntactRun> {
     index
         .segments
         .range(first_id..)
-        .find_map(|(segment_id, segment)| {
-            let offset = if *segment_id == first_id {
+        .find_map(|(&segment_id, _)| {
+            let offset = if segment_id == first_id {
                 first_offset
             } else {
                 0
             };
-            let mut start = offset.max(SEGMENT_HEADER_BYTES);
-            while let Some(range) = segment
-                .find_damage(start)
-                .filter(|range| range.start <= start)
-            {
-                start = range.end;
-            }
-            let end = segment
-                .find_damage(start)
-                .map_or(u32::MAX, |range| range.start)
-                .min(segment.length);
-            (start < end).then_some(IntactRun {
-                segment_id: *segment_id,
-                salt: segment.salt,
-                range: start..end,
-            })
+            find_intact_run(index, segment_id, offset)
         })
+}
+
+/// The first run of the segment from `offset` on.
+pub(crate) fn find_intact_run(
+    index: &Index,
+    segment_id: SegmentId,
+    offset: u32,
+) -> Option<IntactRun> {
+    let segment = index.segments.get(&segment_id)?;
+    let mut start = offset.max(SEGMENT_HEADER_BYTES);
+    while let Some(range) = segment
+        .find_damage(start)
+        .filter(|range| range.start <= start)
+    {
+        start = range.end;
+    }
+    let end = segment
+        .find_damage(start)
+        .map_or(u32::MAX, |range| range.start)
+        .min(segment.length);
+    (start < end).then_some(IntactRun {
+        segment_id,
+        salt: segment.salt,
+        range: start..end,
+    })
 }

@@ -1,4 +1,4 @@
-//! The store's life cycle and write path. Its other methods are in `reads`, `maintenance` and `scrub`.
+//! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
 use crate::error::is_corrupt_index;
 use crate::log::writer::Log;
@@ -6,6 +6,7 @@ use crate::maintenance::Maintenance;
 use crate::mark::{Mark, Owner};
 use crate::phase::Phase;
 use crate::recovery::recover_index;
+use crate::relocation::Relocation;
 use crate::retention::Retention;
 use crate::{
     Disk, FragmentInfo, LogPosition, OpenedStore, StoreError, StoreStatistics, index::Index,
@@ -29,6 +30,7 @@ pub struct Store {
     has_unfinished_fold: AtomicBool,
     pub(crate) mark: Mutex<Mark>,
     pub(crate) maintenance: Mutex<Maintenance>,
+    pub(crate) relocation: Mutex<Relocation>,
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
     /// Last, so that the directory stays locked until the index is closed.
@@ -48,7 +50,7 @@ impl Store {
                  a validator that was initialized or has run before needs no initialization"
             )));
         }
-        Index::new(disk.open_index()?, false).write_checkpoint()?;
+        Index::new(disk.open_index()?, None).write_checkpoint()?;
         let network_id = network.id();
         Ok(Mark::new(Owner {
             network_id,
@@ -93,6 +95,7 @@ impl Store {
             retention: Retention::from_parameters(network.parameters()),
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
+            relocation: Mutex::default(),
             index: RwLock::new(index),
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),

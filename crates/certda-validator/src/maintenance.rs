@@ -1,16 +1,18 @@
-//! Periodic tasks: checkpoints and expiry, the scrubber, and the comparison of clocks.
+//! Periodic tasks: checkpoints and expiry, relocation, the scrubber, and the comparison of clocks.
 
 use crate::validator::Validator;
 use certda_core::{Refusal, Request, Response, ValidatorIndex};
 use certda_net::JobClass;
-use certda_store::Phase;
+use certda_store::{Phase, Store};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// With the store's step of 1 MiB, relocation reads at most 40 MiB a second: 8 times the nominal ingest.
+const RELOCATION_STEP_INTERVAL: Duration = Duration::from_millis(25);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// Beside writes, a pass may take this many intervals: a day.
 const TARGET_SCRUB_STEP_COUNT: u64 = 86_400;
@@ -64,6 +66,36 @@ impl Validator {
             }
             last_error = error;
         }
+    }
+
+    pub(crate) async fn run_relocation(self: Arc<Self>) {
+        let mut next_step_at = Instant::now() + self.compute_phase_offset(CHECKPOINT_INTERVAL);
+        while self.network.parameters().retention.is_some() {
+            sleep_until(next_step_at).await;
+            let started_at = Instant::now();
+            let has_work = self.relocate_records().await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "relocation step failed");
+                false
+            });
+            next_step_at = started_at
+                + match has_work {
+                    true => RELOCATION_STEP_INTERVAL,
+                    false => CHECKPOINT_INTERVAL,
+                };
+        }
+    }
+
+    /// Returns whether there was work.
+    async fn relocate_records(&self) -> Result<bool, Refusal> {
+        let step = self.run_on_store(JobClass::Background, Store::prepare_relocation);
+        let Some(records) = step.await? else {
+            return Ok(false);
+        };
+        if !records.is_empty() {
+            self.log.write(&records).await?;
+            self.metrics.relocated_records.inc_by(records.len() as u64);
+        }
+        Ok(true)
     }
 
     pub(crate) async fn run_scrubber(self: Arc<Self>) {

@@ -35,6 +35,7 @@ pub(crate) struct Metrics {
     pub decoded_batches: Counter,
     pub stalled_repairs: Counter,
     pub scrub_passes: Counter,
+    pub relocated_records: Counter,
     fewest_holders: Gauge,
     /// When the window began, the count of repaired fragments then, and the previous window's rate.
     repair_rate: Mutex<(Instant, u64, f64)>,
@@ -63,6 +64,7 @@ impl Default for Metrics {
             decoded_batches: Counter::default(),
             stalled_repairs: Counter::default(),
             scrub_passes: Counter::default(),
+            relocated_records: Counter::default(),
             fewest_holders: Gauge::default(),
             repair_rate: Mutex::new((Instant::now(), 0, 0.0)),
         }
@@ -214,6 +216,11 @@ impl Validator {
                 "scrub_passes",
                 "Scrubber passes over the whole log",
                 metrics.scrub_passes.get(),
+            ),
+            (
+                "relocated_records",
+                "Records copied out of partly expired segments",
+                metrics.relocated_records.get(),
             ),
         ] {
             registry.register(name, help, ConstCounter::new(count));

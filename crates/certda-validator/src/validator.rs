@@ -171,6 +171,7 @@ impl Validator {
         environment.spawn(validator.clone().run_background_verification());
         environment.spawn(validator.clone().run_urgent_verification());
         environment.spawn(validator.clone().run_maintenance());
+        environment.spawn(validator.clone().run_relocation());
         environment.spawn(validator.clone().run_scrubber());
         environment.spawn(validator.clone().run_clock_monitor());
         environment.spawn(validator.clone().run_anti_entropy());

@@ -119,6 +119,17 @@ impl Index {
         Ok(self.check_fragment(self.load_blob(blob_id)?).get_location())
     }
 
+    /// The promise on the blob's fragment, if that is at `location` and must be kept.
+    pub fn get_live_promise(
+        &self,
+        blob_id: BlobId,
+        location: Location,
+    ) -> io::Result<Option<Timestamp>> {
+        let entry = self.load_blob(blob_id)?;
+        let is_here = entry.get_location() == Some(location);
+        Ok((entry.promised).filter(|promised| is_here && !self.is_deletable(*promised)))
+    }
+
     pub fn get_blob_status(&self, blob_id: BlobId) -> io::Result<BlobStatus> {
         let horizon = self.progress.horizon;
         let entry = self.check_fragment(self.load_blob(blob_id)?);

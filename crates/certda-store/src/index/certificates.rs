@@ -70,7 +70,7 @@ impl Index {
                 },
             );
         }
-        if self.has_retention {
+        if self.retention.is_some() {
             let key = keys::encode_segment_head_key(location.segment_id, &header.app_id.0);
             if is_new_head {
                 self.tables.put_value(key, certificate);
@@ -96,15 +96,23 @@ impl Index {
         Ok(())
     }
 
-    /// Makes each app's highest certificate in a segment that is being dropped its `last_expired`.
-    /// The copies in the index save a random read for each app.
+    /// Raises its app's `last_expired` to `certificate`, if that is a state below the horizon.
+    pub fn record_if_expired(&mut self, certificate: &Certificate) -> io::Result<()> {
+        match certificate.subject.state_header() {
+            Some(header) if certificate.timestamp < self.progress.horizon => {
+                self.keep_highest_state(keys::encode_last_expired_key(header.app_id), certificate)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes each app's highest certificate in a segment that is being dropped its `last_expired`,
+    /// unless it was relocated. The copies in the index save a random read for each app.
     pub(super) fn expire_segment_heads(&mut self, segment_id: SegmentId) -> io::Result<()> {
         let start = keys::encode_segment_head_key(segment_id, &[]);
         let end = keys::encode_segment_head_key(segment_id, &[u8::MAX; 33]);
         for (key, value) in self.tables.scan_range(&start, &end, usize::MAX)? {
-            let certificate: Certificate = decode_value(&value)?;
-            let app_id = certificate.subject.app_id();
-            self.keep_highest_state(keys::encode_last_expired_key(app_id), &certificate)?;
+            self.record_if_expired(&decode_value(&value)?)?;
             self.tables.delete_key(key);
         }
         Ok(())

@@ -5,9 +5,14 @@
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
 use super::{Index, StateEntry, keys};
-use crate::{MissingBlob, log::SegmentId, retention::Retention};
+use crate::MissingBlob;
+use crate::log::{SegmentId, segment::SegmentInfo};
 use certda_core::{BlobId, Timestamp};
 use std::{io, time::Duration};
+
+/// A segment is relocated once the reciprocal of this of its bytes has expired, so that at most three
+/// bytes are copied for each that is freed.
+const EXPIRED_SHARE_DIVISOR: u64 = 4;
 
 impl Index {
     /// Moves the horizon towards `target` by about a page of certificates, which leave the
@@ -78,24 +83,50 @@ impl Index {
         Ok(())
     }
 
-    /// The closed segments that are empty or expired.
-    pub fn list_droppable_segments(&self, retention: Option<&Retention>) -> Vec<SegmentId> {
+    pub(super) fn is_deletable(&self, timestamp: Timestamp) -> bool {
+        (self.retention)
+            .is_some_and(|retention| retention.is_deletable(timestamp, self.progress.horizon))
+    }
+
+    fn list_closed_segments(&self) -> impl Iterator<Item = (SegmentId, &SegmentInfo)> {
         let closed = self.segments.range(..self.progress.cursor.segment_id);
-        closed
-            .filter(|(_, segment)| {
-                segment.is_empty()
-                    || retention.is_some_and(|retention| {
-                        segment.latest_promise + retention.promise_slack < self.progress.horizon
-                    })
-            })
-            .map(|(segment_id, _)| *segment_id)
+        closed.map(|(segment_id, segment)| (*segment_id, segment))
+    }
+
+    /// The closed segments that are empty or expired.
+    pub fn list_droppable_segments(&self) -> Vec<SegmentId> {
+        self.list_closed_segments()
+            .filter(|(_, segment)| segment.is_empty() || self.is_deletable(segment.latest_promise))
+            .map(|(segment_id, _)| segment_id)
             .collect()
+    }
+
+    /// A closed segment whose expired records wait for much later ones. One without repaired records
+    /// never qualifies, since its timestamps are within `max_segment_age` of each other.
+    pub fn find_mixed_segment(&self) -> Option<SegmentId> {
+        // A provisional horizon may be taken back during the relocation.
+        let retention = (self.retention).filter(|_| !self.progress.clock.is_provisional())?;
+        let is_mixed = |segment: &SegmentInfo| {
+            let slots = segment.bytes_by_slot.iter();
+            let expired = slots.take_while(|(slot, _)| self.is_deletable(**slot));
+            let expired_bytes: u64 = expired.map(|(_, bytes)| u64::from(*bytes)).sum();
+            segment.latest_promise > self.progress.horizon + retention.max_segment_age
+                && expired_bytes * EXPIRED_SHARE_DIVISOR >= segment.length.into()
+        };
+        let (segment_id, _) =
+            (self.list_closed_segments()).find(|(_, segment)| is_mixed(segment))?;
+        Some(segment_id)
+    }
+
+    /// Makes a segment droppable whose live records all have committed copies.
+    pub fn release_segment(&mut self, segment_id: SegmentId) {
+        self.update_segment(segment_id, |segment| segment.latest_promise = Timestamp(0));
     }
 
     /// Forgets the droppable segments, and returns them. Their files may be removed after the
     /// next checkpoint.
-    pub fn drop_segments(&mut self, retention: Option<&Retention>) -> io::Result<Vec<SegmentId>> {
-        let dropped = self.list_droppable_segments(retention);
+    pub fn drop_segments(&mut self) -> io::Result<Vec<SegmentId>> {
+        let dropped = self.list_droppable_segments();
         for segment_id in &dropped {
             self.expire_segment_heads(*segment_id)?;
             self.segments.remove(segment_id);

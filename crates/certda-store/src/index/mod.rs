@@ -14,7 +14,7 @@ use crate::envelope::{seal_value, unseal_value};
 use crate::error::report_corrupt_index;
 use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
-use crate::retention::ExpiryClock;
+use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, AppState, Bucket, Record, Timestamp};
 use overlay::{Overlay, decode_value};
@@ -54,7 +54,7 @@ pub(crate) struct Index {
     pub damage_count: u64,
     /// No key in the missing list is below this. Saves scans over the tombstones of repaired blobs.
     pub missing_floor: Vec<u8>,
-    has_retention: bool,
+    retention: Option<Retention>,
     changed_segments: BTreeSet<SegmentId>,
     changed_apps: BTreeSet<AppId>,
     changed_leaves: BTreeSet<Bucket>,
@@ -67,7 +67,7 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
 
 impl Index {
     /// An index that covers none of the log, over an empty `base`.
-    pub fn new(base: Arc<dyn KeyValueIndex>, has_retention: bool) -> Self {
+    pub fn new(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> Self {
         Self {
             tables: Overlay::new(base),
             progress: Progress::default(),
@@ -76,7 +76,7 @@ impl Index {
             loaded_segment_id: 0,
             damage_count: 0,
             missing_floor: vec![keys::MISSING],
-            has_retention,
+            retention,
             changed_segments: BTreeSet::new(),
             changed_apps: BTreeSet::new(),
             changed_leaves: BTreeSet::new(),
@@ -84,10 +84,10 @@ impl Index {
     }
 
     /// Reads the last checkpoint.
-    pub fn load(base: Arc<dyn KeyValueIndex>, has_retention: bool) -> io::Result<Self> {
+    pub fn load(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> io::Result<Self> {
         let progress = base.get_value(keys::CHECKPOINT_KEY)?;
         let progress = progress.ok_or_else(|| report_corrupt_index("it has no checkpoint"))?;
-        let mut index = Self::new(base, has_retention);
+        let mut index = Self::new(base, retention);
         index.progress = unseal_entry(&progress, "the checkpoint")?;
         index.loaded_segment_id = index.progress.cursor.segment_id;
         index
@@ -118,7 +118,16 @@ impl Index {
     /// Idempotent, so a call that failed can be repeated.
     pub fn fold_record(&mut self, record: &CommittedRecord) -> io::Result<()> {
         let location = record.location;
+        // Expired timestamps share the horizon's slot, which bounds the number of slots.
+        let slot =
+            (self.retention.zip(record.summary.get_timestamp())).map(|(retention, timestamp)| {
+                retention.round_up_to_slot(timestamp.max(self.progress.horizon))
+            });
         self.update_segment(location.segment_id, |segment| {
+            if let Some(slot) = slot.filter(|_| segment.length < location.compute_end()) {
+                let bytes = segment.bytes_by_slot.entry(slot).or_default();
+                *bytes = bytes.saturating_add(location.length);
+            }
             segment.length = segment.length.max(location.compute_end());
         });
         match &record.summary {

@@ -71,6 +71,17 @@ impl RecordSummary {
             _ => Self::Other(Box::new(record.clone())),
         }
     }
+
+    /// Where the retention of a fragment or a certificate starts.
+    pub fn get_timestamp(&self) -> Option<Timestamp> {
+        match self {
+            Self::Fragment { timestamp, .. } => Some(*timestamp),
+            Self::Other(record) => match &**record {
+                Record::Certificate(certificate) => Some(certificate.timestamp),
+                _ => None,
+            },
+        }
+    }
 }
 
 /// A durable record, on its way to the index.

@@ -7,7 +7,7 @@ use crate::error::{allow_missing, is_disk_full};
 use crate::mark::Owner;
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{Timestamp, encode};
-use std::{io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The first frame starts here.
@@ -149,6 +149,8 @@ pub(crate) struct SegmentInfo {
     pub latest_promise: Timestamp,
     /// Sorted and disjoint.
     pub damaged_ranges: Vec<Range<u32>>,
+    /// The bytes of fragments and certificates, by the end of their time slot. Only with a retention.
+    pub bytes_by_slot: BTreeMap<Timestamp, u32>,
 }
 
 impl SegmentInfo {
@@ -159,6 +161,7 @@ impl SegmentInfo {
             min_file_length,
             latest_promise: Timestamp(0),
             damaged_ranges: Vec::new(),
+            bytes_by_slot: BTreeMap::new(),
         }
     }
 

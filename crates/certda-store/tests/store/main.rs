@@ -11,4 +11,5 @@ mod index;
 mod lock_loss;
 mod model;
 mod portable_disk;
+mod relocation;
 mod stored_formats;

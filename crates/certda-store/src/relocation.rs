@@ -1,0 +1,139 @@
+//! Frees the expired part of segments that mix old and new records.
+//!
+//! Repair appends old fragments between new writes, and a segment expires with its latest record. A
+//! refilled validator would thus keep twice its data. So the live records of such a segment are
+//! appended again, after which it is dropped like an expired one. See journal/relocation.md.
+
+use crate::index::Index;
+use crate::log::{Location, SegmentId};
+use crate::scrub::find_intact_run;
+use crate::{Store, StoreError};
+use certda_core::{BlobId, CertificateKey, Record};
+use std::{io, ops::ControlFlow};
+
+/// One step reads about this much, which bounds what it adds to a commit.
+const STEP_BYTES: u32 = 1 << 20;
+/// Bounds what a step adds to the next checkpoint.
+const STEP_RECORD_COUNT: usize = 256;
+
+/// It is not stored: a repeated scan skips what has moved.
+#[derive(Default)]
+pub(crate) struct Relocation {
+    /// Whether the active segment was started for copies.
+    is_active: bool,
+    scan: Option<SegmentScan>,
+}
+
+struct SegmentScan {
+    segment_id: SegmentId,
+    offset: u32,
+    /// What the last step returned, in the order of the segment.
+    unconfirmed: Vec<(Location, RecordKey)>,
+}
+
+#[derive(Clone, Copy)]
+enum RecordKey {
+    Fragment(BlobId),
+    Certificate(CertificateKey),
+}
+
+impl RecordKey {
+    fn is_at(self, location: Location, index: &Index) -> io::Result<bool> {
+        let indexed = match self {
+            Self::Fragment(blob_id) => index.locate_fragment(blob_id)?,
+            Self::Certificate(key) => index.locate_certificate(&key)?,
+        };
+        Ok(indexed == Some(location))
+    }
+}
+
+impl Store {
+    /// Takes one bounded step, and returns the records that the caller must append and commit before
+    /// the next. Records that were not committed are returned again. `None` if there is no work.
+    pub fn prepare_relocation(&self) -> Result<Option<Vec<Record>>, StoreError> {
+        let mut relocation = self.relocation.lock();
+        // After an error the scan starts again, so that it can skip no record.
+        let scan = match relocation.scan.take() {
+            Some(scan) => Some(self.confirm_copies(scan)?),
+            None => (self.peek_index(Index::find_mixed_segment)).map(|segment_id| SegmentScan {
+                segment_id,
+                offset: 0,
+                unconfirmed: Vec::new(),
+            }),
+        };
+        // Copies get segments of their own. Otherwise they would make new writes mixed in turn.
+        if relocation.is_active != scan.is_some() {
+            self.close_segment()?;
+            relocation.is_active = scan.is_some();
+        }
+        let Some(mut scan) = scan else {
+            return Ok(None);
+        };
+        let (segment_id, offset) = (scan.segment_id, scan.offset);
+        let Some(run) = self.peek_index(|index| find_intact_run(index, segment_id, offset)) else {
+            self.update_index(|index| {
+                index.release_segment(segment_id);
+                Ok(())
+            })?;
+            return Ok(Some(Vec::new()));
+        };
+        let (mut copies, mut record_count) = (Vec::new(), 0);
+        scan.offset = self.check_run(&run, |location, record| {
+            let copy = record.map(|record| self.create_copy(location, record));
+            if let Some((key, copy)) = copy.transpose()?.flatten() {
+                scan.unconfirmed.push((location, key));
+                copies.push(copy);
+            }
+            record_count += 1;
+            let is_finished = record_count >= STEP_RECORD_COUNT
+                || location.compute_end() - run.range.start >= STEP_BYTES;
+            Ok(match is_finished {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            })
+        })?;
+        relocation.scan = Some(scan);
+        Ok(Some(copies))
+    }
+
+    /// Goes back to the first record that the index still finds in the old segment. Its copy was not
+    /// committed, or a vote extended its promise meanwhile.
+    fn confirm_copies(&self, mut scan: SegmentScan) -> io::Result<SegmentScan> {
+        for (location, key) in std::mem::take(&mut scan.unconfirmed) {
+            if self.read_index(|index| key.is_at(location, index))? {
+                scan.offset = location.offset;
+                break;
+            }
+        }
+        Ok(scan)
+    }
+
+    /// `None` if `record` has expired or was superseded, or if only an app's state needs it, which
+    /// the checkpoint holds.
+    fn create_copy(
+        &self,
+        location: Location,
+        record: Record,
+    ) -> io::Result<Option<(RecordKey, Record)>> {
+        match record {
+            Record::Fragment { fragment, .. } => {
+                let blob_id = self.codec.compute_blob_id(&fragment.header);
+                let promise = self.read_index(|index| index.get_live_promise(blob_id, location))?;
+                Ok(promise.map(|timestamp| {
+                    let copy = Record::Fragment {
+                        fragment,
+                        timestamp,
+                    };
+                    (RecordKey::Fragment(blob_id), copy)
+                }))
+            }
+            Record::Certificate(certificate) => self.update_index(|index| {
+                index.record_if_expired(&certificate)?;
+                let key = RecordKey::Certificate(CertificateKey::from_certificate(&certificate));
+                let is_live = key.is_at(location, index)?;
+                Ok(is_live.then_some((key, Record::Certificate(certificate))))
+            }),
+            _ => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Segments in which repaired records lie between new ones.
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_store::{MemoryDisk, Store};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{sync::Arc, time::Duration};
+
+const RETENTION_SECONDS: usize = 240;
+/// The retention, the clock allowance, and the allowance of the expiry clock.
+const EXPIRY_SECONDS: usize = RETENTION_SECONDS + 10;
+const BLOCK_BYTES: usize = 8000;
+
+fn create_fixture() -> (Fixture, MemoryDisk, Vec<Block>) {
+    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(RETENTION_SECONDS as u64)));
+    let chain = create_chain(
+        &fixture.network,
+        1,
+        4 * RETENTION_SECONDS as u64,
+        BLOCK_BYTES,
+    );
+    (fixture, disk, chain)
+}
+
+fn maintain_at(store: &Store, second: usize) {
+    let elapsed = Duration::from_secs(second as u64);
+    store.maintain_storage(START + elapsed, elapsed).unwrap();
+}
+
+/// Returns the number of records copied.
+fn relocate_records(store: &Store) -> usize {
+    let steps = std::iter::from_fn(|| store.prepare_relocation().unwrap());
+    let commit_step = |records: Vec<Record>| {
+        commit_records(store, &records);
+        records.len()
+    };
+    steps.map(commit_step).sum()
+}
+
+/// Asserts that every unexpired block of `written` is whole, and that each state can be read or is
+/// shown to have expired.
+fn check_blocks(store: &Store, written: &[Block]) {
+    let app_id = written[0].header.app_id;
+    let get_sequence =
+        |certificate: &Certificate| certificate.subject.state_header().unwrap().sequence;
+    let live = &written[written.len().saturating_sub(RETENTION_SECONDS)..];
+    let states = store.read_states(app_id, 0, u16::MAX).unwrap();
+    assert!(states.ends_with(&Vec::from_iter(live.iter().map(Block::to_certificate))));
+    for block in live {
+        assert_eq!(read_fragment(store, block).as_ref(), Some(&block.fragment));
+        assert!(store.read_certificate(&block.to_key()).unwrap().is_some());
+    }
+    let last_expired = store.read_last_expired(app_id).unwrap();
+    let first_unexpired = last_expired.map_or(0, |certificate| get_sequence(&certificate) + 1);
+    assert!(first_unexpired <= live[0].header.sequence);
+    let readable = states.iter().map(get_sequence);
+    let readable = readable.filter(|sequence| *sequence >= first_unexpired);
+    assert!(readable.eq(first_unexpired..written.len() as u64));
+    assert_eq!(list_missing_ids(store), []);
+}
+
+/// Starts on an empty disk after one retention, and repairs `history` at 15 times the rate of new
+/// blocks. Returns the peak of the stored bytes and the number of records copied.
+fn simulate_refill(order_history: fn(&mut [Block]), is_relocating: bool) -> (u64, usize) {
+    let (fixture, _, chain) = create_fixture();
+    let mut history = chain[..RETENTION_SECONDS].to_vec();
+    order_history(&mut history);
+    let mut batches = history.chunks(15);
+    let store = fixture.open_intact();
+    let (mut peak_bytes, mut copy_count) = (0, 0);
+    for second in RETENTION_SECONDS..chain.len() {
+        commit_blocks(&store, batches.next().unwrap_or_default());
+        commit_blocks(&store, &chain[second..=second]);
+        maintain_at(&store, second);
+        if is_relocating {
+            let added_count = relocate_records(&store);
+            // Copies must not make later segments mixed for ever.
+            assert!(added_count == 0 || second < 3 * RETENTION_SECONDS);
+            copy_count += added_count;
+        }
+        peak_bytes = peak_bytes.max(store.get_statistics().stored_bytes);
+        if batches.len() == 0 && second % 10 == 0 {
+            check_blocks(&store, &chain[..=second]);
+        }
+    }
+    assert_eq!(store.get_statistics().damage_count, 0);
+    (peak_bytes, copy_count)
+}
+
+fn shuffle_blocks(blocks: &mut [Block]) {
+    let mut random = Random(1);
+    blocks.sort_by_cached_key(|_| random.draw_below(u64::MAX));
+}
+
+/// Returns the peak of the stored bytes without any repair.
+fn measure_steady_bytes() -> u64 {
+    let (fixture, _, chain) = create_fixture();
+    let store = fixture.open_intact();
+    let write_block = |second| {
+        commit_blocks(&store, &chain[second..=second]);
+        maintain_at(&store, second);
+        assert_eq!(store.prepare_relocation().unwrap(), None);
+        store.get_statistics().stored_bytes
+    };
+    (0..chain.len()).map(write_block).max().unwrap()
+}
+
+#[test]
+fn a_refilled_disk_stays_near_its_steady_size() {
+    let steady_bytes = measure_steady_bytes();
+    let compute_percent =
+        |(peak_bytes, copy_count): (u64, usize)| (100 * peak_bytes / steady_bytes, copy_count);
+    let (unrelocated, _) = compute_percent(simulate_refill(|_| {}, false));
+    let ordered = compute_percent(simulate_refill(|_| {}, true));
+    let shuffled = compute_percent(simulate_refill(shuffle_blocks, true));
+    println!("percent of the steady size, and copies: {unrelocated}, {ordered:?}, {shuffled:?}");
+    assert!(unrelocated > 160, "{unrelocated}");
+    assert!(
+        ordered.0 < 125 && ordered.1 < RETENTION_SECONDS,
+        "{ordered:?}"
+    );
+    assert!(
+        shuffled.0 < 135 && shuffled.1 < 6 * RETENTION_SECONDS,
+        "{shuffled:?}"
+    );
+}
+
+/// A store whose first segment holds blocks 0 to 9 between blocks 200 and 201, and is due for
+/// relocation. Returns those two.
+fn create_mixed_store() -> (Fixture, MemoryDisk, Store, Vec<Block>) {
+    let (fixture, disk, chain) = create_fixture();
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain[200..=200]);
+    commit_blocks(&store, &chain[..10]);
+    commit_blocks(&store, &chain[201..=201]);
+    drop(store);
+    let store = fixture.open_intact();
+    let proven_second = EXPIRY_SECONDS + 60;
+    commit_blocks(&store, &chain[proven_second..=proven_second]);
+    maintain_at(&store, proven_second);
+    (fixture, disk, store, chain[200..=201].to_vec())
+}
+
+fn check_live_blocks(store: &Store, live: &[Block]) {
+    for block in live {
+        assert_eq!(read_fragment(store, block).as_ref(), Some(&block.fragment));
+    }
+    let states = store.read_states(live[0].header.app_id, 200, 2).unwrap();
+    assert_eq!(
+        states,
+        Vec::from_iter(live.iter().map(Block::to_certificate))
+    );
+}
+
+/// Asserts that the mixed segment is gone.
+fn finish_relocation(fixture: &Fixture, store: &Store) {
+    relocate_records(store);
+    store.flush().unwrap();
+    assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
+}
+
+#[test]
+fn copies_that_were_not_committed_are_returned_again() {
+    let (fixture, _, store, live) = create_mixed_store();
+    let records = store.prepare_relocation().unwrap().unwrap();
+    assert_eq!(records.len(), 4);
+    assert_eq!(store.prepare_relocation().unwrap().unwrap(), records);
+    commit_records(&store, &records[..2]);
+    assert_eq!(store.prepare_relocation().unwrap().unwrap(), records[2..]);
+    finish_relocation(&fixture, &store);
+    check_live_blocks(&store, &live);
+    let last_expired = store.read_last_expired(live[0].header.app_id).unwrap();
+    let header = *last_expired.unwrap().subject.state_header().unwrap();
+    assert_eq!(header.sequence, 9);
+}
+
+#[test]
+fn a_promise_that_is_extended_during_the_copy_is_kept() {
+    let (fixture, _, store, live) = create_mixed_store();
+    let records = store.prepare_relocation().unwrap().unwrap();
+    let (blob_id, timestamp) = (
+        live[0].header.blob_id,
+        live[0].timestamp + Duration::from_secs(9),
+    );
+    commit_records(&store, &[Record::Promise { blob_id, timestamp }]);
+    commit_records(&store, &records);
+    finish_relocation(&fixture, &store);
+    check_live_blocks(&store, &live);
+    assert_eq!(
+        store.get_blob_status(blob_id).unwrap().promised,
+        Some(timestamp)
+    );
+}
+
+#[test]
+fn a_damaged_fragment_is_listed_as_missing_and_not_copied() {
+    let (fixture, _, store, live) = create_mixed_store();
+    fixture.flip_bit(&live[0].to_fragment_record(), 500);
+    finish_relocation(&fixture, &store);
+    assert_eq!(store.get_statistics().damage_count, 1);
+    assert_eq!(list_missing_ids(&store), [live[0].header.blob_id]);
+    assert_eq!(
+        read_fragment(&store, &live[1]),
+        Some(live[1].fragment.clone())
+    );
+}
+
+#[test]
+fn a_power_loss_at_any_write_of_a_relocation_loses_nothing() {
+    for write_count in 0.. {
+        let (fixture, disk, store, live) = create_mixed_store();
+        disk.fail_writes_after(Some(write_count));
+        let relocate = || {
+            while let Some(records) = store.prepare_relocation()? {
+                store.append(&records)?;
+                store.commit()?;
+            }
+            store.flush()
+        };
+        let is_complete = relocate().is_ok();
+        drop(store);
+        disk.fail_writes_after(None);
+        disk.crash(write_count);
+
+        let store = fixture.open_intact();
+        check_live_blocks(&store, &live);
+        maintain_at(&store, EXPIRY_SECONDS + 60);
+        finish_relocation(&fixture, &store);
+        check_live_blocks(&store, &live);
+        assert_eq!(store.get_statistics().damage_count, 0);
+        if is_complete {
+            return assert!(write_count > 2);
+        }
+    }
+}
+
+#[test]
+fn a_read_follows_a_record_that_moves_after_its_lookup() {
+    let reads: [fn(&Store, &Block) -> bool; 3] = [
+        |store, block| read_fragment(store, block).is_some(),
+        |store, block| store.read_certificate(&block.to_key()).unwrap().is_some(),
+        |store, block| {
+            store
+                .read_states(block.header.app_id, 200, 2)
+                .unwrap()
+                .len()
+                == 2
+        },
+    ];
+    for read in reads {
+        let (fixture, disk, store, live) = create_mixed_store();
+        let (store, lookup_count) = (Arc::new(store), Arc::new(AtomicUsize::new(0)));
+        let counter = lookup_count.clone();
+        disk.set_lookup_hook(move || {
+            counter.fetch_add(1, Ordering::Relaxed);
+        });
+        assert!(read(&store, &live[0]));
+
+        // The last lookup of a read opens the segment.
+        let weak_store = Arc::downgrade(&store);
+        disk.set_lookup_hook(move || {
+            if lookup_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+                relocate_records(&weak_store.upgrade().unwrap());
+            }
+        });
+        assert!(read(&store, &live[0]));
+        assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
+        assert_eq!(store.get_statistics().damage_count, 0);
+    }
+}
+
+#[test]
+fn a_full_disk_interrupts_a_relocation_and_loses_nothing() {
+    let (fixture, disk, store, live) = create_mixed_store();
+    commit_records(&store, &store.prepare_relocation().unwrap().unwrap());
+    assert_eq!(store.prepare_relocation(), Ok(Some(Vec::new())));
+    // No checkpoint records the copies, and a tombstone replaces the segment.
+    disk.set_capacity(Some(0));
+    assert!(store.flush().is_err());
+    assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
+    drop(store);
+    disk.set_capacity(None);
+    disk.crash(0);
+    check_live_blocks(&fixture.open_intact(), &live);
+}

@@ -1,0 +1,52 @@
+# Disk space after a refill
+
+## Problem
+
+The promise check with 10 validators at their nominal load ([promise-check-one-machine.md](promise-check-one-machine.md)) filled two disks of
+2,560 MiB, minutes after their validators had recovered from a wipe. Their steady use was 1,650 to 1,850 MiB. On larger disks the peak was 2,919 MiB.
+
+Repair appends old fragments to the same segments as new writes, and a segment expired with its latest record. So the whole refilled history stayed for a
+further retention. By calculation, the documented 7 TB disk would have filled 2.5 days after a refill and refused votes for 11 days. Every earlier run had
+disks far larger than its history, so none showed it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Document twice the disk | Rejected: every operator would pay for it all the time, and those who missed it would fail days after a recovery |
+| A second log for repaired records | Not built. Replay, torn writes and the detection of lost locks all rely on one sequence of frames. It also helps only if repair proceeds in time order |
+| Punch holes where records have expired | Not built. At 4 KiB alignment it frees about three quarters of a 16 KB record and none of a small one, and a scan reads zeros as a torn write |
+| Append the live records of a partly expired segment again, and drop it | Kept. Copies are ordinary records, so replay is unchanged |
+
+Each segment counts its bytes by time slot, so finding a candidate reads nothing. With a threshold of an eighth, up to seven bytes would be copied for each
+that is freed; a quarter allows three. Segments now close after an hour at the latest, because records that are less than that age apart are never separated.
+
+## Measurements
+
+`cargo test -p certda-store a_refilled -- --nocapture`: a store on a memory disk with a retention of 240 blocks, refilled at 15 times its ingest. It is
+deterministic. The copies below are over 11 retentions, and a block is two records.
+
+| Variant | Order of repair | Peak, % of the steady size | Records copied |
+|---|---|--:|---|
+| No relocation | Oldest first | 165 | 0 |
+| Copies share segments with new writes | Oldest first | 108 | 950, until the seventh retention |
+| | Random | 109 | 5,157, and about 450 more in every retention |
+| **Copies get their own segments** | Oldest first | 113 | 135, all in the first retention |
+| | Random | 111 | 733, all in the first retention |
+
+**Wrong guess:** that the copying would die out by itself. Each copy made the new writes beside it part of a mixed segment, so after a random refill it never ended.
+A relocation now starts and ends with a new segment.
+
+## Hazards
+
+| Hazard | Remedy |
+|---|---|
+| A vote extends a promise between the read and the copy, so the index ignores the copy | The next step checks that the index has moved, and otherwise copies again |
+| A reader looks a record up just before its segment is dropped, and would deny it | It looks it up again |
+| Dropping a segment made its highest certificate the app's `last_expired` | Only a certificate below the horizon becomes that |
+| A crash, or a tombstone without a checkpoint | The copies are synced before the segment is released, and a repeated scan skips what has moved |
+
+## What remains
+
+- A disk that is already full cannot relocate, and waits for whole segments to expire.
+- The rate is fixed at 8 times the nominal ingest. A validator with a higher ingest frees the space late.
