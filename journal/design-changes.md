@@ -16,7 +16,4 @@ consistent broadcast, and totality comes from repair. No rule marked S was weake
 | Apps and validators authenticate inside TLS, by signing the exporter | One mechanism serves validators, apps, and a gateway with many apps on one connection |
 | Voters download the proof of an invalid encoding from the repairer, instead of receiving it with the timestamp (S12) | A large proof could not reach a quorum within one vote window. What a vote means is unchanged. See large-proofs.md |
 | Inventories compare certificates, not blobs | See repair.md |
-
-## Expiry relocates live records
-
-The design deleted whole segments and never copied. After a refill that doubled the disk use for one retention: [relocation.md](relocation.md).
+| S13 protects each record, not each segment: a segment may be dropped before its latest promise, once its live records have synced copies | Otherwise a refilled validator needs twice its disk for one retention. See [relocation.md](relocation.md) |
