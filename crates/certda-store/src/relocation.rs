@@ -5,7 +5,7 @@
 //! appended again, after which it is dropped like an expired one. See journal/relocation.md.
 
 use crate::index::Index;
-use crate::log::{Location, SegmentId};
+use crate::log::{Location, SegmentId, writer::MAX_BACKLOG_RECORD_COUNT};
 use crate::scrub::find_intact_run;
 use crate::{Store, StoreError};
 use certda_core::{BlobId, CertificateKey, Record};
@@ -15,6 +15,8 @@ use std::{io, ops::ControlFlow};
 const STEP_BYTES: u32 = 1 << 20;
 /// Bounds what a step adds to the next checkpoint.
 const STEP_RECORD_COUNT: usize = 256;
+/// No step runs with this many records behind a slow checkpoint, since a full backlog refuses votes.
+const PAUSE_RECORD_COUNT: u64 = MAX_BACKLOG_RECORD_COUNT / 2;
 
 /// It is not stored: a repeated scan skips what has moved.
 #[derive(Default)]
@@ -45,12 +47,22 @@ impl RecordKey {
         };
         Ok(indexed == Some(location))
     }
+
+    /// Such a certificate has left the inventory, whether or not its copy was committed.
+    fn is_expired_certificate(self, index: &Index) -> bool {
+        matches!(self, Self::Certificate(key) if key.timestamp < index.progress.horizon)
+    }
 }
 
 impl Store {
     /// Takes one bounded step, and returns the records that the caller must append and commit before
-    /// the next. Records that were not committed are returned again. `None` if there is no work.
+    /// the next. Records that were not committed are returned again. `None` if there is no work,
+    /// or if the work must wait for a checkpoint.
     pub fn prepare_relocation(&self) -> Result<Option<Vec<Record>>, StoreError> {
+        let checkpointed_count = self.log.get_checkpointed().record_count;
+        if self.log.get_committed().record_count - checkpointed_count >= PAUSE_RECORD_COUNT {
+            return Ok(None);
+        }
         let mut relocation = self.relocation.lock();
         // After an error the scan starts again, so that it can skip no record.
         let scan = match relocation.scan.take() {
@@ -97,10 +109,14 @@ impl Store {
     }
 
     /// Goes back to the first record that the index still finds in the old segment. Its copy was not
-    /// committed, or a vote extended its promise meanwhile.
+    /// committed, or a vote extended its promise meanwhile. A certificate that has expired meanwhile
+    /// is read again too, so that it raises `last_expired`.
     fn confirm_copies(&self, mut scan: SegmentScan) -> io::Result<SegmentScan> {
         for (location, key) in std::mem::take(&mut scan.unconfirmed) {
-            if self.read_index(|index| key.is_at(location, index))? {
+            let needs_rescan = |index: &Index| {
+                Ok(key.is_expired_certificate(index) || key.is_at(location, index)?)
+            };
+            if self.read_index(needs_rescan)? {
                 scan.offset = location.offset;
                 break;
             }

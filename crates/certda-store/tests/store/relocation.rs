@@ -283,3 +283,56 @@ fn a_full_disk_interrupts_a_relocation_and_loses_nothing() {
     disk.crash(0);
     check_live_blocks(&fixture.open_intact(), &live);
 }
+
+#[test]
+fn a_state_that_expires_before_its_copy_is_committed_becomes_last_expired() {
+    let (fixture, _, store, live) = create_mixed_store();
+    commit_records(&store, &store.prepare_relocation().unwrap().unwrap()[..1]);
+    // The horizon passes block 200, and not block 201.
+    let elapsed = Duration::from_millis(1000 * (EXPIRY_SECONDS as u64 + 200) + 500);
+    store
+        .maintain_storage(START + elapsed - Duration::from_secs(5), elapsed)
+        .unwrap();
+    assert!(!store.contains_certificate(&live[0].to_key()).unwrap());
+    assert!(store.contains_certificate(&live[1].to_key()).unwrap());
+    finish_relocation(&fixture, &store);
+    let last_expired = store.read_last_expired(live[0].header.app_id).unwrap();
+    assert_eq!(last_expired, Some(live[0].to_certificate()));
+}
+
+#[test]
+fn a_relocation_leaves_half_of_the_backlog_to_votes() {
+    let (fixture, _, store, live) = create_mixed_store();
+    let records = store.prepare_relocation().unwrap().unwrap();
+    let promise = Record::Promise {
+        blob_id: live[0].header.blob_id,
+        timestamp: live[0].timestamp,
+    };
+    commit_records(&store, &vec![promise; 30_000]);
+    assert_eq!(store.prepare_relocation(), Ok(None));
+    store.flush().unwrap();
+    assert_eq!(store.prepare_relocation(), Ok(Some(records)));
+    finish_relocation(&fixture, &store);
+    check_live_blocks(&store, &live);
+}
+
+#[test]
+fn a_provisional_horizon_starts_no_relocation() {
+    let (fixture, _, chain) = create_fixture();
+    let store = fixture.open_intact();
+    let blocks = chain[..10].iter().chain([&chain[200]]);
+    commit_records(
+        &store,
+        &Vec::from_iter(blocks.map(Block::to_fragment_record)),
+    );
+    maintain_at(&store, RETENTION_SECONDS);
+    maintain_at(&store, EXPIRY_SECONDS + 60);
+    assert_eq!(store.list_uncertified(0, 20).unwrap().len(), 1);
+    assert_eq!(store.prepare_relocation(), Ok(None));
+
+    // The first certificate shows that the clock was ahead, and that nothing has expired.
+    commit_records(&store, &[Record::Certificate(chain[0].to_certificate())]);
+    relocate_records(&store);
+    store.flush().unwrap();
+    assert!(read_fragment(&store, &chain[0]).is_some());
+}
