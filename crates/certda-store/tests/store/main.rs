@@ -12,4 +12,5 @@ mod lock_loss;
 mod model;
 mod portable_disk;
 mod relocation;
+mod relocation_model;
 mod stored_formats;
