@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use certda_core::*;
-use certda_store::{MemoryDisk, Store, StoreError};
+use certda_store::{Disk, MemoryDisk, Store, StoreError};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ struct Run<'a> {
     now: Timestamp,
     elapsed: Duration,
     /// A tombstone without a checkpoint loses the changes to `last_expired`.
-    has_replayed_tombstone: bool,
+    may_lack_last_expired: bool,
     copy_count: usize,
 }
 
@@ -189,26 +189,52 @@ impl Run<'_> {
             assert!(opened.apps[&header.app_id].next_sequence() > header.sequence);
         }
         self.store = opened.store;
-        self.has_replayed_tombstone |= self.store.get_statistics().damage_count > 0;
+        self.may_lack_last_expired |= self.store.get_statistics().damage_count > 0;
         self.uncommitted.clear();
         self.delayed_copies.clear();
         self.elapsed = Duration::ZERO;
         self
     }
 
+    /// Relocates on a rebuilt index, which lacks the promises and `last_expired` of dropped segments.
+    fn check_index_rebuild(mut self) {
+        drop(self.store);
+        self.disk.set_capacity(None);
+        self.disk.crash(0);
+        self.disk.remove_index().unwrap();
+        self.store = self.fixture.open_store().store;
+        (self.elapsed, self.may_lack_last_expired) = (Duration::ZERO, true);
+        for _ in 0..20 {
+            self.advance_time().unwrap();
+            while let Some(copies) = self.store.prepare_relocation().unwrap() {
+                commit_records(&self.store, &copies);
+            }
+            self.check_fragments();
+            self.check_certificates();
+        }
+    }
+
     fn is_live(&self, timestamp: Timestamp) -> bool {
         timestamp + RETENTION + self.fixture.network.parameters().clock_allowance >= self.now
     }
 
+    fn list_live_promises(&self) -> impl Iterator<Item = (&Block, Timestamp)> {
+        (self.blocks.iter())
+            .filter_map(|block| Some((block, *self.model.promises.get(&block.header.blob_id)?)))
+            .filter(|(_, promised)| self.is_live(*promised))
+    }
+
     fn check_fragments(&self) {
-        for block in self.blocks {
-            let blob_id = block.header.blob_id;
-            let promised = self.model.promises.get(&blob_id).copied();
-            if promised.is_some_and(|promised| self.is_live(promised)) {
-                let fragment = read_fragment(&self.store, block);
-                assert!(fragment.as_ref() == Some(&block.fragment), "{blob_id:?}");
-                assert!(self.store.get_blob_status(blob_id).unwrap().promised >= promised);
-            }
+        for (block, promised) in self.list_live_promises() {
+            let fragment = read_fragment(&self.store, block);
+            assert!(fragment.as_ref() == Some(&block.fragment), "{promised:?}");
+        }
+    }
+
+    fn check_promises(&self) {
+        for (block, promised) in self.list_live_promises() {
+            let status = self.store.get_blob_status(block.header.blob_id).unwrap();
+            assert!(status.promised >= Some(promised));
         }
     }
 
@@ -223,7 +249,7 @@ impl Run<'_> {
                 let stored = self.store.read_certificate(key).unwrap();
                 assert_eq!(stored.as_ref(), Some(certificate));
                 assert!(state_timestamp >= Some(key.timestamp));
-            } else if state_timestamp.is_none() && !self.has_replayed_tombstone {
+            } else if state_timestamp.is_none() && !self.may_lack_last_expired {
                 let expired = last_expired.as_ref().and_then(|c| c.subject.state_header());
                 assert!(
                     expired.is_some_and(|expired| expired.sequence >= header.sequence),
@@ -250,7 +276,7 @@ fn run_seed(seed: u64, blocks: &[Block]) -> usize {
         delayed_copies: Vec::new(),
         now: START,
         elapsed: Duration::ZERO,
-        has_replayed_tombstone: false,
+        may_lack_last_expired: false,
         copy_count: 0,
     };
     for step in 1..=STEP_COUNT {
@@ -260,11 +286,14 @@ fn run_seed(seed: u64, blocks: &[Block]) -> usize {
         }
         if has_failed || step % 10 == 0 {
             run.check_fragments();
+            run.check_promises();
             run.check_certificates();
-            assert!(run.has_replayed_tombstone || run.store.get_statistics().damage_count == 0);
+            assert!(run.may_lack_last_expired || run.store.get_statistics().damage_count == 0);
         }
     }
-    run.copy_count
+    let copy_count = run.copy_count;
+    run.check_index_rebuild();
+    copy_count
 }
 
 /// `RELOCATION_SEEDS=START..END` runs other seeds.
