@@ -46,3 +46,20 @@ It found no defect that loses data or returns a wrong result with at most f faul
 | `demo_certifies_through_a_failure_*`, the fixture tests, the store's capacity test | As strict or stricter | Another directory, a library in place of `cp`, added assertions |
 | The eviction test of the write-ahead log | New | It passes without checking where neither temporary directory is on a device |
 | Mutation patches | Unchanged | All apply |
+
+## Relocation (`d2f9055`)
+
+Another model that wrote none of the code reviewed [relocation](relocation.md) against S2, S7, S10, S11, S13 and P1. It found no loss of unexpired data.
+
+It added a randomized store test, `relocation_model.rs`. A seed is 600 random actions: old and new records, renewals, copies that are committed late or never,
+clock jumps, failed writes, power losses and a full disk. An index rebuild follows. After the fixes, seeds 0 to 11,999 pass, with 2.9 million records returned for copying.
+The test has one thread and flips no bits; fixed tests cover damage and a read during a move.
+
+| | Confidence | Finding | Outcome |
+|---|---|---|---|
+| 8 | Reproduced: 1 of 4,649 seeds | A state certificate that expired before its copy was committed counted as moved. It left the log without raising `last_expired`, so this validator could neither serve the state nor show its expiry | Fixed: it is read again |
+| 9 | By calculation | At 10,000 copies a second, a checkpoint that stalls for 5 s fills the backlog, which refuses votes | Fixed: relocation pauses at half of the backlog |
+| 10 | Reproduced | No test failed without the condition on a provisional horizon | Test added. Tests also fail without `confirm_copies`, `follow_record`, or the horizon's condition in `record_if_expired` |
+| 11 | By the code | If a tombstone replaces a relocated segment and the process stops before a checkpoint, its changes to `last_expired` are lost, until a later state of the app expires | Accepted. Only expired states are affected, and one validator's certificate suffices for a reader |
+| 12 | By the code | An app that extends a promise between each read and its copy keeps the scan at that fragment. It needs a promise younger than the slack in a mixed segment, and must win every race | Open. It delays the freeing of space, and loses nothing |
+| 13 | Measured | The simulation seldom relocates: 13 records in the quick set, and 60 in 600 seeds. The mutation `release-without-copy` survives 3,000 seeds | Open. Ten store tests catch it, but no test with several validators checks the copies |
