@@ -35,6 +35,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     liveness.check_replays,
     liveness.check_uptime,
     liveness.check_readiness,
+    liveness.check_disk_space,
     liveness.check_recovery,
     holders.check_holders,
 ]

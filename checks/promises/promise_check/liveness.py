@@ -13,6 +13,8 @@ WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
 RECOVERY_LIMIT_MS = 240_000
 UNREACHABLE_LIMIT_MS = 10_000
+# How long a validator may still report a full disk after the fault has freed the space.
+FULL_DISK_LIMIT_MS = 30_000
 # A block that expires this soon after the end of the run may expire before its final read.
 FINAL_READ_MARGIN_MS = 30_000
 
@@ -194,6 +196,21 @@ def check_readiness(history: History) -> Iterator[Violation]:
                 break
             if not any(item.overlaps_range(earlier.start_ms, later.end_ms) for item in restarts):
                 yield Violation(f"validator {index} left `ready` without a restart", later)
+
+
+def check_disk_space(history: History) -> Iterator[Violation]:
+    """A disk that is sized for the retention fills only by injection, after a refill too."""
+    reported_validators = set()
+    for call in history.get_calls("full_disk"):
+        index = call.validator_index
+        is_injected = any(
+            interval.overlaps_range(call.start_ms - FULL_DISK_LIMIT_MS, call.end_ms)
+            for interval in history.get_fault_intervals(index, {"full_disk"})
+        )
+        is_honest = index not in history.get_byzantine_validators(call.end_ms)
+        if is_honest and not is_injected and index not in reported_validators:
+            reported_validators.add(index)
+            yield Violation(f"validator {index} filled its disk", call)
 
 
 def find_lost_validators(history: History, call: Call) -> set[int]:

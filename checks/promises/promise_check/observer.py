@@ -12,6 +12,7 @@ from .records import Call, CallLog, get_time_ms, hash_content
 
 EXIT_OUTCOMES = {0: "ok", 3: "unavailable", 4: "not_found", 5: "invalid_encoding"}
 STATE_LETTERS = {"ready": "R", "repairing": "r", "catching_up": "c"}
+FULL_DISK_PROBLEM = "disk is full"
 REPLAY_BLOCK_COUNT = 20
 # A proof is as large as its blob. Of those above this size, each blob's first is recorded.
 MAX_REPEATED_PROOF_BYTES = 2**20
@@ -41,6 +42,7 @@ class Observer:
 
         The `backlog` call has `R` only for a validator that is ready and has nothing to repair.
         The `memory` call has each resident size in MiB, which thus outlives a lost machine.
+        A `full_disk` call names one validator that reported that problem.
         """
         while get_time_ms() < end_ms:
             call = Call("status")
@@ -54,6 +56,12 @@ class Observer:
             self.log.append_call(replace(call, operation="backlog", detail=letters))
             sizes = " ".join(str(report.get("resident_bytes", 0) >> 20) for report in reports)
             self.log.append_call(replace(call, operation="memory", detail=sizes))
+            for report in reports:
+                if FULL_DISK_PROBLEM in (report.get("problem") or ""):
+                    index = report["index"]
+                    self.log.append_call(
+                        replace(call, operation="full_disk", validator_index=index, detail="")
+                    )
             time.sleep(1)
 
     def audit_availability(self, operation: str, sample_count: int) -> None:

@@ -46,6 +46,8 @@ LATE_BACKLOG = Call("backlog", start_ms=EXPIRY_MS, end_ms=EXPIRY_MS, detail="RRR
 INVALID_REQUEST = Call("invalid_request", detail='{"accepted_by": [1]}')
 UNREACHABLE = replace(STATUS, start_ms=STATUS.end_ms, end_ms=STATUS.end_ms + 10_001, detail="-RRR")
 SHORT_AUDIT = replace(CALLS["audit"], detail='{"min_holder_count": 3}')
+FULL_DISK = replace(STATUS, operation="full_disk", validator_index=0, detail="")
+FREED_MS = FULL_DISK.start_ms - liveness.FULL_DISK_LIMIT_MS
 REPEATED_AUDIT = replace(CALLS["audit"], start_ms=STATUS.end_ms + 1, end_ms=STATUS.end_ms + 1)
 # Validator 0 is first seen `ready` 300 s after this fault, and 100 s after the lost machine.
 EARLY_PAUSE = build_fault("pause", [0], 0, START_MS - 200_000)
@@ -107,6 +109,9 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_recovery, {"new": BACKLOG, "last": LATE_BACKLOG}, OUTAGE),
     (liveness.check_recovery, {}, build_fault("wiped_disk", [0], 0, 0)),
     (liveness.check_recovery, {"audit": SHORT_AUDIT}, []),
+    (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("wiped_disk", [0], 0, EXPIRY_MS)),
+    (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("full_disk", [1], 0, EXPIRY_MS)),
+    (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("full_disk", [0], 0, FREED_MS - 1)),
     (holders.check_holders, {"new": replace(WRITE, operation="dishonest_post")}, []),
     (liveness.check_uptime, {"new": UNREACHABLE}, []),
     (liveness.check_uptime, {"new": UNREACHABLE}, LOST_MACHINE),
@@ -138,6 +143,8 @@ PERMITTED_CASES: list[Case] = [
     (liveness.check_recovery, {"audit": SHORT_AUDIT, "new": REPEATED_AUDIT}, LOST_MACHINE),
     (liveness.check_uptime, {"new": UNREACHABLE}, build_fault("lost_machine", [0], 0, EXPIRY_MS)),
     (liveness.check_uptime, {"new": replace(UNREACHABLE, end_ms=UNREACHABLE.end_ms - 1)}, []),
+    (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("full_disk", [0], 0, FREED_MS)),
+    (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("byzantine", [0], 0, 0)),
     (liveness.check_progress, {"new": FAILED_WRITE}, OUTAGE),
     (liveness.check_readiness, {"new": UNREADY}, build_fault("crash", [0], 0, UNREADY.end_ms)),
     (

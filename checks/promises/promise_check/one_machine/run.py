@@ -24,6 +24,10 @@ from .usage import record_usage
 from .validator import Validator
 
 VALIDATOR_PORT = 9000
+RETENTION_SECONDS = 300
+# Deletion by whole segments needs up to 1.3. A refill that outlives its retention needs over 2.
+DISK_SIZE_FACTOR = 1.8
+MIN_DISK_MIB = 320
 DISHONEST_APP_PERIOD_SECONDS = 7
 START_DELAY_MS = 10_000
 # The recorders drain their writes, read every retained block again, and audit.
@@ -42,8 +46,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--validator-count", type=int, choices=VALIDATOR_COUNTS, default=100)
     parser.add_argument("--app-count", type=int, default=20, help="honest apps")
     parser.add_argument("--block-size", type=int, default=512 * 1024, help="in bytes")
-    parser.add_argument("--disk-mib", type=int, default=320, help="each validator's tmpfs")
+    parser.add_argument("--disk-mib", type=int, help="each validator's tmpfs; default: by load")
     return parser.parse_args()
+
+
+def compute_disk_mib(arguments: argparse.Namespace) -> int:
+    """Scales the write rate of docs/operations.md over the retention."""
+    data_count = arguments.validator_count - 2 * ((arguments.validator_count - 1) // 3)
+    bytes_per_second = arguments.app_count * (arguments.block_size / data_count + 1024)
+    return max(MIN_DISK_MIB, int(DISK_SIZE_FACTOR * bytes_per_second * RETENTION_SECONDS / 2**20))
 
 
 def start_validators(arguments: argparse.Namespace, app_count: int) -> list[Validator]:
@@ -51,12 +62,14 @@ def start_validators(arguments: argparse.Namespace, app_count: int) -> list[Vali
     hosts_file = directory / "hosts.txt"
     hosts_file.write_text("".join(f"{get_address(host)}:{VALIDATOR_PORT}\n" for host in indexes))
     options = [f"--dir={directory}/net", f"--hosts={hosts_file}", f"--apps={app_count}"]
-    run_command(arguments.certda, "network", "generate", *options, "--retention=5m")
+    run_command(
+        arguments.certda, "network", "generate", *options, f"--retention={RETENTION_SECONDS}s"
+    )
     validators = [
         Validator(index, directory, arguments.certda, arguments.testkit) for index in indexes
     ]
     for validator in validators:
-        validator.create_disk(arguments.disk_mib)
+        validator.create_disk(arguments.disk_mib or compute_disk_mib(arguments))
     for validator in validators:
         validator.start_process()
     return validators

@@ -18,6 +18,7 @@ from .processes import (
 )
 
 CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+BUSY_STATES = ("user", "nice", "system", "irq", "softirq")
 BENCHMARK_INPUT = bytes(2**20)
 
 
@@ -53,8 +54,8 @@ class Snapshot:
             state: (self._ticks[state] - earlier._ticks[state]) / TICKS_PER_SECOND
             for state in CORE_STATES
         }
-        unused_seconds = states["idle"] + states["iowait"] + states["steal"]
-        busy_seconds = len(self._cores) * elapsed_seconds - unused_seconds
+        # The wait of a waking core counts as both idle and steal, so neither can be subtracted.
+        busy_seconds = sum(states[state] for state in BUSY_STATES)
         seconds = sum_role_seconds(earlier._processes, self._processes)
         seconds["kernel_threads"] = sum_kernel_seconds(
             earlier._kernel_threads, self._kernel_threads, self._cores
