@@ -37,6 +37,10 @@ deterministic. The copies below are over 11 retentions, and a block is two recor
 **Wrong guess:** that the copying would die out by itself. Each copy made the new writes beside it part of a mixed segment, so after a random refill it never ended.
 A relocation now starts and ends with a new segment.
 
+**The first version made small disks fill sooner.** On the check's disks of 2,541 MiB, the refill landed in one segment of 1.1 GiB. Three quarters of it
+were copied before any was freed, so all six refilled validators filled their disks and stopped half done. The memory disk's segments of 128 KiB had hidden that.
+A segment is now at most a 32nd of its disk, and a relocation starts only with free space for twice its copies.
+
 ## Hazards
 
 | Hazard | Remedy |
@@ -48,5 +52,5 @@ A relocation now starts and ends with a new segment.
 
 ## What remains
 
-- A disk that is already full cannot relocate, and waits for whole segments to expire.
+- A disk that is nearly full cannot relocate, and waits for whole segments to expire.
 - The rate is fixed at 8 times the nominal ingest. A validator with a higher ingest frees the space late.

@@ -63,11 +63,14 @@ impl Store {
         if self.log.get_committed().record_count - checkpointed_count >= PAUSE_RECORD_COUNT {
             return Ok(None);
         }
+        // A copy that filled the disk would stop both the votes and itself.
+        let max_copy_bytes = self.get_statistics().writable_bytes / 2;
+        let find_segment = |index: &Index| index.find_mixed_segment(max_copy_bytes);
         let mut relocation = self.relocation.lock();
         // After an error the scan starts again, so that it can skip no record.
         let scan = match relocation.scan.take() {
             Some(scan) => Some(self.confirm_copies(scan)?),
-            None => (self.peek_index(Index::find_mixed_segment)).map(|segment_id| SegmentScan {
+            None => (self.peek_index(find_segment)).map(|segment_id| SegmentScan {
                 segment_id,
                 offset: 0,
                 unconfirmed: Vec::new(),

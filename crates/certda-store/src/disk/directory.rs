@@ -11,7 +11,10 @@ use std::path::{Path, PathBuf};
 use std::{io, sync::Arc, time::UNIX_EPOCH};
 
 const INDEX_DIRECTORY: &str = "index";
-const SEGMENT_BYTES: u32 = 1 << 30;
+const MIN_SEGMENT_BYTES: u32 = 1 << 20;
+const MAX_SEGMENT_BYTES: u32 = 1 << 30;
+/// A relocation needs space for the copies of one segment, so none may be a large part of the disk.
+const MIN_SEGMENTS_PER_DISK: u64 = 32;
 /// Bounds the aligned copy of a write.
 const MAX_WRITE_BYTES: usize = 1 << 20;
 
@@ -26,6 +29,7 @@ pub fn open_directory(path: &Path) -> Result<Arc<dyn Disk>, StoreError> {
         Ok(()) => Ok(Arc::new(DirectoryDisk {
             path: path.to_owned(),
             directory,
+            segment_bytes: compute_segment_bytes(measure_space(path)?.total_bytes),
         })),
         Err(TryLockError::WouldBlock) => Err(StoreError::Failed(format!(
             "data directory {} is in use by another process",
@@ -33,6 +37,11 @@ pub fn open_directory(path: &Path) -> Result<Arc<dyn Disk>, StoreError> {
         ))),
         Err(TryLockError::Error(error)) => Err(describe_error("lock", path)(error).into()),
     }
+}
+
+fn compute_segment_bytes(disk_bytes: u64) -> u32 {
+    let share_bytes = u32::try_from(disk_bytes / MIN_SEGMENTS_PER_DISK).unwrap_or(u32::MAX);
+    share_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
 }
 
 /// Syncs the parent of each directory that it creates, or a power loss could drop the whole store.
@@ -73,6 +82,7 @@ pub(super) fn measure_space(path: &Path) -> io::Result<DiskSpace> {
 }
 
 struct DirectoryDisk {
+    segment_bytes: u32,
     path: PathBuf,
     directory: File,
 }
@@ -147,7 +157,7 @@ impl Disk for DirectoryDisk {
     }
 
     fn get_segment_bytes(&self) -> u32 {
-        SEGMENT_BYTES
+        self.segment_bytes
     }
 
     fn open_index(&self) -> io::Result<Arc<dyn KeyValueIndex>> {

@@ -102,8 +102,9 @@ impl Index {
     }
 
     /// A closed segment whose expired records wait for much later ones. One without repaired records
-    /// never qualifies, since its timestamps are within `max_segment_age` of each other.
-    pub fn find_mixed_segment(&self) -> Option<SegmentId> {
+    /// never qualifies, since its timestamps are within `max_segment_age` of each other. The rest of it is
+    /// at most `max_copy_bytes`.
+    pub fn find_mixed_segment(&self, max_copy_bytes: u64) -> Option<SegmentId> {
         // A provisional horizon may be taken back during the relocation.
         let retention = (self.retention).filter(|_| !self.progress.clock.is_provisional())?;
         let is_mixed = |segment: &SegmentInfo| {
@@ -112,6 +113,7 @@ impl Index {
             let expired_bytes: u64 = expired.map(|(_, bytes)| u64::from(*bytes)).sum();
             segment.latest_promise > self.progress.horizon + retention.max_segment_age
                 && expired_bytes * EXPIRED_SHARE_DIVISOR >= segment.length.into()
+                && u64::from(segment.length).saturating_sub(expired_bytes) <= max_copy_bytes
         };
         let (segment_id, _) =
             (self.list_closed_segments()).find(|(_, segment)| is_mixed(segment))?;

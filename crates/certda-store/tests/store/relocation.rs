@@ -336,3 +336,30 @@ fn a_provisional_horizon_starts_no_relocation() {
     store.flush().unwrap();
     assert!(read_fragment(&store, &chain[0]).is_some());
 }
+
+#[test]
+fn a_relocation_starts_only_with_free_space_for_twice_its_copies() {
+    let (fixture, disk, store, live) = create_mixed_store();
+    let live_bytes = 2 * live[0].fragment.data.len() as u64;
+    let has_started_with = |capacity_bytes| {
+        disk.set_capacity(Some(capacity_bytes));
+        let elapsed = Duration::from_secs(EXPIRY_SECONDS as u64 + 60);
+        let _ = store.maintain_storage(START + elapsed, elapsed);
+        store.prepare_relocation() != Ok(None)
+    };
+    let stored_bytes = store.get_statistics().stored_bytes;
+    let mut writable_bytes = Vec::new();
+    for capacity_bytes in (stored_bytes..).step_by(1000) {
+        if has_started_with(capacity_bytes) {
+            break;
+        }
+        writable_bytes.push(store.get_statistics().writable_bytes);
+    }
+    let last_refused_bytes = *writable_bytes.last().unwrap();
+    assert!(
+        (2 * live_bytes..4 * live_bytes).contains(&last_refused_bytes),
+        "{last_refused_bytes}"
+    );
+    finish_relocation(&fixture, &store);
+    check_live_blocks(&store, &live);
+}
