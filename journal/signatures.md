@@ -133,6 +133,23 @@ that are wrong in unrelated ways need at least one pairing each, so we expect no
 The remedy is memory: the caller names earlier liars as suspects, and the next write costs 1.2 ms. A suspect
 is still used when the others are no quorum, so suspicion never blocks a write.
 
+The search's latency can be cut, though: the halves of a failed set are independent, so from 8 votes on each gets a thread (`ceae917`). Against its parent,
+alternately, three runs on an idle 32-core machine, with `FAULT=invalid-votes FAULT_DELAY=2 scripts/bench-local` and the data in memory:
+
+| ms | Serial | Parallel |
+|---|---|---|
+| The search alone, 1 core | 53, 53, 53 | 55, 62, 55 |
+| 2 cores | 53, 57, 54 | 33, 34, 33 |
+| 4 cores | 54, 53, 53 | 24, 28, 28 |
+| 8 cores | 53, 53, 53 | 19, 19, 26 |
+| Write p99, 30 apps for 8 s | 74, 70, 70 | 41, 45, 103 |
+| 120 apps for 8 s | 136, 131, 134 | 85, 82, 1,989 |
+| 300 apps for 15 s | 1,337, 1,756, 1,191 | 1,212, 1,255, 11,641 |
+
+The host withheld 744 CPU seconds from the third parallel run, and at most 14 from the others. The warm-ups gave 76 against 45 ms, and 132 against 80.
+With 300 apps there are no idle cores, and so no gain. A shared pool was not used: its threads would keep the priority of whichever job started it, and late
+votes are checked at a low one. Validators still bisect on one thread. By calculation, power sums in the target group would save a quarter of the pairings; we did not build that.
+
 Votes are summed without weights, so two invalid votes can cancel. That is harmless only if the accepted group
 stays whole, which is why the aggregator keeps one running sum. Points outside the subgroup pass the pairing,
 so bisection cannot find them: the sum is checked first, and each vote only after a failure.
