@@ -63,3 +63,16 @@ The test has one thread and flips no bits; fixed tests cover damage and a read d
 | 11 | By the code | If a tombstone replaces a relocated segment and the process stops before a checkpoint, its changes to `last_expired` are lost, until a later state of the app expires | Accepted. Only expired states are affected, and one validator's certificate suffices for a reader |
 | 12 | By the code | An app that extends a promise between each read and its copy keeps the scan at that fragment. It needs a promise younger than the slack in a mixed segment, and must win every race | Open. It delays the freeing of space, and loses nothing |
 | 13 | Measured | The simulation seldom relocates: 13 records in the quick set, and 60 in 600 seeds. The mutation `release-without-copy` survives 3,000 seeds | Open. Ten store tests catch it, but no test with several validators checks the copies |
+
+## Its fixes (`4025d65`, `171dacc`) and the disk check (`2002545`)
+
+A third model that wrote none of the code only read these: it built nothing and ran no test. It found no loss of data, panic or endless loop.
+The rescan of an expired certificate ends, since the index holds none below the horizon. Smaller segments add at most one checkpoint a second, and larger existing ones stay readable.
+
+The promise check has one more rule, and no other changed. For 100 validators, the default schedule, retention (300 s) and disks (320 MiB) are the same.
+
+| | Confidence | Finding | Outcome |
+|---|---|---|---|
+| 14 | By the code | `writable_bytes` is up to a second old, and a released segment stays until a checkpoint. So consecutive relocations can copy 40 MiB against one measurement, and fill a disk with less free space. Votes are then refused until a checkpoint, or until expiry if a segment was half copied | Open. It needs several mixed segments under 20 MiB of live data each, and loses nothing |
+| 15 | By the code | Rollover is checked once a second, so a segment exceeds a 32nd of the disk by a second of writes. No test covers `compute_segment_bytes` | Open. The condition on free space uses the actual length |
+| 16 | By calculation | With the default load and 100 validators, 320 MiB is 3.4 times the honest apps' retained 94 MiB. So `check_disk_space` would probably pass there without relocation | Open. The run with 10 validators, at 1.8 times, is the one that tests it |
