@@ -39,7 +39,7 @@ A relocation now starts and ends with a new segment.
 
 **The first version made small disks fill sooner.** On the check's disks of 2,541 MiB, the refill landed in one segment of 1.1 GiB. Three quarters of it
 were copied before any was freed, so all six refilled validators filled their disks and stopped half done. The memory disk's segments of 128 KiB had hidden that.
-A segment is now at most a 32nd of its disk, and a relocation starts only with free space for twice its copies.
+A segment now closes at a 32nd of its disk, and a relocation starts only with free space for twice its copies.
 
 ## Hazards
 

@@ -147,6 +147,8 @@ alternately, three runs on an idle 32-core machine, with `FAULT=invalid-votes FA
 | 300 apps for 15 s | 1,337, 1,756, 1,191 | 1,212, 1,255, 11,641 |
 
 The host withheld 744 CPU seconds from the third parallel run, and at most 14 from the others. The warm-ups gave 76 against 45 ms, and 132 against 80.
+A second series, of `171dacc`, gave 67, 133 and 86 ms against 43, 44 and 72 for 30 apps, and 136, 1,176 and 127 against 82, 80 and 321 for 120. The host
+withheld 77 to 286 CPU seconds from its second and third runs.
 With 300 apps there are no idle cores, and so no gain. A shared pool was not used: its threads would keep the priority of whichever job started it, and late
 votes are checked at a low one. Validators still bisect on one thread. By calculation, power sums in the target group would save a quarter of the pairings; we did not build that.
 
