@@ -178,3 +178,15 @@ byte of payload. Holding the blob certificate while its state waits would remove
 
 At 250 apps, field multiplication in blst alone is over 40% of the machine. The only large gain left is to sign eight votes at once with AVX-512 IFMA.
 No maintained library does that for BLS12-381, and we did not want the vote key in arithmetic of our own.
+
+## The 10-minute run of `171dacc`
+
+It missed T1, with a p99 of 4,575 ms and no failed write. It was not repeated. An attempt before it was void: our shell was still limited to 16 cores,
+and 47,878 of 180,000 writes failed.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| p99 of the median second, ms | 54 | 81 | 94 | 145 | 148 | 109 | 103 | 111 | 3,113 | 1,696 |
+| CPU time taken by the host, % | 0 | 0 | 1.1 | 2.2 | 2.8 | 1.1 | 0.5 | 3.1 | 5.0 | 11.7 |
+
+The latency follows the host's share, but that does not explain the second minute, which reached 354 ms. I/O wait was 10 to 20%. We took no profile.
