@@ -151,3 +151,16 @@ The scenarios, their loads and their limits are unchanged. Each ran once with 10
 | `scripts/mutations/run`, on `b6faf5a` | All 16 mutations were caught |
 | `fuzz/run 60` | 15 targets clean |
 | The model check with `--include-ignored` | Seven scenarios passed. The one with three wipes was stopped after 9 minutes, twice |
+
+## The same tests on commit `171dacc`
+
+The scenarios, their loads and their limits are unchanged, and the test kit's Byzantine validators now lie during their own catch-up too. Each ran once with 100 validators on 30 or 32 cores.
+
+| Command or scenario | Result |
+|---|---|
+| `byzantine` | Passed: 2,506 certified, 0 failed; p99 1,089 ms, against 391 ms above. We did not look for the cause |
+| `wipe-all`; `wipe-all-byzantine`; `lost-lock` | Passed: 936, 655 and 2,390 certified, 0 failed |
+| `bit-flips`; `adversaries`; `app-crashes` | Passed: 14, 496 and 101 certified, 0 failed |
+| `full-disk` | Passed: 33 certified, and 2 failed as intended |
+| `certda-testkit simulate`, seeds 0 to 19,999 | No failure |
+| `fuzz/run 30` | 15 targets clean |

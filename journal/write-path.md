@@ -190,3 +190,6 @@ and 47,878 of 180,000 writes failed.
 | CPU time taken by the host, % | 0 | 0 | 1.1 | 2.2 | 2.8 | 1.1 | 0.5 | 3.1 | 5.0 | 11.7 |
 
 The latency follows the host's share, but that does not explain the second minute, which reached 354 ms. I/O wait was 10 to 20%. We took no profile.
+
+To see whether the latest changes caused it, `d505abb` and `171dacc` ran alternately on an idle machine, for 80 s with a retention of 20 s and the data in memory.
+The p99 was 111, 50 and 50 ms against 50, 50 and 50, and a validator took 672, 630 and 625 us against 629, 630 and 629. That rules out their CPU cost, but not their use of a disk.
