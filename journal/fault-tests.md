@@ -164,3 +164,4 @@ The scenarios, their loads and their limits are unchanged, and the test kit's By
 | `full-disk` | Passed: 33 certified, and 2 failed as intended |
 | `certda-testkit simulate`, seeds 0 to 19,999 | No failure |
 | `fuzz/run 30` | 15 targets clean |
+| `scripts/mutations/run` | Stopped for lack of time after 7 of the 17 mutations, which were all caught |
