@@ -9,11 +9,6 @@ use std::{sync::Arc, time::Duration};
 const RETENTION: Duration = Duration::from_secs(16);
 const ALLOWANCE: Duration = Duration::from_secs(5);
 
-fn maintain_at(store: &Store, second: u64) {
-    let elapsed = Duration::from_secs(second);
-    store.maintain_storage(START + elapsed, elapsed).unwrap();
-}
-
 #[test]
 fn data_outlives_its_promise_and_disk_use_stays_near_rate_times_retention() {
     for fixture in Fixture::on_each_medium(Some(RETENTION)) {

@@ -110,6 +110,11 @@ pub fn create_chain(network: &Network, app: u8, count: u64, size: usize) -> Vec<
     chain
 }
 
+pub fn maintain_at(store: &Store, second: u64) {
+    let elapsed = Duration::from_secs(second);
+    store.maintain_storage(START + elapsed, elapsed).unwrap();
+}
+
 pub fn commit_records(store: &Store, records: &[Record]) {
     let position = store.append(records).unwrap();
     assert!(store.commit().unwrap() >= position);

@@ -22,11 +22,6 @@ fn create_fixture() -> (Fixture, MemoryDisk, Vec<Block>) {
     (fixture, disk, chain)
 }
 
-fn maintain_at(store: &Store, second: usize) {
-    let elapsed = Duration::from_secs(second as u64);
-    store.maintain_storage(START + elapsed, elapsed).unwrap();
-}
-
 /// Returns the number of records copied.
 fn relocate_records(store: &Store) -> usize {
     let steps = std::iter::from_fn(|| store.prepare_relocation().unwrap());
@@ -71,7 +66,7 @@ fn simulate_refill(order_history: fn(&mut [Block]), is_relocating: bool) -> (u64
     for second in RETENTION_SECONDS..chain.len() {
         commit_blocks(&store, batches.next().unwrap_or_default());
         commit_blocks(&store, &chain[second..=second]);
-        maintain_at(&store, second);
+        maintain_at(&store, second as u64);
         if is_relocating {
             let added_count = relocate_records(&store);
             // Copies must not make later segments mixed for ever.
@@ -98,7 +93,7 @@ fn measure_steady_bytes() -> u64 {
     let store = fixture.open_intact();
     let write_block = |second| {
         commit_blocks(&store, &chain[second..=second]);
-        maintain_at(&store, second);
+        maintain_at(&store, second as u64);
         assert_eq!(store.prepare_relocation().unwrap(), None);
         store.get_statistics().stored_bytes
     };
@@ -137,7 +132,7 @@ fn create_mixed_store() -> (Fixture, MemoryDisk, Store, Vec<Block>) {
     let store = fixture.open_intact();
     let proven_second = EXPIRY_SECONDS + 60;
     commit_blocks(&store, &chain[proven_second..=proven_second]);
-    maintain_at(&store, proven_second);
+    maintain_at(&store, proven_second as u64);
     (fixture, disk, store, chain[200..=201].to_vec())
 }
 
@@ -224,7 +219,7 @@ fn a_power_loss_at_any_write_of_a_relocation_loses_nothing() {
 
         let store = fixture.open_intact();
         check_live_blocks(&store, &live);
-        maintain_at(&store, EXPIRY_SECONDS + 60);
+        maintain_at(&store, EXPIRY_SECONDS as u64 + 60);
         finish_relocation(&fixture, &store);
         check_live_blocks(&store, &live);
         assert_eq!(store.get_statistics().damage_count, 0);
@@ -325,8 +320,8 @@ fn a_provisional_horizon_starts_no_relocation() {
         &store,
         &Vec::from_iter(blocks.map(Block::to_fragment_record)),
     );
-    maintain_at(&store, RETENTION_SECONDS);
-    maintain_at(&store, EXPIRY_SECONDS + 60);
+    maintain_at(&store, RETENTION_SECONDS as u64);
+    maintain_at(&store, EXPIRY_SECONDS as u64 + 60);
     assert_eq!(store.list_uncertified(0, 20).unwrap().len(), 1);
     assert_eq!(store.prepare_relocation(), Ok(None));
 
