@@ -23,6 +23,7 @@ mod proposal;
 mod record;
 mod refusal;
 mod response_decoding;
+mod status;
 mod subject;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -52,6 +53,7 @@ pub use proposal::*;
 pub use record::*;
 pub use refusal::*;
 pub use response_decoding::decode_response;
+pub use status::*;
 pub use subject::*;
 pub use thresholds::*;
 pub use timestamp::*;

@@ -4,7 +4,7 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppId, AppState, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
     Certificate, CertificateKey, Codec, Fragment, Proposal, Refusal, SignatureHint, Timestamp,
-    UncertifiedBlob, Vote,
+    UncertifiedBlob, ValidatorStatus, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -171,59 +171,4 @@ pub struct AppsPage {
     pub boot_id: BootId,
     /// A list shorter than [`MAX_LIST_LENGTH`] is the last.
     pub apps: List<(AppId, AppState)>,
-}
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum ValidatorState {
-    /// Does not vote yet.
-    CatchingUp,
-    /// Votes, and is comparing its inventory or restoring fragments.
-    Repairing,
-    /// Votes, and has restored what its last full comparison found missing. With no recorded loss,
-    /// uncertified blobs may still await repair.
-    Ready,
-}
-
-/// A validator's own, unverifiable report.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct ValidatorStatus {
-    pub state: ValidatorState,
-    pub boot_id: BootId,
-    pub time: Timestamp,
-    /// Why the validator needs its operator: a full disk, failed storage, or a skewed clock.
-    pub problem: Option<String>,
-    pub app_count: u64,
-    pub stored_bytes: u64,
-    /// Blobs whose fragment is missing, without uncertified ones that repair has given up.
-    pub repair_backlog: u64,
-    /// The remaining fields count from the start of the process.
-    pub vote_count: u64,
-    pub repaired_fragment_count: u64,
-    pub repaired_bytes: u64,
-    /// Frame bytes exchanged with other validators, and with everyone else.
-    pub peer_bytes_received: u64,
-    pub client_bytes_received: u64,
-    /// User and kernel time.
-    pub cpu_time_us: u64,
-    pub resident_bytes: u64,
 }

@@ -20,6 +20,7 @@ mod process;
 mod reads;
 mod repair;
 mod session;
+mod status;
 mod submission_queue;
 mod validator;
 mod voting;
