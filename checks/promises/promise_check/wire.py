@@ -68,7 +68,7 @@ class FragmentClient:
         """Returns the payloads that arrive before the timeout, by their index in `blob_ids`."""
         command = ["timeout", str(CONNECTION_TIMEOUT_SECONDS), self.openssl, "s_client", "-brief"]
         command += ["-nocommands", RAW_PUBLIC_KEY_OPTION, "-connect", address]
-        command += ["-alpn", f"certda/1/{self.network_id}"]
+        command += ["-alpn", f"certda/2/{self.network_id}"]
         payloads = {}
         with (
             suppress(BrokenPipeError, struct.error),

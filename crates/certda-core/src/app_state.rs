@@ -1,18 +1,11 @@
-//! The voting rule: what a validator knows about one app, and which header it may vote for.
-//!
-//! A validator votes for a header only if the header follows the highest certificate it knows, no
-//! other header is locked at that sequence, and the timestamp is within the vote window. Voting
-//! locks the header. A lock ends only when a certificate at its sequence or a later one arrives.
+//! What a validator knows about one app, and how each record changes that.
 
-use crate::encoding::deserialize_list;
 use crate::{
-    AppGrant, Certificate, EquivocationProof, Parameters, Record, Refusal, SignedHeader,
-    StateHeader, Timestamp, ValidatorIndex, Verified,
+    AppGrant, AppId, Certificate, EquivocationProof, LOCK_WINDOW, Lock, LockKind, Locks, Record,
+    StateHeader, StateProposal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-
-/// Two locks already forbid every vote at their sequence, so a third adds nothing.
-const MAX_LOCK_COUNT: usize = 2;
+use std::collections::BTreeMap;
 
 /// Kept for ever, whatever the retention. One received from a peer is unverified.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -20,39 +13,50 @@ pub struct AppState {
     pub grant: Option<AppGrant>,
     /// The state certificate with the highest sequence.
     pub head: Option<Certificate>,
-    /// Headers that follow `head`. With two, the validator abstains at that sequence.
-    #[borsh(deserialize_with = "deserialize_list::<MAX_LOCK_COUNT, _, _>")]
-    pub locks: Vec<SignedHeader>,
+    pub locks: Locks,
     /// The first equivocation seen.
     pub equivocation: Option<EquivocationProof>,
+    /// The timestamp of the latest denial. Only headers that the app signed later get a vote.
+    pub fence: Option<Timestamp>,
+    /// Never sent. The store encodes it after the other fields.
+    #[borsh(skip)]
+    pub unresolved: UnresolvedVotes,
 }
 
-/// Permission to vote. The vote may leave the process only after `lock`, and every record before
-/// it, is synced.
-#[derive(Debug, PartialEq, Eq)]
-#[must_use]
-pub struct Accepted {
-    /// `None` if the header is already locked or certified.
-    pub lock: Option<Record>,
-}
-
-/// Refuses a vote of any kind whose `timestamp` is too far from the validator's clock. All votes of
-/// one certificate thus date from one window, which bounds how long a lost lock matters.
-pub fn check_vote_window(
-    parameters: &Parameters,
-    timestamp: Timestamp,
-    now: Timestamp,
-) -> Result<(), Refusal> {
-    let window = now - parameters.vote_window..=now + parameters.clock_allowance;
-    window
-        .contains(&timestamp)
-        .then_some(())
-        .ok_or(Refusal::OutsideVoteWindow {
-            validator_time: now,
-        })
+/// Applies a verified record, and returns the app whose state it may have changed.
+pub fn apply_to_apps(apps: &mut BTreeMap<AppId, AppState>, record: &Record) -> Option<AppId> {
+    let app_id = record.app_id()?;
+    let state = match record {
+        Record::Certificate(_) | Record::Settlement { .. } if !record.is_lock_record() => {
+            apps.get_mut(&app_id)?
+        }
+        _ => apps.entry(app_id).or_default(),
+    };
+    state.apply_record(record);
+    Some(app_id)
 }
 
 impl AppState {
+    pub const EMPTY: Self = Self {
+        grant: None,
+        head: None,
+        locks: Locks::EMPTY,
+        equivocation: None,
+        fence: None,
+        unresolved: UnresolvedVotes::EMPTY,
+    };
+
+    /// A copy of what readers and peers are told.
+    pub fn create_report(&self) -> Self {
+        Self {
+            grant: self.grant.clone(),
+            head: self.head.clone(),
+            locks: self.locks.clone(),
+            unresolved: UnresolvedVotes::EMPTY,
+            ..*self
+        }
+    }
+
     pub fn head_header(&self) -> Option<&StateHeader> {
         self.head.as_ref()?.subject.state_header()
     }
@@ -62,50 +66,29 @@ impl AppState {
             .map_or(0, |header| header.sequence.saturating_add(1))
     }
 
-    /// Decides on `proposal`, for whose blob the caller holds a fragment. The caller logs the
-    /// returned lock and passes it to [`Self::apply_record`] before it decides on another.
-    pub fn handle_proposal(
-        &self,
-        proposal: &Verified<SignedHeader>,
-        parameters: &Parameters,
-        now: Timestamp,
-    ) -> Result<Accepted, Refusal> {
-        let header = &proposal.header;
-        check_vote_window(parameters, proposal.timestamp, now)?;
-        if self.head_header() == Some(header) {
-            return Ok(Accepted { lock: None });
-        }
-        let next_sequence = self.next_sequence();
-        if let Some(head) = self
-            .head
-            .as_ref()
-            .filter(|_| header.sequence < next_sequence)
-        {
-            return Err(Refusal::SequenceCertified {
-                head: Box::new(head.clone()),
-            });
-        }
-        if header.sequence > next_sequence {
-            return Err(Refusal::MissingPredecessor { next_sequence });
-        }
-        if !header.is_successor_of(self.head_header()) {
-            return Err(Refusal::WrongPredecessor);
-        }
-        if let Some(lock) = self.locks.iter().find(|lock| lock.header != *header) {
-            return Err(Refusal::Locked {
-                lock: Box::new(*lock),
-            });
-        }
-        Ok(Accepted {
-            lock: self.locks.is_empty().then_some(Record::Lock(**proposal)),
-        })
+    pub(crate) fn is_in_window(&self, sequence: u64) -> bool {
+        (sequence.checked_sub(self.next_sequence())).is_some_and(|offset| offset < LOCK_WINDOW)
     }
 
-    /// Whether [`Self::apply_record`] would add a lock on `header`.
-    pub fn is_new_lock(&self, header: &StateHeader) -> bool {
-        self.locks.len() < MAX_LOCK_COUNT
-            && self.locks.iter().all(|lock| lock.header != *header)
-            && header.is_successor_of(self.head_header())
+    /// Whether [`Self::apply_record`] would add `lock`, or strengthen the one on its header.
+    pub fn is_new_lock(&self, lock: &Lock) -> bool {
+        self.is_in_window(lock.header().sequence) && self.locks.is_new_lock(lock)
+    }
+
+    /// The unverified locks, of `kind`, that a peer's `reported` ones add. The caller has merged the
+    /// peer's head.
+    pub fn list_adoptable_locks(&self, reported: &Locks, kind: LockKind) -> Vec<Lock> {
+        let mut reported = reported.clone();
+        if let Some(head) = self.head_header() {
+            reported.apply_head(head);
+        }
+        let adopt = |lock: &Lock| Lock {
+            kind,
+            proposal: lock.proposal.clone(),
+        };
+        (reported.iter().map(adopt))
+            .filter(|lock| self.is_new_lock(lock))
+            .collect()
     }
 
     /// Whether [`Self::apply_record`] would make `certificate` the head.
@@ -130,49 +113,63 @@ impl AppState {
         certificate: &Verified<Certificate>,
         validator: ValidatorIndex,
     ) -> bool {
-        let Some(header) = certificate.subject.state_header() else {
-            return false;
-        };
-        let is_abstaining =
-            self.locks.len() == MAX_LOCK_COUNT && header.sequence == self.next_sequence();
-        certificate.signers.contains(validator)
-            && self.is_new_head(certificate)
-            && !is_abstaining
-            && self.locks.iter().all(|lock| lock.header != *header)
+        certificate.subject.state_header().is_some_and(|header| {
+            certificate.signers.contains(validator)
+                && self.is_new_head(certificate)
+                && !self.locks.is_saturated(header.sequence)
+                && self.locks.find_lock(header).is_none()
+        })
     }
 
-    /// The proof that `proposal` conflicts with a lock, unless a proof is already kept.
-    pub fn find_equivocation(
-        &self,
-        proposal: &Verified<SignedHeader>,
-    ) -> Option<EquivocationProof> {
-        let header = proposal.header;
-        let first = self
-            .locks
-            .iter()
-            .find(|lock| lock.header.sequence == header.sequence && lock.header != header)?;
-        self.equivocation.is_none().then_some(EquivocationProof {
-            first: *first,
-            second: **proposal,
-        })
+    /// The proof that the verified `proposal` conflicts with a lock, unless a proof is already kept.
+    pub fn find_equivocation(&self, proposal: &StateProposal) -> Option<EquivocationProof> {
+        let rivals = self.locks.list_rivals(proposal.header());
+        rivals
+            .filter(|_| self.equivocation.is_none() && proposal.denials.is_none())
+            .filter(|rival| rival.proposal.denials.is_none())
+            .map(|rival| EquivocationProof {
+                first: rival.proposal.signed_header,
+                second: proposal.signed_header,
+            })
+            .find(EquivocationProof::is_fork_attempt)
     }
 
     /// Applies a verified record of this app. Idempotent, so a log may be replayed twice.
     pub fn apply_record(&mut self, record: &Record) {
         match record {
-            Record::Lock(lock) if self.is_new_lock(&lock.header) => {
-                self.equivocation = self
-                    .equivocation
-                    .or(self.find_equivocation(&Verified::new_unchecked(*lock)));
-                self.locks.push(*lock);
-            }
-            Record::Certificate(certificate) if self.is_new_head(certificate) => {
-                self.head = Some(certificate.clone());
-                self.locks.clear();
-            }
+            Record::Lock(lock) => self.apply_lock(lock.clone()),
+            Record::LockV1(signed_header) => self.apply_lock(Lock {
+                proposal: StateProposal::from(*signed_header),
+                kind: LockKind::Loss,
+            }),
+            Record::Certificate(certificate) => self.apply_certificate(certificate),
             Record::Grant(grant) if self.is_new_grant(grant) => self.grant = Some(grant.clone()),
             Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
+            Record::Fence { timestamp, .. } => self.fence = self.fence.max(Some(*timestamp)),
+            Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
+            Record::Settlement { subject, timestamp } => {
+                self.unresolved.apply_settlement(subject, *timestamp);
+            }
             _ => {}
         }
+    }
+
+    fn apply_lock(&mut self, lock: Lock) {
+        if self.is_new_lock(&lock) {
+            self.equivocation = self.equivocation.or(self.find_equivocation(&lock.proposal));
+            self.locks.insert_lock(lock);
+        }
+    }
+
+    fn apply_certificate(&mut self, certificate: &Certificate) {
+        if let Some(header) = certificate.subject.state_header()
+            && self.is_new_head(certificate)
+        {
+            self.head = Some(certificate.clone());
+            let covered = self.locks.apply_head(header).into_iter();
+            let votes = covered.filter(|lock| lock.is_binding());
+            (self.unresolved.ancestors).extend(votes.map(|lock| (*lock.header(), lock.proposal)));
+        }
+        self.unresolved.apply_certificate(certificate);
     }
 }

@@ -2,8 +2,8 @@
 
 use crate::bls::G1Point;
 use crate::{
-    BlsSignature, MAX_VALIDATOR_COUNT, Network, PointError, SignatureHint, Subject, Thresholds,
-    Timestamp, ValidatorIndex, Verified, VoteMessage,
+    BlsSignature, MAX_VALIDATOR_COUNT, Network, PointError, SignatureHint, Statement, Subject,
+    Thresholds, Timestamp, ValidatorIndex, Verified, VoteMessage,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -42,8 +42,8 @@ impl SignerBitmap {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Certificate {
-    pub subject: Subject,
+pub struct Certificate<S = Subject> {
+    pub subject: S,
     pub timestamp: Timestamp,
     pub signers: SignerBitmap,
     pub signature: BlsSignature,
@@ -63,7 +63,7 @@ pub enum CertificateError {
     InvalidSignature,
 }
 
-impl Certificate {
+impl<S: Statement> Certificate<S> {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
         let signature = self.decode_signature(network.thresholds(), None)?;
         if !signature.is_in_subgroup() {

@@ -1,10 +1,9 @@
 //! What validators compare to find the certificates and fragments that they lack.
 //!
-//! Certificates form a grow-only set, summarized by a tree of time buckets. Fragments whose latest
-//! promise no certificate covers are listed separately; a healthy network has none.
+//! Certificates form a grow-only set, summarized by a tree of time buckets.
 
 use crate::encoding::define_byte_array;
-use crate::{BlobId, Certificate, SubjectHash, Timestamp};
+use crate::{Certificate, SubjectHash, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A bucket of level 0 spans 1,024 ms.
@@ -84,13 +83,4 @@ pub struct BucketSummary {
     pub bucket: Bucket,
     pub certificate_count: u64,
     pub hash: BucketHash,
-}
-
-/// A stored fragment whose latest promise no stored certificate covers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct UncertifiedBlob {
-    /// Orders the entries of one validator by when it wrote them. Valid for one boot id.
-    pub position: u64,
-    pub blob_id: BlobId,
-    pub timestamp: Timestamp,
 }

@@ -3,8 +3,8 @@
 use crate::encoding::deserialize_list;
 use crate::{
     AppId, AppState, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
-    Certificate, CertificateKey, Codec, Fragment, Proposal, Refusal, SignatureHint, Timestamp,
-    UncertifiedBlob, ValidatorStatus, Vote,
+    Certificate, CertificateKey, Codec, Completion, Denial, Fragment, Proposal, Refusal,
+    SignatureHint, Timestamp, ValidatorStatus, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -74,8 +74,8 @@ pub enum Request {
     /// `Apps`, like `ListApps`, but refused while the validator's own locks may be incomplete. This and
     /// the following requests need a validator's authentication.
     CatchUp { after: Option<AppId> },
-    /// `Uncertified`, ascending by position. An empty list is the last.
-    ListUncertified { after_position: u64 },
+    /// `UnresolvedAge`.
+    GetUnresolvedAge,
     /// `Promises`: for each blob, the timestamp of the latest promise on a stored fragment.
     GetPromises { blob_ids: List<BlobId> },
     /// `Needs`: for each blob, whether the validator is waiting for its fragment.
@@ -94,6 +94,13 @@ pub enum Request {
     },
     /// `Fragments` of the proof that the validator is proposing, a prefix of those from `offset` on.
     GetProofFragments { proof_blob_id: BlobId, offset: u16 },
+    /// `Vote`, or `Certificates` with one that makes the completion needless.
+    Complete(Box<Completion>),
+    /// `Vote` for `denial`. Needs the app's authentication instead of a validator's.
+    Deny {
+        denial: Denial,
+        timestamp: Timestamp,
+    },
 }
 
 impl Request {
@@ -110,12 +117,7 @@ impl Request {
 pub enum Response {
     Done,
     Refused(Refusal),
-    Vote {
-        vote: Vote,
-        /// Many apps' proposals are waiting for certificate checks, which are several times cheaper
-        /// if the writers wait for all votes and so submit equal signer bitmaps.
-        is_congested: bool,
-    },
+    Vote(Vote),
     Fragments(List<FragmentAnswer>),
     States(Box<StatesAnswer>),
     Apps(AppsPage),
@@ -123,23 +125,15 @@ pub enum Response {
     Summaries(List<BucketSummary>),
     CertificateKeys(List<CertificateKey>),
     Certificates(List<Certificate>),
-    Uncertified {
-        boot_id: BootId,
-        blobs: List<UncertifiedBlob>,
+    /// Every vote older than this has a stored certificate, or too few holders for one (S11).
+    UnresolvedAge {
+        age_ms: u64,
     },
     Promises(List<Option<Timestamp>>),
     Needs(List<bool>),
     Repaired {
         attempted_count: u16,
     },
-}
-
-impl Response {
-    /// A vote that reports no congestion.
-    pub fn from_vote(vote: Vote) -> Self {
-        let is_congested = false;
-        Self::Vote { vote, is_congested }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,6 +163,7 @@ pub struct StatesAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AppsPage {
     pub boot_id: BootId,
-    /// A list shorter than [`MAX_LIST_LENGTH`] is the last.
     pub apps: List<(AppId, AppState)>,
+    /// Whether further apps follow. Then `apps` is not empty.
+    pub has_more: bool,
 }

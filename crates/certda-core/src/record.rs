@@ -1,7 +1,8 @@
 //! The facts that a validator writes to its log.
 
 use crate::{
-    AppGrant, AppId, BlobId, Certificate, EquivocationProof, Fragment, SignedHeader, Timestamp,
+    AppGrant, AppId, BlobId, BlobProposal, Certificate, EquivocationProof, Fragment, Lock,
+    SignedHeader, Subject, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,25 +19,48 @@ pub enum Record {
         blob_id: BlobId,
         timestamp: Timestamp,
     },
-    /// A header that this validator voted for, or adopted from a peer.
-    Lock(SignedHeader),
+    /// A lock of format version 1, which does not say whether it is a vote. Only read.
+    LockV1(SignedHeader),
     Certificate(Certificate),
     Grant(AppGrant),
     Equivocation(EquivocationProof),
+    Lock(Lock),
+    /// A vote for a blob, which stays unresolved until a certificate or a settlement follows.
+    BlobVote(BlobProposal),
+    /// A denial at `timestamp`.
+    Fence {
+        app_id: AppId,
+        timestamp: Timestamp,
+    },
+    /// The unresolved vote for `subject`, at `timestamp` or before, needs no completion.
+    Settlement {
+        subject: Subject,
+        timestamp: Timestamp,
+    },
 }
 
 impl Record {
     /// The app whose [`AppState`](crate::AppState) this record can change.
-    pub fn state_app_id(&self) -> Option<AppId> {
+    pub fn app_id(&self) -> Option<AppId> {
         match self {
             Self::Fragment { .. } | Self::Promise { .. } => None,
-            Self::Lock(lock) => Some(lock.header.app_id),
-            Self::Certificate(certificate) => certificate
-                .subject
-                .state_header()
-                .map(|header| header.app_id),
+            Self::LockV1(signed_header) => Some(signed_header.header.app_id),
+            Self::Certificate(certificate) => Some(certificate.subject.app_id()),
             Self::Grant(grant) => Some(grant.app_id),
             Self::Equivocation(proof) => Some(proof.first.header.app_id),
+            Self::Lock(lock) => Some(lock.header().app_id),
+            Self::BlobVote(proposal) => Some(proposal.app_id),
+            Self::Fence { app_id, .. } => Some(*app_id),
+            Self::Settlement { subject, .. } => Some(subject.app_id()),
+        }
+    }
+
+    /// Whether the loss of this record is a loss of locks (S10).
+    pub fn is_lock_record(&self) -> bool {
+        match self {
+            Self::Certificate(certificate) => certificate.subject.state_header().is_some(),
+            Self::LockV1(_) | Self::Lock(_) | Self::Grant(_) | Self::Equivocation(_) => true,
+            _ => false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Why a validator did not carry out a request.
 
-use crate::{AppId, BlobId, Certificate, SignedHeader, Timestamp};
+use crate::{AppId, BlobId, Certificate, StateProposal, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A refusal is one validator's word. Only the certificates and signed headers in it prove
@@ -29,14 +29,16 @@ pub enum Refusal {
     InvalidCertificate { cause: String },
     #[error("no fragment of blob {blob_id} is stored")]
     MissingFragment { blob_id: BlobId },
-    #[error("no certificate is known for the predecessor; the next sequence is {next_sequence}")]
+    #[error(
+        "the predecessor has neither a certificate nor a recent vote here; the next sequence is {next_sequence}"
+    )]
     MissingPredecessor { next_sequence: u64 },
     #[error("previous_header_hash is not the hash of the certified predecessor")]
     WrongPredecessor,
     #[error("another header is certified at this or a later sequence")]
     SequenceCertified { head: Box<Certificate> },
-    #[error("another header is locked at sequence {}", lock.header.sequence)]
-    Locked { lock: Box<SignedHeader> },
+    #[error("another header is locked at sequence {}", lock.header().sequence)]
+    Locked { lock: Box<StateProposal> },
     #[error("timestamp is outside the vote window; the validator's time is {validator_time}")]
     OutsideVoteWindow { validator_time: Timestamp },
     #[error("the validator is catching up")]
@@ -54,6 +56,12 @@ pub enum Refusal {
     /// The proposal's fragment is kept, so the retry needs none.
     #[error("the validator is shedding load; retry after {retry_after_ms} ms")]
     LoadShed { retry_after_ms: u64 },
+    #[error("the app requested a denial at {fence}, and signed this header no later")]
+    Fenced { fence: Timestamp },
+    #[error(
+        "{count} earlier proposals of the app have no certificate; retry once they are resolved"
+    )]
+    TooManyUnresolved { count: u32 },
 }
 
 impl Refusal {
@@ -83,6 +91,8 @@ impl Refusal {
             Self::StorageFailed { .. } => "storage_failed",
             Self::ShuttingDown => "shutting_down",
             Self::LoadShed { .. } => "load_shed",
+            Self::Fenced { .. } => "fenced",
+            Self::TooManyUnresolved { .. } => "too_many_unresolved",
         }
     }
 }

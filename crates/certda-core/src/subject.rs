@@ -87,6 +87,18 @@ pub enum Subject {
     },
 }
 
+/// What validators can vote for.
+pub trait Statement: Copy {
+    /// The bytes that a validator signs.
+    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8>;
+}
+
+impl Statement for Subject {
+    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8> {
+        self.encode_message("certda/v1/vote", network_id, timestamp)
+    }
+}
+
 impl Subject {
     pub fn app_id(&self) -> AppId {
         match self {
@@ -120,11 +132,6 @@ impl Subject {
 
     pub fn compute_hash(&self) -> SubjectHash {
         SubjectHash(hash_with_domain("certda/v1/subject", self))
-    }
-
-    /// The bytes that a validator signs.
-    pub fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8> {
-        self.encode_message("certda/v1/vote", network_id, timestamp)
     }
 
     pub(crate) fn encode_message(

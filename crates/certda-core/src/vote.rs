@@ -3,8 +3,8 @@
 use crate::bls::{Bisection, G1Point, Residual, find_invalid_items, hash_message};
 use crate::encoding::define_byte_array;
 use crate::{
-    BlsSecretKey, BlsSignature, Certificate, Network, NetworkId, SignerBitmap, Subject, Timestamp,
-    ValidatorIndex, Verified,
+    BlsSecretKey, BlsSignature, Certificate, Network, NetworkId, SignerBitmap, Statement, Subject,
+    Timestamp, ValidatorIndex, Verified,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub struct VoteMessage {
 }
 
 impl VoteMessage {
-    pub fn new(network_id: NetworkId, subject: &Subject, timestamp: Timestamp) -> Self {
+    pub fn new(network_id: NetworkId, subject: &impl Statement, timestamp: Timestamp) -> Self {
         let bytes = subject.encode_vote_message(network_id, timestamp);
         Self {
             point: hash_message(&bytes),
@@ -39,7 +39,7 @@ impl VoteMessage {
     pub(crate) fn resolve_point(
         cached: Option<Self>,
         network_id: NetworkId,
-        certificate: &Certificate,
+        certificate: &Certificate<impl Statement>,
     ) -> G1Point {
         let bytes = certificate
             .subject
@@ -61,9 +61,9 @@ struct UncheckedVote {
 ///
 /// No vote is checked twice. Votes are accepted as groups whose sum is valid, and a group is never
 /// split afterwards, so the sum of all accepted votes is valid even if some cancel each other's errors.
-pub struct VoteAggregator {
+pub struct VoteAggregator<S = Subject> {
     network: Arc<Network>,
-    subject: Subject,
+    subject: S,
     timestamp: Timestamp,
     /// Hashed on first use, since creating an aggregator delays the proposal.
     message: Option<G1Point>,
@@ -75,8 +75,8 @@ pub struct VoteAggregator {
     invalid_voters: Vec<ValidatorIndex>,
 }
 
-impl VoteAggregator {
-    pub fn new(network: Arc<Network>, subject: Subject, timestamp: Timestamp) -> Self {
+impl<S: Statement> VoteAggregator<S> {
+    pub fn new(network: Arc<Network>, subject: S, timestamp: Timestamp) -> Self {
         Self {
             network,
             subject,
@@ -129,7 +129,7 @@ impl VoteAggregator {
 
     /// The certificate of all valid votes so far, if they are a quorum; suspects' votes only if
     /// needed. May be called again after more votes, and then checks only those.
-    pub fn build_certificate(&mut self) -> Option<Verified<Certificate>> {
+    pub fn build_certificate(&mut self) -> Option<Verified<Certificate<S>>> {
         let thresholds = self.network.thresholds();
         if self.vote_count() < thresholds.quorum() {
             return None;

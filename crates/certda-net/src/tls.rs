@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const PROTOCOL_NAME: &str = "certda/1";
+const PROTOCOL_NAME: &str = "certda/2";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);

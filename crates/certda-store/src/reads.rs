@@ -7,7 +7,7 @@ use crate::log::{Location, frame::FrameHeader, segment::format_segment_name};
 use crate::{BlobStatus, FragmentInfo, MissingBlob, Store, StoreError};
 use certda_core::{
     AppId, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey, Fragment,
-    Record, Timestamp, UncertifiedBlob,
+    Record, Timestamp,
 };
 use std::io;
 
@@ -227,21 +227,6 @@ impl Store {
                     Ok(index.is_intact(decode_value(value)?).then_some(key))
                 },
             )
-        })?)
-    }
-
-    /// Positions are above 0, and a new entry's position is above all earlier ones.
-    pub fn list_uncertified(
-        &self,
-        after_position: u64,
-        limit: usize,
-    ) -> Result<Vec<UncertifiedBlob>, StoreError> {
-        let start = compute_successor(&keys::encode_uncertified_key(after_position));
-        Ok(self.read_index(|index| {
-            list_entries(index, start, &[keys::UNCERTIFIED + 1], limit, |_, value| {
-                let blob: UncertifiedBlob = decode_value(value)?;
-                Ok((blob.timestamp >= index.progress.horizon).then_some(blob))
-            })
         })?)
     }
 

@@ -99,7 +99,8 @@ impl<'a> ClaimVerifier<'a> {
     ) -> Vec<Verified<SignedHeader>> {
         let network_id = self.network.id();
         let mut locks_by_header = BTreeMap::<_, Vec<_>>::new();
-        for (validator, lock) in select_claims(states, |state| &state.locks) {
+        for (validator, lock) in select_claims(states, |state| state.locks.iter()) {
+            let lock = &lock.proposal.signed_header;
             if lock.header.app_id == app_id && lock.header.is_successor_of(head) {
                 let locks = locks_by_header.entry(lock.header).or_default();
                 locks.push((validator, lock));

@@ -10,8 +10,8 @@ use super::context::Context;
 use super::submission::{compute_grace_period, start_submission};
 use super::vote_request::{Attachments, FIRST_BACKOFF, MAX_BACKOFF, VoteRequest};
 use certda_core::{
-    Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response, SignedHeader,
-    Subject, ValidatorIndex, Verified, VoteAggregator, to_milliseconds,
+    BlobProposal, Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response,
+    SignedHeader, Subject, ValidatorIndex, Verified, VoteAggregator, to_milliseconds,
 };
 use certda_net::{CallError, JobClass};
 use futures::future::BoxFuture;
@@ -75,15 +75,15 @@ impl Round {
         aggregator.mark_suspects(reserve_voters.iter().copied());
         drop(observations);
         let body = match subject {
-            Subject::State(header) => ProposalBody::State {
-                signed_header: SignedHeader::sign(&context.key, network.id(), header, timestamp),
-                predecessor: None,
-            },
-            _ => ProposalBody::Blob {
-                app_id: subject.app_id(),
-                blob_id: subject.blob_id(),
+            Subject::State(header) => ProposalBody::State(
+                SignedHeader::sign(&context.key, network.id(), header, timestamp).into(),
+            ),
+            _ => ProposalBody::Blob(BlobProposal::sign(
+                &context.key,
+                network.id(),
+                subject.blob_id(),
                 timestamp,
-            },
+            )),
         };
         let duration = FIRST_BACKOFF.max(network.parameters().vote_window / 4 * 3);
         Self {
@@ -227,11 +227,14 @@ impl Dispersal {
     /// Returns the fragment bytes sent.
     fn send_request(&mut self, validator: ValidatorIndex, now: Instant) -> usize {
         let (attempt, attachments) = self.requests[validator.to_usize()].begin_attempt(now);
-        let mut body = self.round.body.clone();
-        if let ProposalBody::State { predecessor, .. } = &mut body
-            && attachments.predecessor
+        let body = self.round.body.clone();
+        if let Some(predecessor) = self
+            .predecessor
+            .as_ref()
+            .filter(|_| attachments.predecessor)
         {
-            predecessor.clone_from(&self.predecessor);
+            let request = Request::from_certificate(predecessor.clone());
+            self.context.client.transport.notify(validator, &request);
         }
         let fragment = (attachments.fragment).then(|| self.blob.get_fragment(validator));
         let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
@@ -245,10 +248,7 @@ impl Dispersal {
     fn handle_answer(&mut self, (validator, attempt, result): Answer) {
         let (request, now) = (&mut self.requests[validator.to_usize()], Instant::now());
         let error = match result {
-            Ok(Response::Vote { vote, is_congested }) => {
-                if is_congested {
-                    self.round.congested_validators.insert(validator);
-                }
+            Ok(Response::Vote(vote)) => {
                 let mut aggregator = self.round.aggregator.lock();
                 aggregator.add_vote(validator, &vote);
                 if aggregator.invalid_voters().contains(&validator) {

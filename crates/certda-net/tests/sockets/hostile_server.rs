@@ -58,7 +58,7 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
         pool: _pool,
         call,
         stream,
-    } = start_exchange(0, "certda/1").await;
+    } = start_exchange(0, "certda/2").await;
     let mut stream = stream.unwrap();
     let (request_id, _) = read_frame::<Request>(&mut stream).await.unwrap();
     write_bytes(&mut stream, &create_bytes(request_id)).await;
@@ -68,7 +68,7 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
 
 #[tokio::test]
 async fn server_without_the_secret_key_is_rejected() {
-    let error = start_exchange(1, "certda/1").await.call.await.unwrap_err();
+    let error = start_exchange(1, "certda/2").await.call.await.unwrap_err();
     assert!(
         error.to_string().contains("does not have the identity key"),
         "{error}"

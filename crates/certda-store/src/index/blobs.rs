@@ -3,7 +3,7 @@
 use super::{Index, keys};
 use crate::{BlobStatus, MissingBlob, log::Location};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{BlobId, CertificateKey, Timestamp, UncertifiedBlob};
+use certda_core::{BlobId, CertificateKey, Timestamp};
 use std::io;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,14 +57,6 @@ impl BlobEntry {
             timestamp,
             blob_id,
         })
-    }
-
-    fn compute_uncertified(&self, horizon: Timestamp) -> Option<Timestamp> {
-        let covered = self
-            .get_certified_timestamp()
-            .max(self.get_invalid_timestamp());
-        self.get_intact_promise()
-            .filter(|promised| Some(*promised) > covered && *promised >= horizon)
     }
 
     fn is_expired(&self, horizon: Timestamp) -> bool {
@@ -206,26 +198,6 @@ impl Index {
                 }
                 self.tables.put_new_value(key, &());
                 *missing_count = missing_count.saturating_add(1);
-            }
-        }
-
-        let uncertified = entry.compute_uncertified(horizon);
-        if stored.uncertified_position.and(stored.promised) != uncertified {
-            if let Some(position) = entry.uncertified_position.take() {
-                self.tables
-                    .delete_key(keys::encode_uncertified_key(position));
-            }
-            if let Some(timestamp) = uncertified {
-                let position = self.progress.last_uncertified_position.saturating_add(1);
-                self.progress.last_uncertified_position = position;
-                entry.uncertified_position = Some(position);
-                let blob = UncertifiedBlob {
-                    position,
-                    blob_id,
-                    timestamp,
-                };
-                self.tables
-                    .put_new_value(keys::encode_uncertified_key(position), &blob);
             }
         }
 

@@ -14,7 +14,6 @@ const SEGMENT_HEADS: u8 = b'f';
 pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
 pub(crate) const MISSING: u8 = b'm';
-pub(crate) const UNCERTIFIED: u8 = b'u';
 pub(crate) const CHECKPOINT_KEY: &[u8] = b"z";
 
 fn build_key(table: u8, fields: &[&[u8]]) -> Vec<u8> {
@@ -101,8 +100,4 @@ pub(crate) fn decode_missing_key(key: &[u8]) -> io::Result<MissingBlob> {
         timestamp: Timestamp(u64::from_be_bytes(timestamp)),
         blob_id,
     })
-}
-
-pub(crate) fn encode_uncertified_key(position: u64) -> Vec<u8> {
-    build_key(UNCERTIFIED, &[&position.to_be_bytes()])
 }

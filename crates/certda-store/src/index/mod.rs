@@ -16,7 +16,7 @@ use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, AppState, Bucket, Record, Timestamp};
+use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
@@ -93,7 +93,12 @@ impl Index {
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
-                let (app_id, state): (AppId, _) = unseal_entry(value, "an app's state")?;
+                let (app_id, state, unresolved): (AppId, _, _) =
+                    unseal_entry(value, "an app's state")?;
+                let state = AppState {
+                    unresolved,
+                    ..state
+                };
                 index
                     .apps
                     .extend((keys::decode_id(key)? == app_id.0).then_some((app_id, state)));
@@ -150,10 +155,7 @@ impl Index {
             Record::Certificate(certificate) => self.add_certificate(certificate, location)?,
             _ => {}
         }
-        if let Some(app_id) = record.state_app_id() {
-            self.apps.entry(app_id).or_default().apply_record(record);
-            self.changed_apps.insert(app_id);
-        }
+        (self.changed_apps).extend(apply_to_apps(&mut self.apps, record));
         Ok(())
     }
 
@@ -234,8 +236,10 @@ impl Index {
         self.update_summaries()?;
         for app_id in mem::take(&mut self.changed_apps) {
             if let Some(state) = self.apps.get(&app_id) {
-                self.tables
-                    .put_bytes(keys::encode_app_key(app_id), seal_value(&(app_id, state)));
+                self.tables.put_bytes(
+                    keys::encode_app_key(app_id),
+                    seal_value(&(app_id, state, &state.unresolved)),
+                );
             }
         }
         for segment_id in mem::take(&mut self.changed_segments) {

@@ -43,7 +43,7 @@ impl FrameHeader {
         let body = &output[start..];
         Self {
             body_length: u32::try_from(body.len()).unwrap_or(u32::MAX),
-            is_state_record: record.state_app_id().is_some(),
+            is_state_record: record.is_lock_record(),
             counts: FrameCounts::default(),
             group_index: 0,
             blob_checksum: match record {

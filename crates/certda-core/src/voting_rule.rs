@@ -1,0 +1,141 @@
+//! The voting rule: which header a validator may vote for, and which sequence it may deny.
+//!
+//! A header gets a vote if it follows the head, directly or through a chain of the validator's own
+//! recent votes, and no header of that chain has a rival lock (S3, S14). Voting locks the header.
+//!
+//! The caller appends the returned record and passes it to [`AppState::apply_record`] before it
+//! decides on another request.
+
+use crate::{
+    AppState, Denial, Lock, LockKind, Parameters, Record, Refusal, StateHeader, StateProposal,
+    Timestamp, Verified,
+};
+
+/// Permission to vote. The vote may leave the process only after `record`, and every record before
+/// it, is synced.
+#[derive(Debug, PartialEq, Eq)]
+#[must_use]
+pub struct Accepted {
+    /// `None` if the state already has it.
+    pub record: Option<Record>,
+}
+
+/// Refuses a vote whose `timestamp` is too far from the validator's clock. All votes of one state
+/// certificate thus date from one window, which bounds how long a lost lock matters.
+pub fn check_vote_window(
+    parameters: &Parameters,
+    timestamp: Timestamp,
+    now: Timestamp,
+) -> Result<(), Refusal> {
+    let window = now - parameters.vote_window..=now + parameters.clock_allowance;
+    window
+        .contains(&timestamp)
+        .then_some(())
+        .ok_or(Refusal::OutsideVoteWindow {
+            validator_time: now,
+        })
+}
+
+fn refuse_locked(lock: &Lock) -> Refusal {
+    Refusal::Locked {
+        lock: Box::new(lock.proposal.clone()),
+    }
+}
+
+impl AppState {
+    /// Decides on a vote at `timestamp` for `proposal`, of whose blob the caller holds a fragment.
+    /// `timestamp` is the proposal's own, or a later one in a completion.
+    pub fn handle_proposal(
+        &self,
+        proposal: &Verified<StateProposal>,
+        timestamp: Timestamp,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> Result<Accepted, Refusal> {
+        let header = proposal.header();
+        check_vote_window(parameters, timestamp, now)?;
+        if let Some(head) = (self.head.as_ref()).filter(|_| self.head_header() == Some(header)) {
+            // The lock has ended, and only the later promise on the blob is new.
+            let is_renewal = proposal.timestamp() > head.timestamp;
+            let record =
+                is_renewal.then(|| Record::BlobVote(StateProposal::clone(proposal).into()));
+            return Ok(Accepted { record });
+        }
+        self.check_uncertified(header.sequence)?;
+        if let Some(fence) = self.fence.filter(|fence| proposal.timestamp() <= *fence) {
+            return Err(Refusal::Fenced { fence });
+        }
+        self.check_ancestors(header, parameters, now)?;
+        // The denials show that the headers which others had locked have no certificate.
+        let is_blocking = |rival: &&Lock| rival.is_binding() || proposal.denials.is_none();
+        if let Some(rival) = self.locks.list_rivals(header).find(is_blocking) {
+            return Err(refuse_locked(rival));
+        }
+        let lock = Lock {
+            proposal: StateProposal::clone(proposal),
+            kind: LockKind::Own,
+        };
+        Ok(Accepted {
+            record: self.is_new_lock(&lock).then_some(Record::Lock(lock)),
+        })
+    }
+
+    /// Decides on a vote for `denial` at `timestamp`, which its app has requested.
+    pub fn handle_denial(
+        &self,
+        denial: Denial,
+        timestamp: Timestamp,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> Result<Accepted, Refusal> {
+        check_vote_window(parameters, timestamp, now)?;
+        self.check_uncertified(denial.sequence)?;
+        let locks = self.locks.get_at_sequence(denial.sequence);
+        if let Some(lock) = locks.iter().find(|lock| lock.is_binding()) {
+            return Err(refuse_locked(lock));
+        }
+        let app_id = denial.app_id;
+        Ok(Accepted {
+            record: (self.fence < Some(timestamp)).then_some(Record::Fence { app_id, timestamp }),
+        })
+    }
+
+    fn check_uncertified(&self, sequence: u64) -> Result<(), Refusal> {
+        let head = self.head.as_ref();
+        match head.filter(|_| sequence < self.next_sequence()) {
+            Some(head) => Err(Refusal::SequenceCertified {
+                head: Box::new(head.clone()),
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Follows `header` down to the head. Each ancestor's vote must still be in the vote window, so
+    /// that its fragment is kept about as long as that of the descendant that makes it final.
+    fn check_ancestors(
+        &self,
+        header: &StateHeader,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> Result<(), Refusal> {
+        let next_sequence = self.next_sequence();
+        let missing_predecessor = || Refusal::MissingPredecessor { next_sequence };
+        if !self.is_in_window(header.sequence) {
+            return Err(missing_predecessor());
+        }
+        let mut lowest = header;
+        for sequence in (next_sequence..header.sequence).rev() {
+            let is_own_vote = |lock: &&Lock| {
+                lock.kind == LockKind::Own
+                    && check_vote_window(parameters, lock.proposal.timestamp(), now).is_ok()
+                    && lowest.is_successor_of(Some(lock.header()))
+                    && self.locks.list_rivals(lock.header()).next().is_none()
+            };
+            let mut locks = self.locks.get_at_sequence(sequence).iter();
+            lowest = (locks.find(is_own_vote).map(Lock::header)).ok_or_else(missing_predecessor)?;
+        }
+        (lowest.is_successor_of(self.head_header()))
+            .then_some(())
+            .ok_or(Refusal::WrongPredecessor)
+    }
+}

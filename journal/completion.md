@@ -1,0 +1,57 @@
+# Completing what an app left unfinished (S11, S15)
+
+## Problem
+
+At `8c8d821` every validator scanned its peers' lists of uncertified blobs, polled for claims, and put a blob
+that `k` claimed into the repair queue of certified blobs. Four reproduced faults followed from that.
+
+| Fault | Cause |
+|---|---|
+| 112 honest blocks fell from 7 holders to 2 | Abandoned uploads on `k - 1` validators, plus one liar's claim, filled the repair queue and the repairers' backlog limit |
+| A hidden certificate's blob stayed on `k` holders, and was lost after one wipe | The same uploads paused the scan for all apps |
+| `head` and `audit replay` omitted a certified state | Repair spread the blob, and nothing ever produced the state's certificate |
+| An app with 33 accomplices could store 67 times its quota | The debt for repair was forgiven after 60 s |
+
+## Decision
+
+A validator resolves its *own* votes, and nobody reads anybody's list. Repair handles certified blobs only.
+
+1. A vote stays in `AppState` until a certificate covers it: as a lock, a final ancestor, or a blob vote.
+2. After 4 s plus a delay that follows from its rank, a holder polls all validators in one batch. The rank is a
+   permutation drawn from the blob id, or from the app id for a state, so that one validator finishes a whole chain.
+3. With `k` holders it retrieves the blob if fewer than `q` hold it, sends `Complete` to all, and submits the certificate.
+4. More than `n - k` answers without a claim settle the vote, if the vote window had closed before the poll. An
+   earlier verdict could miss late signers.
+5. Anything else is inconclusive. After 60 s the vote no longer delays a recovering peer. The newest 32 of an app are still retried.
+6. An app with 128 overdue votes gets no new vote. Settled votes leave that count, so it bounds a rate.
+7. After a loss, `ready` and denials wait until `2f` (or `2f + 1`) peers report no older unresolved vote. Their certificates are fetched after that report.
+
+## Where this departs from the first design, and why
+
+**A blob is completed at the app's own timestamp, not a fresh one.** A blob vote locks nothing, so S4 does not need the
+vote window for it. The completed certificate then has the key of the hidden one, concurrent completers produce one
+inventory entry, and no liar can extend a retention. Only states take a fresh timestamp, at most one retention after the app's.
+
+**The app's signature is not always enough.** The first design let debt never delay a completion. Then an app signs any
+number of blobs and hands them to one lying validator, which "completes" them past the quota. So once the app's debt at a voter
+exceeds 60 s of its quota, the voter first polls for `k` holders, one of which is correct and has admitted the blob under the quota.
+The same poll serves the unsigned promises of format version 1. A new lock is refused at such a debt; the header stays pending.
+
+**Every holder examines its own votes.** "One holder at a time" holds for the expensive part. But among the `2f` peers that a
+recovering validator hears, only one may be a correct holder, and it cannot take a liar's word that a blob is short of holders.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| No app signature on blobs; the completer shows an aggregate of `k` holders' votes | A pairing for each voter. Liars that deliver a fragment and withhold their vote make each of 33 holders download the blob and collect 33 signatures, for every abandoned upload |
+| No signature; every voter polls | 6,600 messages for one completion at n = 100 |
+| A token bucket for abandoned uploads | An honest app that posts through an outage ends in debt for minutes. The count of overdue votes clears as soon as they are resolved |
+| Answering polls from the unresolved votes in memory | A holder that has the certificate would not claim the blob, so the poll could find too few holders |
+| Keeping the store's list of uncertified blobs | It also lists refused and shed uploads, on which no vote rests, and it cannot hold the app's signature across a relocation |
+
+## What still waits
+
+- A header that rival locks or a fence keep from a quorum stays pending. Its blob is certified at the app's timestamp.
+  If liars certify it later under a fresh timestamp and hide that, the blob is repaired only for the retention from the app's timestamp.
+- Debt is in memory, so a restart of a validator clears that validator's share.
