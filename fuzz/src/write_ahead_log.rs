@@ -32,6 +32,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         app_id: FIXTURE.grant.app_id,
         head: Some(FIXTURE.blocks[0].certificate.clone()),
         pending: Some(FIXTURE.blocks[1].signed_header.header),
+        denials: None,
         block: Some(FIXTURE.blocks[1].blob.bytes()),
     });
     vec![slot.to_vec(), slot[ENVELOPE_BYTES..].to_vec()]

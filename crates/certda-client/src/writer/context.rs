@@ -3,12 +3,11 @@
 use super::WriteError;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
-use super::missed_answers::MissedAnswers;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
-use certda_core::{AppId, Ed25519SecretKey, EncodedBlob, Thresholds, ValidatorIndex};
+use certda_core::{AppId, Ed25519SecretKey, EncodedBlob, Thresholds, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use futures::future::{Either, ready};
 use parking_lot::Mutex;
@@ -33,28 +32,14 @@ pub(super) struct Context {
 pub(super) struct Observations {
     /// Sent an invalid vote, and no valid one has been checked since.
     pub suspects: BTreeSet<ValidatorIndex>,
-    pub missed_answers: MissedAnswers,
+    /// Did not answer the last proposal within its grace period.
+    pub silent_validators: BTreeSet<ValidatorIndex>,
     /// How long the last proposal took to reach its quorum.
     pub quorum_latency: Duration,
-    /// The validators were short of CPU for the last proposal.
-    pub is_congested: bool,
     pub response_times: ResponseTimes,
     pub clock_offset: ClockOffset,
-}
-
-impl Observations {
-    /// The validators whose votes are used only if the others are no quorum. During congestion they
-    /// include the unreliable ones, which would delay each next proposal and make the signer bitmaps
-    /// differ. More than `f` would leave no quorum, and show that correct validators are late too.
-    pub fn list_reserve_voters(&self, max_faulty: usize) -> BTreeSet<ValidatorIndex> {
-        if self.is_congested {
-            let validators = &self.suspects | &self.missed_answers.list_unreliable();
-            if validators.len() <= max_faulty {
-                return validators;
-            }
-        }
-        self.suspects.clone()
-    }
+    /// Later than the last denials, and no earlier than any lock seen.
+    pub min_timestamp: Timestamp,
 }
 
 impl Context {
@@ -71,6 +56,22 @@ impl Context {
 
     pub fn thresholds(&self) -> Thresholds {
         self.client.network.thresholds()
+    }
+
+    /// The local clock, corrected by the validators' reports.
+    pub fn get_corrected_time(&self) -> Timestamp {
+        let local_time = self.client.environment.now();
+        (self.observations.lock().clock_offset).correct_time(local_time)
+    }
+
+    /// Signs nothing earlier than `timestamp` from now on. One beyond the clock allowance was signed
+    /// with a wrong clock, so no correct validator has accepted it.
+    pub fn raise_min_timestamp(&self, timestamp: Timestamp) {
+        let allowance = self.client.network.parameters().clock_allowance;
+        if timestamp <= self.get_corrected_time() + allowance {
+            let observations = &mut self.observations.lock();
+            observations.min_timestamp = observations.min_timestamp.max(timestamp);
+        }
     }
 
     /// The deadline of a call that starts now. `sleep` caps a timeout that would overflow.

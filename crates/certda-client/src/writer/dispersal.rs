@@ -8,10 +8,13 @@ use super::WriteError;
 use super::clock_offset::ClockOffset;
 use super::context::Context;
 use super::submission::{compute_grace_period, start_submission};
-use super::vote_request::{Attachments, FIRST_BACKOFF, MAX_BACKOFF, VoteRequest};
+use super::vote_request::{
+    Attachments, FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, VoteRequest,
+};
 use certda_core::{
-    BlobProposal, Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request, Response,
-    SignedHeader, Subject, ValidatorIndex, Verified, VoteAggregator, to_milliseconds,
+    BlobProposal, Certificate, Denial, Denials, EncodedBlob, Proposal, ProposalBody, Refusal,
+    Request, Response, StateProposal, Statement, Subject, Timestamp, ValidatorIndex, Verified,
+    VoteAggregator, to_milliseconds,
 };
 use certda_net::{CallError, JobClass};
 use futures::future::BoxFuture;
@@ -37,78 +40,134 @@ pub(super) enum Upload {
 
 type Answer = (ValidatorIndex, u32, Result<Response, CallError>);
 
-pub(super) struct Dispersal {
+/// What the app can ask the validators to vote for.
+pub(super) trait VoteSubject: Statement + Send + Sync + 'static {
+    /// The request for a vote at `timestamp`, without a fragment.
+    fn create_request(
+        self,
+        context: &Context,
+        timestamp: Timestamp,
+        denials: Option<&Denials>,
+    ) -> Request;
+}
+
+impl VoteSubject for Subject {
+    fn create_request(
+        self,
+        context: &Context,
+        timestamp: Timestamp,
+        denials: Option<&Denials>,
+    ) -> Request {
+        let (key, network_id) = (&context.key, context.client.network.id());
+        let body = match self {
+            Self::State(header) => ProposalBody::State(StateProposal::sign(
+                key,
+                network_id,
+                header,
+                timestamp,
+                denials.cloned(),
+            )),
+            _ => ProposalBody::Blob(BlobProposal::sign(
+                key,
+                network_id,
+                self.blob_id(),
+                timestamp,
+            )),
+        };
+        let fragment = None;
+        Request::Propose(Proposal { body, fragment })
+    }
+}
+
+impl VoteSubject for Denial {
+    fn create_request(self, _: &Context, timestamp: Timestamp, _: Option<&Denials>) -> Request {
+        let denial = self;
+        Request::Deny { denial, timestamp }
+    }
+}
+
+pub(super) struct Dispersal<S = Subject> {
     pub context: Arc<Context>,
-    pub blob: EncodedBlob,
+    subject: S,
+    /// `None` for a denial.
+    pub blob: Option<EncodedBlob>,
+    /// Set for a replacement.
+    denials: Option<Denials>,
     /// By validator index.
     pub requests: Vec<VoteRequest>,
-    pub round: Round,
+    pub round: Round<S>,
     predecessor: Option<Certificate>,
     /// Honest validators' times arrive during this wait, even if faulty ones answer first.
     clock_report_timeout: Duration,
 }
 
-pub(super) struct Round {
+pub(super) struct Round<S> {
     /// Shared with the job that verifies the votes.
-    pub aggregator: Arc<Mutex<VoteAggregator>>,
+    pub aggregator: Arc<Mutex<VoteAggregator<S>>>,
     /// Their votes are not awaited once the others are a quorum.
-    pub reserve_voters: BTreeSet<ValidatorIndex>,
-    body: ProposalBody,
+    pub suspects: BTreeSet<ValidatorIndex>,
+    request: Request,
     started_at: Instant,
     ends_at: Instant,
     /// When to stop waiting for a quorum without suspects.
     suspect_check_at: Option<Instant>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
     clock_reports: BTreeMap<ValidatorIndex, ClockOffset>,
-    congested_validators: BTreeSet<ValidatorIndex>,
     /// In the order of their votes.
     voters: Vec<ValidatorIndex>,
 }
 
-impl Round {
-    fn new(context: &Context, subject: Subject) -> Self {
-        let (network, observations) = (&context.client.network, context.observations.lock());
-        let local_time = context.client.environment.now();
-        let timestamp = observations.clock_offset.correct_time(local_time);
-        let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
-        let reserve_voters = observations.list_reserve_voters(network.thresholds().max_faulty());
-        aggregator.mark_suspects(reserve_voters.iter().copied());
-        drop(observations);
-        let body = match subject {
-            Subject::State(header) => ProposalBody::State(
-                SignedHeader::sign(&context.key, network.id(), header, timestamp).into(),
-            ),
-            _ => ProposalBody::Blob(BlobProposal::sign(
-                &context.key,
-                network.id(),
-                subject.blob_id(),
-                timestamp,
-            )),
+impl<S: VoteSubject> Round<S> {
+    fn new(context: &Context, subject: S, denials: Option<&Denials>) -> Self {
+        let (network, now) = (&context.client.network, context.get_corrected_time());
+        let (timestamp, suspects) = {
+            let observations = context.observations.lock();
+            (
+                now.max(observations.min_timestamp),
+                observations.suspects.clone(),
+            )
         };
+        let after_denials = denials.map(|denials| denials.timestamp + Duration::from_millis(1));
+        let timestamp = timestamp.max(after_denials.unwrap_or_default());
+        let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
+        aggregator.mark_suspects(suspects.iter().copied());
         let duration = FIRST_BACKOFF.max(network.parameters().vote_window / 4 * 3);
         Self {
             aggregator: Arc::new(Mutex::new(aggregator)),
-            reserve_voters,
-            body,
+            suspects,
+            request: subject.create_request(context, timestamp, denials),
             started_at: Instant::now(),
             ends_at: tokio::time::sleep(duration).deadline(),
             suspect_check_at: None,
             answers: FuturesUnordered::new(),
             clock_reports: BTreeMap::new(),
-            congested_validators: BTreeSet::new(),
             voters: Vec::new(),
         }
     }
 }
 
 impl Dispersal {
+    /// Returns at the quorum, and leaves the remaining uploads and the submission to a task.
+    pub async fn certify_subject(
+        mut self,
+        deadline: Instant,
+    ) -> Result<Verified<Certificate>, WriteError> {
+        let certificate = self.collect_quorum(deadline).await?;
+        let grace_period = compute_grace_period(self.round.started_at.elapsed());
+        start_submission(self, &certificate, grace_period);
+        Ok(certificate)
+    }
+}
+
+impl<S: VoteSubject> Dispersal<S> {
     /// Signs a state header, so the header must be in the write-ahead log by now.
     pub fn new(
         context: &Arc<Context>,
-        subject: Subject,
-        blob: EncodedBlob,
+        subject: S,
+        blob: Option<EncodedBlob>,
         upload: Upload,
         predecessor: Option<Certificate>,
+        denials: Option<Denials>,
     ) -> Self {
         let submitted = (predecessor.as_ref())
             .and_then(|predecessor| context.submissions.claim_predecessor(predecessor));
@@ -124,7 +183,9 @@ impl Dispersal {
         let validators = context.thresholds().validator_indexes();
         Self {
             requests: validators.map(create_request).collect(),
-            round: Round::new(context, subject),
+            round: Round::new(context, subject, denials.as_ref()),
+            subject,
+            denials,
             context: context.clone(),
             blob,
             predecessor: submitted.or(predecessor),
@@ -132,37 +193,28 @@ impl Dispersal {
         }
     }
 
-    /// Returns at the quorum, and leaves the remaining uploads and the submission to a task.
-    pub async fn certify_subject(
-        mut self,
+    pub async fn collect_quorum(
+        &mut self,
         deadline: Instant,
-    ) -> Result<Verified<Certificate>, WriteError> {
+    ) -> Result<Verified<Certificate<S>>, WriteError> {
         loop {
             let check_at = self.round.suspect_check_at.unwrap_or(deadline);
             self.exchange_messages(deadline.min(check_at).min(self.round.ends_at))
                 .await;
             let quorum_latency = self.round.started_at.elapsed();
             if let Some(certificate) = self.check_quorum(deadline).await {
-                let is_congested = self.is_congested();
                 tracing::debug!(
                     app_id = %self.context.app_id,
                     latency_ms = to_milliseconds(quorum_latency),
                     last_signer = (self.round.voters.iter())
                         .rfind(|voter| certificate.signers.contains(**voter))
                         .map(|voter| voter.0),
-                    is_congested,
                     "reached a quorum"
                 );
-                {
-                    let mut observations = self.context.observations.lock();
-                    observations.quorum_latency = quorum_latency;
-                    observations.is_congested = is_congested;
-                }
+                self.context.observations.lock().quorum_latency = quorum_latency;
                 self.requests
                     .iter_mut()
                     .for_each(VoteRequest::handle_quorum);
-                let grace_period = compute_grace_period(quorum_latency, is_congested);
-                start_submission(self, &certificate, grace_period);
                 return Ok(certificate);
             }
             let (now, reason_code) = (Instant::now(), self.find_permanent_refusal());
@@ -178,11 +230,6 @@ impl Dispersal {
     pub fn list_unanswered(&self) -> impl Iterator<Item = ValidatorIndex> {
         let validators = self.context.thresholds().validator_indexes();
         validators.filter(|validator| !self.requests[validator.to_usize()].has_answered())
-    }
-
-    /// More than `f` reports of congestion include an honest one.
-    fn is_congested(&self) -> bool {
-        self.round.congested_validators.len() > self.context.thresholds().max_faulty()
     }
 
     /// Sends the requests that are due, then handles the next answers. Returns by `deadline`.
@@ -211,10 +258,9 @@ impl Dispersal {
         if validators.len() > 1 {
             let observations = self.context.observations.lock();
             let quorum = self.context.thresholds().quorum();
-            let silent_validators = observations.missed_answers.list_silent();
+            let silent_validators = &observations.silent_validators;
             (observations.response_times).sort_validators(&mut validators, quorum, |validator| {
-                !silent_validators.contains(&validator)
-                    && !self.round.reserve_voters.contains(&validator)
+                !silent_validators.contains(&validator) && !self.round.suspects.contains(&validator)
             });
         }
         for validator in validators {
@@ -227,7 +273,6 @@ impl Dispersal {
     /// Returns the fragment bytes sent.
     fn send_request(&mut self, validator: ValidatorIndex, now: Instant) -> usize {
         let (attempt, attachments) = self.requests[validator.to_usize()].begin_attempt(now);
-        let body = self.round.body.clone();
         if let Some(predecessor) = self
             .predecessor
             .as_ref()
@@ -236,9 +281,16 @@ impl Dispersal {
             let request = Request::from_certificate(predecessor.clone());
             self.context.client.transport.notify(validator, &request);
         }
-        let fragment = (attachments.fragment).then(|| self.blob.get_fragment(validator));
-        let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
-        let request = Request::Propose(Proposal { body, fragment });
+        let (mut request, mut fragment_bytes) = (self.round.request.clone(), 0);
+        if let (Request::Propose(proposal), Some(blob)) = (&mut request, &self.blob)
+            && attachments.fragment
+        {
+            fragment_bytes = proposal
+                .fragment
+                .insert(blob.get_fragment(validator))
+                .data
+                .len();
+        }
         let response = self.context.client.transport.call(validator, &request);
         let answer = response.map(move |result| (validator, attempt, result));
         self.round.answers.push(answer.boxed());
@@ -261,11 +313,22 @@ impl Dispersal {
                 return request.handle_vote();
             }
             Ok(_) => CallError::InvalidResponse {
-                cause: "the response to Propose is not Vote".to_owned(),
+                cause: "the response is not Vote".to_owned(),
             },
             Err(error) => error,
         };
-        if let CallError::Refused(Refusal::OutsideVoteWindow { validator_time }) = error {
+        let validator_time = match error {
+            CallError::Refused(Refusal::OutsideVoteWindow { validator_time }) => {
+                Some(validator_time)
+            }
+            CallError::Refused(Refusal::Fenced { fence }) => {
+                // The quorum may need this one validator, whose fence the clock passes soon.
+                self.round.ends_at = self.round.ends_at.min(now + FIRST_RESPONSE_TIMEOUT);
+                Some((fence + Duration::from_millis(1)).max(self.context.get_corrected_time()))
+            }
+            _ => None,
+        };
+        if let Some(validator_time) = validator_time {
             let local_time = self.context.client.environment.now();
             let offset = ClockOffset::from_times(local_time, validator_time);
             self.round.clock_reports.insert(validator, offset);
@@ -281,7 +344,7 @@ impl Dispersal {
 
     /// Verifies the votes once they may be a quorum. Suspects' votes take a bisection, so they are
     /// used only when the other validators have had a grace period to complete the quorum.
-    async fn check_quorum(&mut self, deadline: Instant) -> Option<Verified<Certificate>> {
+    async fn check_quorum(&mut self, deadline: Instant) -> Option<Verified<Certificate<S>>> {
         let quorum = self.context.thresholds().quorum();
         let (vote_count, trusted_vote_count) = {
             let aggregator = self.round.aggregator.lock();
@@ -292,10 +355,10 @@ impl Dispersal {
         }
         if trusted_vote_count < quorum {
             let latency = self.round.started_at.elapsed();
-            let grace_period = compute_grace_period(latency, self.is_congested());
-            // Another reserve voter's answer would not add to the trusted votes.
-            let is_waiting = (self.list_unanswered())
-                .any(|validator| !self.round.reserve_voters.contains(&validator));
+            let grace_period = compute_grace_period(latency);
+            // Another suspect's answer would not add to the trusted votes.
+            let is_waiting =
+                (self.list_unanswered()).any(|validator| !self.round.suspects.contains(&validator));
             let (now, round) = (Instant::now(), &mut self.round);
             let check_at = *round.suspect_check_at.get_or_insert(now + grace_period);
             if is_waiting && now < check_at.min(round.ends_at).min(deadline) {
@@ -322,7 +385,7 @@ impl Dispersal {
         let max_faulty = self.context.thresholds().max_faulty();
         (self.context.observations.lock().clock_offset).apply_reports(reports, max_faulty);
         self.clock_report_timeout = MAX_BACKOFF.min(2 * self.clock_report_timeout);
-        self.round = Round::new(&self.context, self.round.body.subject());
+        self.round = Round::new(&self.context, self.subject, self.denials.as_ref());
         for request in &mut self.requests {
             request.handle_new_timestamp(now);
         }
@@ -364,11 +427,11 @@ impl Dispersal {
 }
 
 /// Checks the new votes off the async threads, and updates the suspects.
-pub(super) async fn verify_votes(
+pub(super) async fn verify_votes<S: VoteSubject>(
     context: &Context,
-    aggregator: &Arc<Mutex<VoteAggregator>>,
+    aggregator: &Arc<Mutex<VoteAggregator<S>>>,
     class: JobClass,
-) -> Option<Verified<Certificate>> {
+) -> Option<Verified<Certificate<S>>> {
     let job_aggregator = aggregator.clone();
     let build_certificate = move || job_aggregator.lock().build_certificate();
     let environment = &context.client.environment;

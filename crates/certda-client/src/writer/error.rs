@@ -56,11 +56,12 @@ pub enum WriteError {
     InvalidGrant { app_id: AppId, cause: String },
     #[error("{}: the app directory is locked by another writer", path.display())]
     DirectoryLocked { path: PathBuf },
-    /// Signing another header at this sequence would be an equivocation.
+    /// A header of a lost log can be neither finished nor replaced yet. Retrying is safe.
     #[error(
-        "the app has signed a proposal at sequence {} with blob_id {} and state_root {}, whose blob \
-         is neither in the write-ahead log nor retrievable ({cause}); post the same bytes again, or \
-         restore the app directory that signed it",
+        "the app has signed a header at sequence {} with blob_id {} and state_root {}, whose blob \
+         is neither in the write-ahead log nor retrievable, and replacing it needs denials from a \
+         quorum of validators that have not locked it ({cause}); wait until more validators \
+         answer, post the same bytes again, or restore the app directory that signed it",
         header.sequence, header.blob_id, header.state_root
     )]
     PendingUnrecoverable {
@@ -88,10 +89,7 @@ impl WriteError {
             Self::NoQuorum { .. }
                 | Self::Timeout { .. }
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)
-                | Self::PendingUnrecoverable {
-                    cause: ReadError::Unavailable { .. },
-                    ..
-                }
+                | Self::PendingUnrecoverable { .. }
         )
     }
 }

@@ -32,7 +32,7 @@ pub(super) async fn flush_submissions(context: &Context, mut deadline: Instant) 
 
     let (silent_validators, quorum_latency) = {
         let observations = context.observations.lock();
-        let silent_validators = observations.missed_answers.list_silent();
+        let silent_validators = observations.silent_validators.clone();
         (silent_validators, observations.quorum_latency)
     };
     let mut responsive_count = answers.len() - silent_validators.len();

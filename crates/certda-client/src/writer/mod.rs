@@ -11,7 +11,6 @@ mod dispersal;
 mod error;
 mod flush;
 mod log;
-mod missed_answers;
 mod recovery;
 mod send_order;
 mod state_post;
@@ -113,7 +112,14 @@ impl Writer {
             app_id: self.app_id(),
             blob_id: blob.blob_id(),
         };
-        let dispersal = Dispersal::new(&self.context, subject, blob.clone(), Upload::Eager, None);
+        let dispersal = Dispersal::new(
+            &self.context,
+            subject,
+            Some(blob.clone()),
+            Upload::Eager,
+            None,
+            None,
+        );
         let certificate = dispersal.certify_subject(deadline).await?;
         self.context.blob_cache.insert_blob(blob);
         Ok(certificate)

@@ -14,11 +14,12 @@
 //! splitting the votes blocks the sequence for good.
 
 use super::WriteError;
-use super::dispersal::Upload;
+use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
 use super::state_post::{PendingProposal, StateChain};
 use super::submission::submit_certificate;
-use crate::AppView;
-use certda_core::{EncodedBlob, StateHeader, Verified};
+use crate::{AppView, ReadError};
+use certda_core::{Denial, Denials, EncodedBlob, StateHeader, Verified};
+use std::cmp::Reverse;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,6 +28,8 @@ use tokio::time::Instant;
 const MAX_VIEW_AGE: Duration = Duration::from_secs(30);
 /// How long a writer with a missing or stale log waits for the validators beyond the quorum.
 const STALE_LOG_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// How long the blob of a locked header is awaited before that header is replaced.
+const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl StateChain {
     pub fn invalidate_view(&mut self) {
@@ -48,23 +51,87 @@ impl StateChain {
             if (self.confirmed_at).is_none_or(|time| time.elapsed() > MAX_VIEW_AGE) {
                 self.refresh_view(deadline).await?;
             }
-            let logged_header = self.pending.as_ref().map(|pending| pending.header);
-            if logged_header.is_none() && self.locked_headers.is_empty() {
+            let logged =
+                (self.pending.as_ref()).map(|pending| (pending.header, pending.denials.clone()));
+            let is_logged = logged.is_some();
+            let locks = (self.locks.iter())
+                .filter(|lock| lock.header().is_successor_of(self.head_header()));
+            let locked = locks.map(|lock| (*lock.header(), lock.denials.as_deref().cloned()));
+            let mut candidates: Vec<_> = locked.chain(logged).collect();
+            // The latest replacement supersedes the other headers.
+            candidates.sort_by_key(|(_, denials)| {
+                Reverse(denials.as_ref().map(|denials| denials.timestamp))
+            });
+            if candidates.is_empty() {
                 return Ok(());
             }
             let sequence = self.next_sequence();
-            let header = (self.locked_headers.iter().copied().chain(logged_header))
-                .find(|header| !refused_headers.contains(header))
+            let (header, denials) = (candidates.into_iter())
+                .find(|(header, _)| !refused_headers.contains(header))
                 .ok_or(WriteError::Equivocated { sequence })?;
-            let blob = self.find_blob(header, new_blob, deadline).await?;
+            let Some(blob) = self.find_blob(header, new_blob, deadline).await? else {
+                if is_logged
+                    && self
+                        .pending
+                        .as_ref()
+                        .is_some_and(|pending| pending.header != header)
+                {
+                    refused_headers.push(header);
+                    continue;
+                }
+                (self.unfinished_header, self.is_log_stale) = (Some(header), true);
+                return Ok(());
+            };
             // A logged header at this sequence already prevents a new one, and keeps its block.
-            if logged_header.is_none() {
-                self.log_proposal(header, &blob, true, deadline).await?;
+            if !is_logged {
+                self.log_proposal(header, denials.clone(), &blob, true, deadline)
+                    .await?;
             }
-            let certification = self.certify_header(header, blob, Upload::OnRequest, deadline);
-            if !certification.await? {
+            if !self
+                .certify_header(header, denials, blob, Upload::OnRequest, deadline)
+                .await?
+            {
                 refused_headers.push(header);
             }
+        }
+    }
+
+    /// A quorum's denials of the next sequence. `None` if validators have a header there that this
+    /// writer has yet to try.
+    pub async fn collect_denials(
+        &mut self,
+        deadline: Instant,
+    ) -> Result<Option<Denials>, WriteError> {
+        let denial = Denial {
+            app_id: self.context.app_id,
+            sequence: self.next_sequence(),
+        };
+        let mut dispersal =
+            Dispersal::new(&self.context, denial, None, Upload::OnRequest, None, None);
+        let error = match dispersal.collect_quorum(deadline).await {
+            Ok(denials) => {
+                self.context
+                    .raise_min_timestamp(denials.timestamp + Duration::from_millis(1));
+                return Ok(Some(denials.into_inner()));
+            }
+            Err(error) => error,
+        };
+        self.invalidate_view();
+        match (self.unfinished_header, error) {
+            (Some(header), error) => Err(WriteError::PendingUnrecoverable {
+                header: Box::new(header),
+                cause: ReadError::Unavailable {
+                    cause: error.to_string(),
+                },
+            }),
+            (
+                None,
+                WriteError::Refused {
+                    reason_code: CONTENDED_REASON_CODE,
+                    ..
+                },
+            ) => Ok(None),
+            (None, error) => Err(error),
         }
     }
 
@@ -76,7 +143,11 @@ impl StateChain {
             };
             // The head was verified before it was logged, under a checksum and the network id.
             self.head = record.head.map(Verified::new_unchecked);
-            self.pending = (record.pending).map(|header| PendingProposal { header, blob });
+            self.pending = (record.pending).map(|header| PendingProposal {
+                header,
+                denials: record.denials,
+                blob,
+            });
         }
         self.is_log_loaded = true;
         Ok(())
@@ -97,6 +168,7 @@ impl StateChain {
             let reader = self.context.create_reader(deadline);
             let view = reader.get_app_with_grace_period(app_id, STALE_LOG_GRACE_PERIOD);
             self.merge_view(view.await?);
+            self.is_log_stale |= self.head.is_some();
         }
         self.confirmed_at = Some(Instant::now());
         Ok(())
@@ -117,13 +189,20 @@ impl StateChain {
             submit_certificate(&self.context, head);
         }
         // A header that an earlier view showed stays signed, even if this quorum omits it.
-        let mut headers: Vec<_> = (view.pending.iter().map(|lock| lock.header))
-            .filter(|header| header.is_successor_of(self.head_header()))
+        let mut locks: Vec<_> = view
+            .pending
+            .into_iter()
+            .map(|lock| certda_core::StateProposal::from(lock.into_inner()))
             .collect();
-        self.locked_headers
-            .retain(|header| !headers.contains(header));
-        headers.append(&mut self.locked_headers);
-        self.locked_headers = headers;
+        for lock in &locks {
+            self.context.raise_min_timestamp(lock.timestamp());
+            self.is_log_stale |=
+                self.pending.as_ref().map(|pending| &pending.header) != Some(lock.header());
+        }
+        self.locks
+            .retain(|old| locks.iter().all(|lock| lock.header() != old.header()));
+        locks.append(&mut self.locks);
+        self.locks = locks;
     }
 
     /// The blob of a signed `header`: from the log, the caller, a recent `post_blob`, or a retrieval.
@@ -132,22 +211,19 @@ impl StateChain {
         header: StateHeader,
         new_blob: Option<&EncodedBlob>,
         deadline: Instant,
-    ) -> Result<EncodedBlob, WriteError> {
+    ) -> Result<Option<EncodedBlob>, WriteError> {
         let logged_blob = (self.pending.as_ref()).and_then(|pending| pending.blob.as_ref());
         let mut blobs = logged_blob.into_iter().chain(new_blob);
         let blob = blobs.find(|blob| blob.blob_id() == header.blob_id).cloned();
         if let Some(blob) = blob.or_else(|| self.context.blob_cache.take_blob(header.blob_id)) {
-            return Ok(blob);
+            return Ok(Some(blob));
         }
-        let reader = self.context.create_reader(deadline);
+        let reader = self
+            .context
+            .create_reader(deadline.min(Instant::now() + RETRIEVAL_TIMEOUT));
         match reader.get_blob(header.blob_id).await {
-            Ok(bytes) => self.context.start_encoding(bytes)?.await,
-            Err(cause) => {
-                // The copy that signed the header may still finish it.
-                self.invalidate_view();
-                let header = Box::new(header);
-                Err(WriteError::PendingUnrecoverable { header, cause })
-            }
+            Ok(bytes) => Ok(Some(self.context.start_encoding(bytes)?.await?)),
+            Err(_) => Ok(None),
         }
     }
 }

@@ -8,8 +8,10 @@ use super::WriteError;
 use super::context::Context;
 use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
 use super::log::{LogStorage, WriteAheadLog};
-use super::submission::wait_for_submission;
-use certda_core::{BlobId, Certificate, EncodedBlob, StateHeader, StateRoot, Subject, Verified};
+use certda_core::{
+    BlobId, Certificate, Denials, EncodedBlob, StateHeader, StateProposal, StateRoot, Subject,
+    Verified,
+};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -31,7 +33,11 @@ pub(super) struct StateChain {
     /// The logged header that follows `head`.
     pub pending: Option<PendingProposal>,
     /// The headers after `head` that validators have locked, the most widely locked first.
-    pub locked_headers: Vec<StateHeader>,
+    pub locks: Vec<StateProposal>,
+    /// A lost log may have signed the next sequence, so a new header must be a replacement.
+    pub is_log_stale: bool,
+    /// The first of `locks` whose blob could not be retrieved.
+    pub unfinished_header: Option<StateHeader>,
     /// When the validators last confirmed `head`. `None` if they must be asked.
     pub confirmed_at: Option<Instant>,
     /// A restart would take the last returned state for a pending proposal.
@@ -40,6 +46,7 @@ pub(super) struct StateChain {
 
 pub(super) struct PendingProposal {
     pub header: StateHeader,
+    pub denials: Option<Denials>,
     pub blob: Option<EncodedBlob>,
 }
 
@@ -52,7 +59,9 @@ impl StateChain {
             head: None,
             is_head_unreturned: false,
             pending: None,
-            locked_headers: Vec::new(),
+            locks: Vec::new(),
+            is_log_stale: false,
+            unfinished_header: None,
             confirmed_at: None,
             is_log_behind: false,
         }
@@ -93,7 +102,7 @@ impl StateChain {
                 next_sequence,
             });
         }
-        if sequence == next_sequence {
+        while sequence == self.next_sequence() {
             let app_id = self.context.app_id;
             let header =
                 StateHeader::new_successor(app_id, self.head_header(), blob_id, state_root);
@@ -119,7 +128,9 @@ impl StateChain {
     pub async fn log_returned_head(&mut self, deadline: Instant) -> Result<(), WriteError> {
         if self.is_log_behind {
             let head = self.head.as_deref();
-            self.log.write_record(head, None, None, deadline).await?;
+            self.log
+                .write_record(head, None, None, None, deadline)
+                .await?;
             self.is_log_behind = false;
         }
         Ok(())
@@ -142,25 +153,39 @@ impl StateChain {
         // The validators keep a certified blob for the log, unless it can expire.
         let can_expire = self.context.client.network.parameters().retention.is_some();
         let is_block_logged = upload == Upload::Eager || can_expire;
-        self.log_proposal(header, &blob, is_block_logged, deadline)
+        let denials = match self.is_log_stale {
+            true => match self.collect_denials(deadline).await? {
+                Some(denials) => Some(denials),
+                None => return Ok(false),
+            },
+            false => None,
+        };
+        self.log_proposal(header, denials.clone(), &blob, is_block_logged, deadline)
             .await?;
-        self.certify_header(header, blob, upload, deadline).await
+        self.is_log_stale = false;
+        self.certify_header(header, denials, blob, upload, deadline)
+            .await
     }
 
     /// Syncs `header`, and makes it the pending proposal.
     pub async fn log_proposal(
         &mut self,
         header: StateHeader,
+        denials: Option<Denials>,
         blob: &EncodedBlob,
         is_block_logged: bool,
         deadline: Instant,
     ) -> Result<(), WriteError> {
         let (head, block) = (self.head.as_deref(), is_block_logged.then(|| blob.bytes()));
         self.log
-            .write_record(head, Some(header), block, deadline)
+            .write_record(head, Some(header), denials.clone(), block, deadline)
             .await?;
         let blob = Some(blob.clone());
-        self.pending = Some(PendingProposal { header, blob });
+        self.pending = Some(PendingProposal {
+            header,
+            denials,
+            blob,
+        });
         self.is_log_behind = false;
         Ok(())
     }
@@ -169,15 +194,20 @@ impl StateChain {
     pub async fn certify_header(
         &mut self,
         header: StateHeader,
+        denials: Option<Denials>,
         blob: EncodedBlob,
         upload: Upload,
         deadline: Instant,
     ) -> Result<bool, WriteError> {
         let (subject, predecessor) = (Subject::State(header), self.head.as_deref().cloned());
-        if let Some(predecessor) = &predecessor {
-            wait_for_submission(&self.context, predecessor, deadline).await;
-        }
-        let dispersal = Dispersal::new(&self.context, subject, blob, upload, predecessor);
+        let dispersal = Dispersal::new(
+            &self.context,
+            subject,
+            Some(blob),
+            upload,
+            predecessor,
+            denials,
+        );
         match dispersal.certify_subject(deadline).await {
             Ok(certificate) => {
                 self.advance_head(certificate, true);
@@ -199,7 +229,10 @@ impl StateChain {
     pub fn advance_head(&mut self, certificate: Verified<Certificate>, is_unreturned: bool) {
         (self.head, self.is_head_unreturned) = (Some(certificate), is_unreturned);
         (self.pending, self.is_log_behind) = (None, false);
-        self.locked_headers.clear();
+        self.unfinished_header = None;
+        let next_sequence = self.next_sequence();
+        self.locks
+            .retain(|lock| lock.header().sequence >= next_sequence);
     }
 
     /// A header is signed only with its blob at hand, so that it can always be finished.

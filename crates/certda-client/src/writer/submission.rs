@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(250);
@@ -27,22 +27,14 @@ const BYTES_PER_PERMIT: u64 = 256 << 10;
 const PERMIT_COUNT: u32 = 512;
 
 /// How long to wait for the validators beyond a quorum that took `quorum_latency`.
-///
-/// During congestion the next proposal waits too, and one faulty validator can always vote at the
-/// last moment. So the period must be short enough that a backlog drains even then.
-pub(super) fn compute_grace_period(quorum_latency: Duration, is_congested: bool) -> Duration {
-    if is_congested {
-        quorum_latency.clamp(MAX_GRACE_PERIOD, BACKGROUND_TIMEOUT)
-    } else {
-        (4 * quorum_latency).clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD)
-    }
+pub(super) fn compute_grace_period(quorum_latency: Duration) -> Duration {
+    (4 * quorum_latency).clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD)
 }
 
 pub(super) struct Submissions {
     state: Mutex<SubmissionState>,
     permits: Arc<Semaphore>,
     flush_requested: Arc<Notify>,
-    has_submitted: Notify,
 }
 
 #[derive(Default)]
@@ -61,7 +53,6 @@ impl Submissions {
             state: Mutex::default(),
             permits: Arc::new(Semaphore::new(PERMIT_COUNT as usize)),
             flush_requested: Arc::default(),
-            has_submitted: Notify::new(),
         }
     }
 
@@ -106,31 +97,6 @@ fn get_key(certificate: &Certificate) -> (Subject, Timestamp) {
     (certificate.subject, certificate.timestamp)
 }
 
-/// During congestion, waits until the fullest form of `predecessor` is submitted. The quorum's
-/// bitmap costs each validator four times as much, so a backlog of those would never drain.
-pub(super) async fn wait_for_submission(
-    context: &Context,
-    predecessor: &Certificate,
-    deadline: Instant,
-) {
-    if !context.observations.lock().is_congested {
-        return;
-    }
-    let (submissions, key) = (&context.submissions, get_key(predecessor));
-    let wait_until_submitted = async {
-        loop {
-            let has_submitted = submissions.has_submitted.notified();
-            if !submissions.state.lock().scheduled.contains(&key) {
-                return;
-            }
-            has_submitted.await;
-        }
-    };
-    // At least half of the call's time is left for the proposal.
-    let max_wait = deadline.saturating_duration_since(Instant::now()) / 2;
-    let _ = timeout(max_wait, wait_until_submitted).await;
-}
-
 /// Submits `certificate` to every validator now.
 pub(super) fn submit_certificate(context: &Context, certificate: &Certificate) {
     context.submissions.schedule_certificate(certificate);
@@ -150,7 +116,6 @@ fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
     for validator in context.thresholds().validator_indexes() {
         context.client.transport.notify(validator, &request);
     }
-    context.submissions.has_submitted.notify_waiters();
     if certificate.subject.state_header().is_some() {
         state.last_submitted_state = Some(certificate.clone());
         state.unacknowledged_state = Some(certificate.clone());
@@ -168,7 +133,9 @@ pub(super) fn start_submission(
 ) {
     let context = dispersal.context.clone();
     let submissions = &context.submissions;
-    let unit_count = dispersal.blob.header().size.div_ceil(BYTES_PER_PERMIT);
+    let unit_count = (dispersal.blob.as_ref())
+        .map_or(0, |blob| blob.header().size)
+        .div_ceil(BYTES_PER_PERMIT);
     let permit_count = u32::try_from(unit_count).unwrap_or(u32::MAX);
     let permits = submissions.permits.clone();
     let flush_requested = submissions.flush_requested.clone().notified_owned();
@@ -197,8 +164,8 @@ async fn finish_dispersal(
     let deadline = Instant::now() + BACKGROUND_TIMEOUT;
     let is_state = certificate.subject.state_header().is_some();
     if is_state {
-        let silent_validators = context.observations.lock().missed_answers.list_silent();
-        let skipped = &silent_validators | &dispersal.round.reserve_voters;
+        let silent_validators = context.observations.lock().silent_validators.clone();
+        let skipped = &silent_validators | &dispersal.round.suspects;
         let is_waiting = |dispersal: &Dispersal| {
             dispersal
                 .list_unanswered()
@@ -210,7 +177,7 @@ async fn finish_dispersal(
 
     let is_waiting = |dispersal: &Dispersal| dispersal.list_unanswered().next().is_some();
     exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
-    (context.observations.lock().missed_answers).record_proposal(dispersal.list_unanswered());
+    context.observations.lock().silent_validators = dispersal.list_unanswered().collect();
 
     let is_retrying =
         |dispersal: &Dispersal| dispersal.requests.iter().any(VoteRequest::is_retrying);
@@ -244,13 +211,7 @@ async fn submit_fullest_certificate(
 ) {
     let key = get_key(certificate);
     if context.submissions.state.lock().scheduled.contains(&key) {
-        // During congestion the next proposal waits for this check.
-        let class = if context.observations.lock().is_congested {
-            JobClass::Compute
-        } else {
-            JobClass::Background
-        };
-        let fullest = verify_votes(context, aggregator, class).await;
+        let fullest = verify_votes(context, aggregator, JobClass::Background).await;
         submit_if_scheduled(context, fullest.as_deref().unwrap_or(certificate));
     }
 }

@@ -12,7 +12,7 @@ pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 /// After this long, the request or its response may be lost. A lost connection is reported sooner,
 /// and a repetition makes a validator that is only behind sign twice.
-const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the uploads that a validator can cause once its vote is not needed.
 const MAX_RETRIES_AFTER_QUORUM: u8 = 2;
@@ -88,7 +88,11 @@ impl VoteRequest {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.has_dropped_upload() || matches!(self.get_refusal(), Some(Refusal::LoadShed { .. }))
+        self.has_dropped_upload()
+            || matches!(
+                self.get_refusal(),
+                Some(Refusal::LoadShed { .. } | Refusal::TooManyUnresolved { .. })
+            )
     }
 
     fn has_dropped_upload(&self) -> bool {
@@ -155,7 +159,7 @@ impl VoteRequest {
                 }
                 Refusal::MissingPredecessor { .. } => is_attachment_request = !sent.predecessor,
                 // The validator keeps an upload that outlasted the vote window.
-                Refusal::OutsideVoteWindow { .. } => next.fragment = false,
+                Refusal::OutsideVoteWindow { .. } | Refusal::Fenced { .. } => next.fragment = false,
                 Refusal::QuotaExceeded { retry_after_ms } => {
                     delay = delay.max(Duration::from_millis(*retry_after_ms).min(MAX_RETRY_AFTER));
                 }
@@ -183,8 +187,10 @@ impl VoteRequest {
 
     /// Votes for the old timestamp are void, so the validator is asked again, after any backoff.
     pub fn handle_new_timestamp(&mut self, now: Instant) {
-        let is_outside_window =
-            matches!(self.get_refusal(), Some(Refusal::OutsideVoteWindow { .. }));
+        let is_outside_window = matches!(
+            self.get_refusal(),
+            Some(Refusal::OutsideVoteWindow { .. } | Refusal::Fenced { .. })
+        );
         if is_outside_window {
             self.error = None;
         }

@@ -49,7 +49,6 @@ impl Cluster {
             fault: None,
             round_trip: ROUND_TRIP,
             clock_skew_ms: 0,
-            is_congested: false,
             app_state: AppState::default(),
             fragments: Default::default(),
             states: Default::default(),

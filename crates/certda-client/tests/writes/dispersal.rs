@@ -13,7 +13,9 @@ fn list_faults(cluster: &Cluster) -> Vec<Fault> {
     let header = StateHeader::new_successor(app_id, None, blob_id, ROOT);
     let lock = SignedHeader::sign(&cluster.key, cluster.network.id(), header, Timestamp(0));
     let refusals = [
-        Refusal::Locked { lock: lock.into() },
+        Refusal::Locked {
+            lock: Box::new(lock.into()),
+        },
         Refusal::WrongPredecessor,
         Refusal::UnknownApp { app_id },
         Refusal::MissingFragment { blob_id },

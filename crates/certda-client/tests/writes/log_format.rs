@@ -16,6 +16,7 @@ fn create_record() -> (LogRecord, Vec<u8>) {
         app_id,
         head: None,
         pending: Some(header),
+        denials: None,
         block: Some(Bytes::from_static(b"block")),
     };
     let (prefix, block) = record.encode_parts();
@@ -27,12 +28,12 @@ fn create_record() -> (LogRecord, Vec<u8>) {
 fn the_layout_is_stable_and_stale_bytes_after_a_record_are_ignored() {
     let (record, mut bytes) = create_record();
     let payload: [&[u8]; 7] = [
-        &[1, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
+        &[2, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
         &[1; 32],
         &[2; 32],
         &[0, 1],
         &encode(&record.pending.unwrap()),
-        &[1],
+        &[1, 0],
         b"block",
     ];
     let payload = payload.concat();
@@ -60,7 +61,7 @@ fn every_truncation_and_bit_flip_reads_as_no_record() {
 #[test]
 fn a_newer_version_is_an_error() {
     let mut payload = create_record().1.split_off(ENVELOPE_BYTES);
-    payload[0] = 2;
+    payload[0] = 3;
     let result = LogRecord::decode_payload(payload.into());
-    assert_matches!(result, Err(LogRecordError::UnsupportedVersion(2)));
+    assert_matches!(result, Err(LogRecordError::UnsupportedVersion(3)));
 }

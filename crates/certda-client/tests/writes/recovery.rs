@@ -17,9 +17,9 @@ async fn crash_during_post(
     block_number: u8,
     receivers: Range<usize>,
 ) {
-    cluster.set_fault(ALL, Fault::Silent);
+    cluster.set_fault(ALL, Fault::DropsWrites);
     cluster.set_fault(receivers, Fault::LosesVotes);
-    let post = timeout(ROUND_TRIP, post_block(&writer, block_number));
+    let post = timeout(2 * ROUND_TRIP, post_block(&writer, block_number));
     post.await.unwrap_err();
     cluster.kill_writers();
     cluster.clear_faults();
@@ -107,40 +107,45 @@ async fn a_missing_or_stale_log_finishes_the_locked_proposal_from_its_fragments(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lock_on_one_slow_validator_stops_a_writer_without_its_blob() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_post(&cluster, writer, 1, 0..1).await;
-    cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
-    let writer = cluster.open_writer(&MemoryLog::default());
-    let result = post_block(&writer, 2).await;
-    let blob_id = cluster.compute_blob_id(1);
-    assert_matches!(
-        result,
-        Err(WriteError::PendingUnrecoverable { header, .. }) if header.blob_id == blob_id
-    );
-    cluster.set_fault(0..1, Fault::Silent);
-    post_block(&writer, 2).await.unwrap_err();
-    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
-    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
-    cluster.assert_no_equivocation();
+async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
+    // The holder is slow, or learns of the replacement only from a later proposal.
+    for is_holder_reachable in [true, false] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_post(&cluster, writer, 1, 0..1).await;
+        let lock = cluster.get_validator(0).app_state.clone();
+        cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
+        if !is_holder_reachable {
+            cluster.set_fault(0..1, Fault::Unreachable);
+        }
+        let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);
+        assert_eq!(
+            (header.sequence, header.blob_id),
+            (1, cluster.compute_blob_id(2))
+        );
+        let replacement = cluster.get_validator(1).app_state.locks[0].proposal.clone();
+        assert_eq!(lock.find_equivocation(&replacement), None);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_locked_blob_that_an_outage_hides_is_retryable() {
+async fn a_header_on_more_than_f_minus_c_validators_waits_with_a_retryable_error() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     crash_during_post(&cluster, writer, 1, 0..1).await;
     let writer = cluster.open_writer(&MemoryLog::default());
-    let max_faulty = (ALL.end - 1) / 3;
-    cluster.set_fault(ALL.end - max_faulty..ALL.end, Fault::Unreachable);
+    cluster.set_fault(5..7, Fault::Unreachable);
     let error = post_block(&writer, 2).await.unwrap_err();
     assert_matches!(error, WriteError::PendingUnrecoverable { .. });
     assert!(error.is_retryable());
+    let message = error.to_string();
+    assert!(
+        message.contains("4 of 5 votes") && message.contains("validators 5-6: unreachable"),
+        "{message}"
+    );
+    assert_eq!(cluster.list_signed_headers().len(), 2);
     cluster.clear_faults();
-    let error = post_block(&writer, 2).await.unwrap_err();
-    assert_matches!(error, WriteError::PendingUnrecoverable { .. });
-    assert!(!error.is_retryable());
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -196,9 +201,13 @@ async fn split_locks_are_reported_and_blobs_still_certify() {
     let (cluster, log) = (Cluster::new(), MemoryLog::default());
     let first = start_writer_with_one_state(&cluster, &log).await;
     crash_during_post(&cluster, first, 1, 0..3).await;
-    let locks = cluster.map_validators(0..3, |validator| validator.app_state.locks.pop());
+    let locks = cluster.map_validators(0..3, |validator| {
+        std::mem::take(&mut validator.app_state.locks)
+    });
     crash_during_post(&cluster, cluster.start_writer().await, 2, 3..7).await;
-    cluster.map_validators(0..3, |validator| validator.app_state.locks.extend(locks[0]));
+    cluster.map_validators(0..3, |validator| {
+        validator.app_state.locks = locks[0].clone()
+    });
 
     let writer = cluster.open_writer(&log);
     let result = post_block(&writer, 3).await;

@@ -3,7 +3,6 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_core::*;
-use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -45,115 +44,6 @@ async fn consecutive_proposals_carry_the_certificate_in_place_of_a_submission() 
         assert_eq!(list_signer_counts(&cluster, index).len(), 4);
         assert_eq!(cluster.get_validator(index).states.len(), 4);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_next_proposal_waits_for_the_fullest_certificate_only_if_over_f_report_congestion() {
-    for (congested_validators, expected_counts) in [(2..4, [5, 5, 7]), (2..5, [7, 7, 7])] {
-        let cluster = Cluster::new();
-        let writer = cluster.start_writer().await;
-        cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);
-        cluster.map_validators(congested_validators, |validator| {
-            validator.is_congested = true
-        });
-        for block_number in 0..3 {
-            post_block(&writer, block_number).await.unwrap();
-        }
-        sleep(BLOCK_INTERVAL).await;
-        assert_eq!(list_signer_counts(&cluster, 3), expected_counts);
-    }
-}
-
-/// Congested validators vote within 250 ms. An app that posts once a second must catch up.
-#[tokio::test(start_paused = true)]
-async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
-    for delay_ms in (300..1500).step_by(50) {
-        let cluster = Cluster::new();
-        let writer = cluster.start_writer().await;
-        cluster.map_validators(ALL, |validator| {
-            (validator.round_trip, validator.is_congested) = (Duration::from_millis(250), true);
-        });
-        cluster.get_validator(0).round_trip = Duration::from_millis(delay_ms);
-        let started_at = Instant::now();
-        for block_number in 0..10 {
-            post_block(&writer, block_number).await.unwrap();
-        }
-        let duration = started_at.elapsed();
-        assert!(
-            duration <= 10 * BLOCK_INTERVAL / 2,
-            "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn congestion_leaves_out_validators_that_are_often_late_until_they_are_reliable() {
-    let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(100));
-    let writer = cluster.start_writer().await;
-    cluster.map_validators(ALL, |validator| {
-        (validator.round_trip, validator.is_congested) = (round_trip, true);
-    });
-    // Validators 0 and 1 take turns: one votes first, and the other too late.
-    let post_blocks = async |block_numbers: Range<u8>, late_round_trip| {
-        let started_at = Instant::now();
-        for block_number in block_numbers {
-            let late_index = usize::from(block_number % 2);
-            cluster.get_validator(late_index).round_trip = late_round_trip;
-            cluster.get_validator(1 - late_index).round_trip = round_trip / 2;
-            post_block(&writer, block_number).await.unwrap();
-        }
-        started_at.elapsed()
-    };
-    post_blocks(0..10, BLOCK_INTERVAL).await;
-    cluster.clear_requests();
-    assert_eq!(post_blocks(10..20, BLOCK_INTERVAL).await, 10 * round_trip);
-    assert_eq!(list_signer_counts(&cluster, 3), [5; 10]);
-
-    post_blocks(20..40, round_trip).await;
-    assert_eq!(list_signer_counts(&cluster, 3).last(), Some(&7));
-}
-
-#[tokio::test(start_paused = true)]
-async fn congestion_leaves_out_no_validator_if_over_f_are_often_late() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    cluster.map_validators(ALL, |validator| validator.is_congested = true);
-    for block_number in 0..4 {
-        cluster.map_validators(ALL, |validator| validator.round_trip = ROUND_TRIP);
-        let first_late_index = 2 * usize::from(block_number % 2);
-        cluster.map_validators(first_late_index..first_late_index + 2, |validator| {
-            validator.round_trip = BLOCK_INTERVAL;
-        });
-        post_block(&writer, block_number).await.unwrap();
-        sleep(BLOCK_INTERVAL).await;
-    }
-    cluster.map_validators(ALL, |validator| validator.round_trip = ROUND_TRIP);
-    post_block(&writer, 4).await.unwrap();
-    sleep(BLOCK_INTERVAL).await;
-    assert_eq!(list_signer_counts(&cluster, 5).last(), Some(&7));
-}
-
-/// The silent validator is left out too, so its vote would not make the correct one's unnecessary.
-#[tokio::test(start_paused = true)]
-async fn a_quorum_that_needs_an_often_late_validator_does_not_wait_for_a_silent_one() {
-    let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(250));
-    let writer = cluster.start_writer().await;
-    cluster.map_validators(ALL, |validator| {
-        (validator.round_trip, validator.is_congested) = (round_trip, true);
-    });
-    cluster.set_fault(0..1, Fault::Silent);
-    cluster.get_validator(2).round_trip = BLOCK_INTERVAL;
-    for block_number in 0..2 {
-        post_block(&writer, block_number).await.unwrap();
-        sleep(BLOCK_INTERVAL).await;
-    }
-    cluster.get_validator(2).round_trip = round_trip;
-    cluster.set_fault(1..2, Fault::Refuses(Refusal::CatchingUp));
-    let started_at = Instant::now();
-    for block_number in 2..7 {
-        post_block(&writer, block_number).await.unwrap();
-    }
-    assert_eq!(started_at.elapsed(), 5 * round_trip);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub enum Fault {
     /// Drops every request.
     Silent,
+    /// Drops proposals and certificates, and answers other requests.
+    DropsWrites,
     Unreachable,
     /// Handles proposals, and drops the responses.
     LosesVotes,
@@ -25,7 +27,6 @@ pub struct Validator {
     pub fault: Option<Fault>,
     pub round_trip: Duration,
     pub clock_skew_ms: i64,
-    pub is_congested: bool,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,
     pub states: BTreeMap<u64, Certificate>,
@@ -45,14 +46,15 @@ impl Validator {
         let now = Timestamp(now.0.saturating_add_signed(self.clock_skew_ms));
         Some(match (self.fault.clone(), request) {
             (Some(Fault::Silent), _) => return None,
+            (Some(Fault::DropsWrites), Request::Propose(_) | Request::SubmitCertificate { .. }) => {
+                return None;
+            }
             (Some(Fault::Unreachable), _) => Err(CallError::Unreachable {
                 cause: format!("{}: refused", self.keys.identity_key.public_key()),
             }),
             (Some(Fault::WrongResponseType), _) => Ok(Response::Done),
             (Some(Fault::Refuses(refusal)), Request::Propose(_)) => Err(refusal.into()),
-            (Some(Fault::MalformedVote), Request::Propose(_)) => {
-                Ok(Response::from_vote(Vote([7; 96])))
-            }
+            (Some(Fault::MalformedVote), Request::Propose(_)) => Ok(Response::Vote(Vote([7; 96]))),
             (fault, Request::Propose(proposal)) => {
                 let decision = self.decide_proposal(network, proposal, now);
                 let timestamp = match fault {
@@ -61,11 +63,19 @@ impl Validator {
                     _ => proposal.body.timestamp(),
                 };
                 let message = VoteMessage::new(network.id(), &proposal.body.subject(), timestamp);
-                let response = Response::Vote {
-                    vote: message.sign(&self.keys.vote_key),
-                    is_congested: self.is_congested,
-                };
+                let response = Response::Vote(message.sign(&self.keys.vote_key));
                 decision.map(|()| response).map_err(CallError::from)
+            }
+            (_, &Request::Deny { denial, timestamp }) => {
+                let decision =
+                    self.app_state
+                        .handle_denial(denial, timestamp, network.parameters(), now);
+                let vote =
+                    VoteMessage::new(network.id(), &denial, timestamp).sign(&self.keys.vote_key);
+                decision
+                    .map(|accepted| self.apply_decision(accepted))
+                    .map(|()| Response::Vote(vote))
+                    .map_err(CallError::from)
             }
             (_, Request::SubmitCertificate { certificate, .. }) => {
                 self.store_certificate(network, certificate);
@@ -106,14 +116,9 @@ impl Validator {
         proposals.filter(|sent| sent.fragment.is_some()).count()
     }
 
-    /// Submitted, or attached to a proposal.
     pub fn list_received_certificates(&self) -> Vec<Certificate> {
         let get_certificate = |request: &Request| match request.clone() {
             Request::SubmitCertificate { certificate, .. } => Some(certificate),
-            Request::Propose(Proposal {
-                body: ProposalBody::State { predecessor, .. },
-                ..
-            }) => predecessor,
             _ => None,
         };
         self.requests.iter().filter_map(get_certificate).collect()
@@ -131,23 +136,21 @@ impl Validator {
         let fragment = network.codec().verify_fragment(blob_id, fragment.clone());
         self.fragments
             .insert(blob_id, fragment.unwrap().into_fragment());
-        let ProposalBody::State {
-            signed_header,
-            predecessor,
-        } = &proposal.body
-        else {
+        let ProposalBody::State(state) = &proposal.body else {
             return check_vote_window(network.parameters(), proposal.body.timestamp(), now);
         };
-        if let Some(predecessor) = predecessor {
-            self.store_certificate(network, predecessor);
-        }
-        let signed_header = signed_header.verify(network.id()).unwrap();
+        let state = state.clone().verify(network).unwrap();
         let accepted =
-            (self.app_state).handle_proposal(&signed_header, network.parameters(), now)?;
-        if let Some(lock) = accepted.lock {
-            self.app_state.apply_record(&lock);
-        }
+            self.app_state
+                .handle_proposal(&state, state.timestamp(), network.parameters(), now)?;
+        self.apply_decision(accepted);
         Ok(())
+    }
+
+    fn apply_decision(&mut self, accepted: Accepted) {
+        if let Some(record) = accepted.record {
+            self.app_state.apply_record(&record);
+        }
     }
 
     fn store_certificate(&mut self, network: &Network, certificate: &Certificate) {

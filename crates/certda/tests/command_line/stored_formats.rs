@@ -136,6 +136,7 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
         network_id: network.id(),
         app_id: read_app_id(),
         head: proposal_head,
+        denials: None,
         pending: last.subject.state_header().copied(),
         block: Some(read_exported_file("000000000002.blob").into()),
     };

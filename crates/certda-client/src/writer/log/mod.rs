@@ -14,7 +14,7 @@ pub use record::{LogRecord, LogRecordError};
 use super::WriteError;
 use super::context::Context;
 use bytes::Bytes;
-use certda_core::{Certificate, StateHeader};
+use certda_core::{Certificate, Denials, StateHeader};
 use certda_net::JobClass;
 use std::error::Error;
 use std::io;
@@ -99,6 +99,7 @@ impl WriteAheadLog {
         &self,
         head: Option<&Certificate>,
         pending: Option<StateHeader>,
+        denials: Option<Denials>,
         block: Option<Bytes>,
         deadline: Instant,
     ) -> Result<(), WriteError> {
@@ -108,6 +109,7 @@ impl WriteAheadLog {
             app_id: self.context.app_id,
             head: head.cloned(),
             pending,
+            denials,
             block,
         };
         self.run_log_job(deadline, move |slots| {

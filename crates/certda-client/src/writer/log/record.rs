@@ -11,10 +11,10 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use certda_core::{AppId, Certificate, NetworkId, StateHeader, decode, encode};
+use certda_core::{AppId, Certificate, Denials, NetworkId, StateHeader, decode, encode};
 
 const MAGIC: [u8; 8] = *b"certdwal";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 pub(super) const ENVELOPE_BYTES: usize = size_of::<Envelope>();
 
 /// The magic, the payload's length and its checksum.
@@ -30,6 +30,8 @@ pub struct LogRecord {
     pub head: Option<Certificate>,
     /// The successor of `head` that may have been signed and sent.
     pub pending: Option<StateHeader>,
+    /// Set if `pending` is a replacement.
+    pub denials: Option<Denials>,
     /// The blob of `pending`, unless the validators keep it for ever.
     pub block: Option<Bytes>,
 }
@@ -47,7 +49,14 @@ impl LogRecord {
     /// The record's bytes in two parts, so that the block is not copied.
     pub fn encode_parts(&self) -> (Vec<u8>, &[u8]) {
         let ids = (self.generation, self.network_id, self.app_id);
-        let fields = encode(&(VERSION, ids, &self.head, self.pending, self.block.is_some()));
+        let fields = encode(&(
+            VERSION,
+            ids,
+            &self.head,
+            self.pending,
+            self.block.is_some(),
+            &self.denials,
+        ));
         let block = self.block.as_deref().unwrap_or_default();
         let mut hasher = blake3::Hasher::new();
         let checksum = hasher.update(&fields).update(block).finalize();
@@ -68,12 +77,17 @@ impl LogRecord {
     pub fn decode_payload(payload: Bytes) -> Result<Self, LogRecordError> {
         let mut remaining = &payload[..];
         let version = u32::deserialize(&mut remaining)?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(LogRecordError::UnsupportedVersion(version));
         }
         let (generation, network_id, app_id, head, pending, has_block) =
             BorshDeserialize::deserialize(&mut remaining)?;
+        let denials = match version {
+            1 => None,
+            _ => BorshDeserialize::deserialize(&mut remaining)?,
+        };
         Ok(Self {
+            denials,
             generation,
             network_id,
             app_id,
