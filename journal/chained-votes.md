@@ -34,3 +34,24 @@ This keeps the descendants of a replaced header from blocking the new chain.
 vote for that app again: each proposal arrives before the certificate of its predecessor exists.
 
 **The validator's window is twice the writer's.** The head lags by the submission and by a batch, so equal windows would force early batches.
+
+## What the independent check found
+
+Headers are named by their path: `aa` and `ab` follow `a`. `ca`, `da` and `ea` follow headers that nobody has seen.
+
+**A head between the listing and the merging of a peer's locks could fork.** `aa` has a hidden certificate from V, W and a liar.
+V is wiped, and the liar saturates it with `ca`, `da` and `ea`. W is wiped, and the liar gives it `ca` and `da`, so V's answer adds only
+`ea`. While W verifies that signature, the certificate of `a` arrives and ends `ca` and `da`. W has one lock that is no sibling, and
+votes for `ab`. Now `list_adoptable_locks` returns every lock of a saturated sequence until the validator is saturated too.
+The caller must apply the list in one step.
+
+**An answer without a lock is not always an answer without a vote.** After the same two wipes, no correct validator has a lock on
+`aa`, which is certified. A reader must count a saturated sequence as a possible vote: `AppState::may_have_voted`.
+
+**A `Restart` lock hid a rollback.** A certificate with the validator's own vote was no sign of loss if the restart had adopted its header,
+though only an `Own` or `Loss` lock records a vote. The other forgotten votes then stayed `Restart` locks, which denials override.
+
+**A second replay was not idempotent.** For the log "lock `a`, lock `aa`, certificate `b`" it added `aa` again, and the certificate, no longer new,
+did not end it. That lock refused denials at its sequence. Now a repeated head prunes too.
+A replay of only a suffix can still add `aaa` without `aa`;
+that lock is no sibling of a live header, and ends before its sequence is the next one.

@@ -19,7 +19,7 @@ denials aggregate like a certificate. The app attaches them to the new header Y,
 ## Where this departs from the first design, and why
 
 **Denials name a sequence, not a header.** The validators that can vote for Y are those with no vote at that sequence, so nothing is
-lost, and a second lost directory needs no further rule.
+lost, and a second lost directory needs no further rule in the validator.
 
 **No lock is released.** The first design let denials release any adopted lock. Replayed denials then fork: X is denied, signed again and
 certified in hiding; a signer is wiped, adopts X, and is shown the old denials. Binding the denials to X's timestamp fails too,
@@ -37,3 +37,24 @@ X and Y. The descendants of X and Y have ordinary signatures and different prede
 - With `c` validators silent or lying, a header on more than `f - c` validators waits. Validators that lost their disks since count among its holders.
 - An undetected rollback counts among the f until the sequences that it forgot are certified, not only until its full pass ends.
   With `f` holders, `f` liars and one forgotten vote, X has a certificate; without the liars' votes it must be replaceable; no message tells the two apart.
+
+## What the independent check found
+
+**A second loss at one sequence blocks the chain, unless the replacement's blob is certified first.** With n = 4: X reaches validator 0,
+and the log is lost. Validators 1 to 3 deny, Y reaches validator 1, and the log is lost again. Neither blob is retrievable, and only two
+validators can deny or vote for a third header. Each header is on at most `k - 1` validators, but together they are on more than `f`.
+So a writer must post a replacement in two calls. Y is then retrievable whoever holds its lock, and the next writer signs it again *with its denials*:
+without them it is half of an equivocation proof, and `Restart` locks on X refuse it.
+
+**With n other than 3f + 1, some headers can be neither retrieved nor replaced.** `k - 1` then exceeds `f`. With n = 5, X on two
+validators has no `k = 3` fragments, and leaves no `q = 4` voters for Y. Only releasing `Own` locks would help, and a lock does not record
+the timestamps of its votes, which a safe release needs.
+
+**A writer that posts X's block again must expect X's descendants.** Its replacement is then X itself, so a different next header
+is a sibling of X's lost successor, with an ordinary signature: an equivocation finding. It must get denials for each sequence at which it sees a lock.
+
+**A rollback counts for longer than stated above.** It counts until the validator *itself* has a head at or above every sequence that it forgot,
+and for one full pass delay after that: a conflicting vote that it cast meanwhile could join one of the next validator that is rolled back.
+
+**`Restart` locks do not withstand a liar.** Two signed headers with unknown predecessors fill a sequence, and are no rivals of the
+header that the validator then votes for. That stays within the budget, since the rollback counts among the f.

@@ -76,7 +76,7 @@ impl AppState {
     }
 
     /// The unverified locks, of `kind`, that a peer's `reported` ones add. The caller has merged the
-    /// peer's head.
+    /// peer's head, and applies all of them in one step, possibly after later records.
     pub fn list_adoptable_locks(&self, reported: &Locks, kind: LockKind) -> Vec<Lock> {
         let mut reported = reported.clone();
         if let Some(head) = self.head_header() {
@@ -86,9 +86,24 @@ impl AppState {
             kind,
             proposal: lock.proposal.clone(),
         };
+        // A new head could end the locks that are held already, and the rest would not saturate.
+        let is_new_saturation = |sequence| {
+            kind != LockKind::Restart
+                && self.is_in_window(sequence)
+                && reported.is_saturated(sequence)
+                && !self.locks.is_saturated(sequence)
+        };
         (reported.iter().map(adopt))
-            .filter(|lock| self.is_new_lock(lock))
+            .filter(|lock| self.is_new_lock(lock) || is_new_saturation(lock.header().sequence))
             .collect()
+    }
+
+    /// Whether a certificate for `header` may hold a vote of the validator that has this state. If
+    /// this is false for `q` answers, `header` had no certificate before the first of them.
+    pub fn may_have_voted(&self, header: &StateHeader) -> bool {
+        header.sequence < self.next_sequence()
+            || self.locks.is_saturated(header.sequence)
+            || self.locks.find_lock(header).is_some_and(Lock::is_binding)
     }
 
     /// Whether [`Self::apply_record`] would make `certificate` the head.
@@ -114,10 +129,7 @@ impl AppState {
         validator: ValidatorIndex,
     ) -> bool {
         certificate.subject.state_header().is_some_and(|header| {
-            certificate.signers.contains(validator)
-                && self.is_new_head(certificate)
-                && !self.locks.is_saturated(header.sequence)
-                && self.locks.find_lock(header).is_none()
+            certificate.signers.contains(validator) && !self.may_have_voted(header)
         })
     }
 
@@ -162,10 +174,13 @@ impl AppState {
     }
 
     fn apply_certificate(&mut self, certificate: &Certificate) {
-        if let Some(header) = certificate.subject.state_header()
-            && self.is_new_head(certificate)
-        {
+        if self.is_new_head(certificate) {
             self.head = Some(certificate.clone());
+        }
+        // For a repeated head too: a second replay has added the locks that it ended.
+        if let Some(header) = certificate.subject.state_header()
+            && self.head_header() == Some(header)
+        {
             let covered = self.locks.apply_head(header).into_iter();
             let votes = covered.filter(|lock| lock.is_binding());
             (self.unresolved.ancestors).extend(votes.map(|lock| (*lock.header(), lock.proposal)));

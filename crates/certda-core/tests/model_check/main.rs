@@ -1,6 +1,8 @@
 //! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes of CPU time.
 
+mod fixtures;
 mod model;
+mod rules;
 
 use model::{ReducedScenario, Scenario};
 use stateright::{Checker, HasDiscoveries, Model};

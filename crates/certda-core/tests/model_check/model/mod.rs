@@ -8,9 +8,9 @@ mod reduction;
 pub use reduction::ReducedScenario;
 
 use certda_core::{
-    AppId, AppState, BlobId, BlsSignature, BootId, CatchUp, Certificate, Ed25519Signature,
-    Parameters, Record, Round, SignedHeader, SignerBitmap, StateHeader, StateRoot, Subject,
-    Thresholds, Timestamp, ValidatorIndex, Verified,
+    AppId, AppState, BlobId, BlsSignature, BootId, CatchUp, Certificate, Ed25519Signature, Lock,
+    LockKind, Parameters, Record, Round, SignedHeader, SignerBitmap, StateHeader, StateProposal,
+    StateRoot, Subject, Thresholds, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use stateright::{Model, Property};
 use std::collections::BTreeSet;
@@ -97,8 +97,8 @@ pub enum Action {
     },
 }
 
-fn create_proposal(header: u8, timestamp: u8) -> SignedHeader {
-    SignedHeader {
+fn create_proposal(header: u8, timestamp: u8) -> StateProposal {
+    StateProposal::from(SignedHeader {
         header: StateHeader::new_successor(
             AppId::ZERO,
             None,
@@ -107,7 +107,7 @@ fn create_proposal(header: u8, timestamp: u8) -> SignedHeader {
         ),
         timestamp: to_timestamp(timestamp),
         signature: Ed25519Signature::ZERO,
-    }
+    })
 }
 
 fn to_timestamp(second: u8) -> Timestamp {
@@ -127,21 +127,30 @@ impl State {
 }
 
 impl Node {
-    /// Drops what no rule reads, so that equivalent states are one.
+    /// Drops what no rule reads at a single sequence, so that equivalent states are one.
     fn apply_record(&mut self, record: &Record) {
         self.memory.apply_record(record);
         self.memory.equivocation = None;
-        self.memory
-            .locks
-            .iter_mut()
-            .for_each(|lock| lock.timestamp = Timestamp(0));
-        self.memory.locks.sort_by_key(|lock| lock.header);
+        self.memory.unresolved = UnresolvedVotes::EMPTY;
+        let normalize_lock = |lock: &Lock| {
+            let mut lock = lock.clone();
+            lock.proposal.signed_header.timestamp = Timestamp(0);
+            lock
+        };
+        self.memory.locks = self.memory.locks.iter().map(normalize_lock).collect();
     }
 
     fn merge_answer(&mut self, answer: &AppState) {
-        let head = answer.head.iter().cloned().map(Record::Certificate);
-        head.chain(answer.locks.iter().copied().map(Record::Lock))
-            .for_each(|record| self.apply_record(&record));
+        if let Some(head) = &answer.head {
+            self.apply_record(&Record::Certificate(head.clone()));
+        }
+        let kind = match &self.recovery {
+            Some(recovery) if recovery.has_lost_locks => LockKind::Loss,
+            _ => LockKind::Restart,
+        };
+        for lock in self.memory.list_adoptable_locks(&answer.locks, kind) {
+            self.apply_record(&Record::Lock(lock));
+        }
         self.disk = self.memory.clone();
     }
 
@@ -212,7 +221,12 @@ impl Scenario {
     fn would_accept(&self, node: &Node, header: u8) -> bool {
         let proposal = Verified::new_unchecked(create_proposal(header, 0));
         node.memory
-            .handle_proposal(&proposal, &self.get_parameters(), Timestamp(0))
+            .handle_proposal(
+                &proposal,
+                Timestamp(0),
+                &self.get_parameters(),
+                Timestamp(0),
+            )
             .is_ok()
     }
 
@@ -278,14 +292,15 @@ impl Scenario {
                     .memory
                     .handle_proposal(
                         &proposal,
+                        proposal.timestamp(),
                         &self.get_parameters(),
                         self.get_clock(now, index),
                     )
                     .ok()?;
                 accepted
-                    .lock
+                    .record
                     .iter()
-                    .for_each(|lock| node.apply_record(lock));
+                    .for_each(|record| node.apply_record(record));
                 node.unsynced_vote = Some((header, timestamp));
                 state.has_accepted_proposal = true;
                 if state.crash_count == self.crash_count {
@@ -299,7 +314,7 @@ impl Scenario {
                 state.votes.insert((header, timestamp, index));
             }
             Action::SubmitCertificate { node, header } => {
-                let subject = Subject::State(create_proposal(header, 0).header);
+                let subject = Subject::State(*create_proposal(header, 0).header());
                 let certificate = Certificate {
                     subject,
                     timestamp: Timestamp(0),

@@ -22,7 +22,12 @@ impl ReducedScenario {
             scenario.list_nodes().any(|node| {
                 let clock = scenario.get_clock(second, node);
                 AppState::default()
-                    .handle_proposal(&proposal, &scenario.get_parameters(), clock)
+                    .handle_proposal(
+                        &proposal,
+                        proposal.timestamp(),
+                        &scenario.get_parameters(),
+                        clock,
+                    )
                     .is_ok()
             })
         };

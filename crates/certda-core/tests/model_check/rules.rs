@@ -1,0 +1,228 @@
+//! Unit tests of the voting, locking and denial rules.
+
+use crate::fixtures::*;
+use certda_core::LockKind::{Loss, Own, Restart};
+use certda_core::{
+    AppState, LOCK_WINDOW, LockKind, Parameters, Record, Refusal, Subject, Timestamp,
+    ValidatorIndex, Verified,
+};
+
+const START: Timestamp = Timestamp(0);
+/// Locks at sequence 1 whose predecessors no validator knows.
+const ORPHANS: [&str; 3] = ["ca", "da", "ea"];
+
+/// Votes at `now` for the header that the app signed at `signed_at`, and applies the record.
+fn cast_vote_at(
+    state: &mut AppState,
+    (path, is_replacement): (&str, bool),
+    signed_at: Timestamp,
+    now: Timestamp,
+) -> Result<(), Refusal> {
+    let proposal = create_proposal(path, signed_at, is_replacement);
+    let accepted = state.handle_proposal(&proposal, now, &Parameters::default(), now)?;
+    (accepted.record.iter()).for_each(|record| state.apply_record(record));
+    Ok(())
+}
+
+fn cast_vote(state: &mut AppState, path: &str) -> Result<(), Refusal> {
+    cast_vote_at(state, (path, false), START, START)
+}
+
+fn deny_sequence(state: &mut AppState, sequence: u64, timestamp: Timestamp) -> Result<(), Refusal> {
+    let denial = create_denial(sequence);
+    let accepted = state.handle_denial(denial, timestamp, &Parameters::default(), START)?;
+    (accepted.record.iter()).for_each(|record| state.apply_record(record));
+    Ok(())
+}
+
+fn create_state(paths: &[&str], kind: LockKind) -> AppState {
+    let mut state = AppState::default();
+    for path in paths {
+        state.apply_record(&Record::Lock(create_lock(path, kind)));
+    }
+    state
+}
+
+#[test]
+fn the_lock_window_ends_at_its_edge_and_moves_with_the_head() {
+    let window = usize::try_from(LOCK_WINDOW).unwrap();
+    let mut state = AppState::default();
+    for length in 1..=window {
+        assert_eq!(cast_vote(&mut state, &"a".repeat(length)), Ok(()));
+    }
+    let outside_path = "a".repeat(window + 1);
+    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
+    assert_eq!(cast_vote(&mut state, &outside_path), Err(refusal));
+    assert!(!state.is_new_lock(&create_lock(&outside_path, Loss)));
+    state.apply_record(&create_head_record("a"));
+    assert_eq!(cast_vote(&mut state, &outside_path), Ok(()));
+}
+
+#[test]
+fn a_stale_ancestor_ends_the_chain_until_the_app_signs_it_again() {
+    let edge = START + Parameters::default().vote_window;
+    let later = Timestamp(edge.0 + 1);
+    let mut state = create_state(&["a"], Own);
+    assert!(cast_vote_at(&mut state.clone(), ("aa", false), edge, edge).is_ok());
+    // A completion of the ancestor does not renew its signature.
+    assert!(cast_vote_at(&mut state, ("a", false), START, later).is_ok());
+    assert!(cast_vote_at(&mut state, ("aa", false), later, later).is_err());
+    assert!(cast_vote_at(&mut state, ("a", false), later, later).is_ok());
+    assert!(cast_vote_at(&mut state, ("aa", false), later, later).is_ok());
+}
+
+#[test]
+fn only_an_own_vote_without_a_rival_is_an_ancestor() {
+    for kind in [Restart, Loss] {
+        let mut state = create_state(&["a"], kind);
+        assert!(cast_vote(&mut state, "aa").is_err());
+        assert!(cast_vote(&mut state, "a").is_ok());
+        assert!(cast_vote(&mut state, "ba").is_err());
+        assert!(cast_vote(&mut state, "aa").is_ok());
+        state.apply_record(&Record::Lock(create_lock("b", kind)));
+        assert!(cast_vote(&mut state, "aaa").is_err());
+    }
+}
+
+#[test]
+fn a_denial_fences_every_signature_up_to_its_timestamp() {
+    let (fence, later) = (Timestamp(5), Timestamp(6));
+    let mut state = AppState::default();
+    assert_eq!(deny_sequence(&mut state, 0, fence), Ok(()));
+    assert_eq!(deny_sequence(&mut state, 0, START), Ok(()));
+    let result = cast_vote_at(&mut state, ("a", false), fence, later);
+    assert_eq!(result, Err(Refusal::Fenced { fence }));
+    assert_eq!(cast_vote_at(&mut state, ("a", false), later, later), Ok(()));
+}
+
+#[test]
+fn a_denial_needs_a_current_timestamp_and_an_uncertified_sequence() {
+    let mut state = AppState::default();
+    let future = Timestamp((START + Parameters::default().clock_allowance).0 + 1);
+    assert!(deny_sequence(&mut state, 0, future).is_err());
+    state.apply_record(&create_head_record("a"));
+    assert!(deny_sequence(&mut state, 0, START).is_err());
+    assert!(deny_sequence(&mut state, 1, START).is_ok());
+}
+
+#[test]
+fn denials_override_only_restart_locks() {
+    for kind in [Restart, Loss, Own] {
+        let state = create_state(&["a"], kind);
+        assert!(cast_vote(&mut state.clone(), "b").is_err());
+        let denial = deny_sequence(&mut state.clone(), 0, START);
+        let replacement = cast_vote_at(&mut state.clone(), ("b", true), START, START);
+        assert_eq!([denial.is_ok(), replacement.is_ok()], [kind == Restart; 2]);
+    }
+}
+
+#[test]
+fn only_ordinary_signatures_of_siblings_are_an_equivocation() {
+    let state = create_state(&["a", "aa"], Own);
+    for (path, is_replacement, is_expected) in [
+        ("b", false, true),
+        ("ab", false, true),
+        ("b", true, false),
+        ("ba", false, false),
+    ] {
+        let proof = state.find_equivocation(&create_proposal(path, START, is_replacement));
+        assert_eq!(proof.is_some(), is_expected, "{path}");
+    }
+}
+
+#[test]
+fn a_saturated_sequence_abstains_until_a_certificate_covers_it() {
+    let mut state = create_state(&["ca", "da", "ea", "aa"], Loss);
+    state.apply_record(&create_head_record("a"));
+    assert_eq!(state.locks, create_locks(&ORPHANS, Loss));
+    assert!(state.may_have_voted(&create_header("aa")));
+    assert!(cast_vote(&mut state, "aa").is_err());
+    assert!(deny_sequence(&mut state, 1, START).is_err());
+    state.apply_record(&create_head_record("aa"));
+    assert!(cast_vote(&mut state, "aaa").is_ok());
+}
+
+#[test]
+fn saturation_is_adopted_even_if_a_head_arrives_during_the_merge() {
+    let mut state = create_state(&ORPHANS[..2], Loss);
+    let answer = create_state(&ORPHANS, Loss);
+    merge_answer(&mut state, &answer, Loss, Some(&create_head_record("a")));
+    assert!(state.locks.is_saturated(1));
+    assert_eq!(state.list_adoptable_locks(&answer.locks, Loss), []);
+}
+
+#[test]
+fn a_head_ends_only_the_locks_that_it_covers_or_excludes() {
+    let paths = ["a", "b", "aa", "ba", "baa", "aaaa", "caaa"];
+    let mut state = create_state(&paths, Loss);
+    state.apply_record(&create_head_record("a"));
+    assert_eq!(state.locks, create_locks(&["aa", "aaaa", "caaa"], Loss));
+    let reported = create_locks(&paths, Loss);
+    assert_eq!(state.list_adoptable_locks(&reported, Loss), []);
+}
+
+#[test]
+fn an_ancestor_is_kept_until_its_sequence_has_a_certificate() {
+    let mut state = create_state(&["a", "aa"], Own);
+    state.apply_record(&create_head_record("aa"));
+    assert!(state.unresolved.ancestors.keys().eq([&create_header("a")]));
+    state.apply_record(&create_head_record("a"));
+    assert!(state.unresolved.ancestors.is_empty());
+    assert_eq!(state.head_header(), Some(&create_header("aa")));
+}
+
+#[test]
+fn a_restart_lock_is_no_record_of_a_vote() {
+    let subject = Subject::State(create_header("a"));
+    let certificate = Verified::new_unchecked(create_certificate(subject));
+    for kind in [Restart, Loss, Own] {
+        let state = create_state(&["a"], kind);
+        let is_unrecorded = state.is_unrecorded_vote(&certificate, ValidatorIndex(0));
+        assert_eq!(is_unrecorded, kind == Restart);
+        assert!(!state.is_unrecorded_vote(&certificate, ValidatorIndex(1)));
+    }
+}
+
+#[test]
+fn a_second_replay_changes_nothing() {
+    let create_lock_record = |path, kind| Record::Lock(create_lock(path, kind));
+    let records = [
+        create_lock_record("a", Own),
+        create_lock_record("aa", Own),
+        create_lock_record("aaa", Own),
+        create_lock_record("b", Restart),
+        Record::Fence {
+            app_id: create_denial(0).app_id,
+            timestamp: START,
+        },
+        create_head_record("b"),
+        create_lock_record("ba", Restart),
+        create_lock_record("ba", Own),
+        create_lock_record("baa", Own),
+        create_head_record("baa"),
+        Record::Settlement {
+            subject: Subject::State(create_header("ba")),
+            timestamp: START,
+        },
+    ];
+    let replay_records = |parts: [&[Record]; 2]| {
+        let mut state = AppState::default();
+        (parts.concat().iter()).for_each(|record| state.apply_record(record));
+        state
+    };
+    for end in 0..=records.len() {
+        let prefix = &records[..end];
+        assert!(
+            replay_records([prefix, prefix]) == replay_records([prefix, &[]]),
+            "end {end}"
+        );
+        // A suffix can add an ended lock without its ancestor. The next head ends it again.
+        for start in 0..end {
+            let state = replay_records([prefix, &records[start..]]);
+            assert!(
+                state == replay_records([&records, &[]]),
+                "start {start}, end {end}"
+            );
+        }
+    }
+}
