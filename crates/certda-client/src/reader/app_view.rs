@@ -1,19 +1,27 @@
 //! Merges what validators claim about an app into what the claims prove.
 
+use super::claims::{Claim, ClaimVerifier};
 use certda_core::{
-    AppGrant, AppId, AppState, Certificate, EquivocationProof, Network, SignedHeader, StateHeader,
-    ValidatorIndex, Verified,
+    AppGrant, AppId, AppState, Certificate, EquivocationProof, LOCK_WINDOW, Lock, StateHeader,
+    StateProposal, SubjectHash, Verified,
 };
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+
+/// As many as one validator locks. Bounds the signatures that an app and faulty validators
+/// together can make a reader verify.
+const MAX_PENDING_PER_SEQUENCE: usize = 5;
 
 /// The verified union of a quorum's answers about one app.
 #[derive(Clone, Debug, Default)]
 pub struct AppView {
     pub grant: Option<AppGrant>,
+    /// The highest certificate in the answers. A header of `pending` may have one too.
     pub head: Option<Verified<Certificate>>,
-    /// Distinct app-signed headers that follow `head`, the most widely locked first.
-    pub pending: Vec<Verified<SignedHeader>>,
+    /// The latest proposal of each locked header that descends from `head`, ascending by sequence.
+    /// Of one sequence, the five most widely locked, in that order.
+    pub pending: Vec<Verified<StateProposal>>,
+    /// Two headers with one predecessor, neither of which is a replacement.
     pub equivocation: Option<Verified<EquivocationProof>>,
 }
 
@@ -27,118 +35,93 @@ impl AppView {
         self.head_header()
             .map_or(0, |header| header.sequence.saturating_add(1))
     }
-}
 
-/// A value, and the validator that sent it.
-pub(super) type Claim<T> = (ValidatorIndex, T);
-
-/// Verifies claims, the best first. A validator's first forgery discards its other claims, so all
-/// faulty validators together cost at most `f` failed checks.
-pub(super) struct ClaimVerifier<'a> {
-    network: &'a Network,
-    faulty_validators: BTreeSet<ValidatorIndex>,
-}
-
-impl<'a> ClaimVerifier<'a> {
-    pub fn new(network: &'a Network) -> Self {
-        Self {
-            network,
-            faulty_validators: BTreeSet::new(),
-        }
-    }
-
-    pub fn merge_app_states(&mut self, app_id: AppId, states: &[Claim<AppState>]) -> AppView {
-        let network = self.network;
+    pub(super) fn merge_states(
+        verifier: &mut ClaimVerifier,
+        app_id: AppId,
+        states: &[Claim<AppState>],
+    ) -> Self {
         let mut grants = select_claims(states, |state| &state.grant);
         grants.sort_by_key(|(_, grant)| Reverse(grant.serial_number));
-        let grant = self.find_valid(&grants, |grant| {
+        let grant = verifier.find_valid(&grants, |network, grant| {
             (grant.app_id == app_id && grant.verify(network).is_ok()).then(|| grant.clone())
         });
-        let head = self.find_highest_state(app_id, select_claims(states, |state| &state.head));
-        let mut view = AppView {
+        let head = verifier.find_highest_state(app_id, select_claims(states, |state| &state.head));
+        let mut view = Self {
             grant,
             head,
-            ..AppView::default()
+            ..Self::default()
         };
-        view.pending = self.find_pending(app_id, view.head_header(), states);
-        let proofs = select_claims(states, |state| &state.equivocation);
-        view.equivocation = self.find_valid(&proofs, |proof| {
-            let proof = proof.verify(network.id()).ok()?;
-            (proof.first.header.app_id == app_id).then_some(proof)
-        });
-        if let (None, [first, second, ..]) = (&view.equivocation, &view.pending[..]) {
-            let (first, second) = (**first, **second);
-            view.equivocation = EquivocationProof { first, second }
-                .verify(network.id())
-                .ok();
-        }
+        view.pending = view.list_pending(verifier, app_id, states);
+        view.equivocation = view.find_equivocation(verifier, app_id, states);
         view
     }
 
-    /// The valid state certificate of `app_id` with the highest sequence.
-    pub fn find_highest_state(
-        &mut self,
+    fn list_pending(
+        &self,
+        verifier: &mut ClaimVerifier,
         app_id: AppId,
-        mut certificates: Vec<Claim<&Certificate>>,
-    ) -> Option<Verified<Certificate>> {
-        let network = self.network;
-        certificates.sort_by_key(|(_, certificate)| {
-            Reverse((get_sequence(app_id, certificate), certificate.timestamp))
-        });
-        self.find_valid(&certificates, |certificate| {
-            get_sequence(app_id, certificate)?;
-            certificate.clone().verify(network).ok()
-        })
-    }
-
-    fn find_pending(
-        &mut self,
-        app_id: AppId,
-        head: Option<&StateHeader>,
         states: &[Claim<AppState>],
-    ) -> Vec<Verified<SignedHeader>> {
-        let network_id = self.network.id();
-        let mut locks_by_header = BTreeMap::<_, Vec<_>>::new();
-        for (validator, lock) in select_claims(states, |state| state.locks.iter()) {
-            let lock = &lock.proposal.signed_header;
-            if lock.header.app_id == app_id && lock.header.is_successor_of(head) {
-                let locks = locks_by_header.entry(lock.header).or_default();
-                locks.push((validator, lock));
+    ) -> Vec<Verified<StateProposal>> {
+        let head_hash = (self.head_header()).map_or(SubjectHash::ZERO, StateHeader::compute_hash);
+        let (mut pending, mut previous_hashes) = (Vec::new(), vec![head_hash]);
+        for sequence in self.next_sequence()..self.next_sequence().saturating_add(LOCK_WINDOW) {
+            let mut locks = select_claims(states, |state| state.locks.get_at_sequence(sequence));
+            locks.retain(|(_, lock)| previous_hashes.contains(&lock.header().previous_header_hash));
+            let proposals: Vec<_> = (group_locks(locks).iter())
+                .filter_map(|group| verifier.find_valid_proposal(app_id, group))
+                .take(MAX_PENDING_PER_SEQUENCE)
+                .collect();
+            if proposals.is_empty() {
+                break;
             }
+            previous_hashes = (proposals.iter())
+                .map(|proposal| proposal.header().compute_hash())
+                .collect();
+            pending.extend(proposals);
         }
-        let mut groups: Vec<_> = locks_by_header.into_values().collect();
-        groups.sort_by_key(|locks| Reverse(locks.len()));
-        groups
-            .iter()
-            .filter_map(|locks| self.find_valid(locks, |lock| lock.verify(network_id).ok()))
-            .collect()
+        pending
     }
 
-    /// The first of `claims` that `verify` accepts. Equal claims are verified once.
-    fn find_valid<T: PartialEq, V>(
-        &mut self,
-        claims: &[Claim<&T>],
-        verify: impl Fn(&T) -> Option<V>,
-    ) -> Option<V> {
-        for (validator, claim) in claims {
-            if self.faulty_validators.contains(validator) {
-                continue;
-            }
-            if let Some(verified) = verify(claim) {
-                return Some(verified);
-            }
-            let equal_claims = claims.iter().filter(|(_, other)| other == claim);
-            self.faulty_validators
-                .extend(equal_claims.map(|(validator, _)| validator));
-        }
-        None
+    fn find_equivocation(
+        &self,
+        verifier: &mut ClaimVerifier,
+        app_id: AppId,
+        states: &[Claim<AppState>],
+    ) -> Option<Verified<EquivocationProof>> {
+        let mut proofs = select_claims(states, |state| &state.equivocation);
+        proofs.retain(|(_, proof)| proof.is_fork_attempt());
+        let reported_proof = verifier.find_valid(&proofs, |network, proof| {
+            let proof = proof.verify(network.id()).ok()?;
+            (proof.first.header.app_id == app_id).then_some(proof)
+        });
+        reported_proof.or_else(|| {
+            let mut by_predecessor = BTreeMap::new();
+            let mut originals = (self.pending.iter()).filter(|pending| pending.denials.is_none());
+            originals.find_map(|pending| {
+                let second = pending.signed_header;
+                let first = by_predecessor.insert(second.header.previous_header_hash, second)?;
+                // `list_pending` verified both signatures, and equal predecessors imply equal sequences.
+                Some(Verified::new_unchecked(EquivocationProof { first, second }))
+            })
+        })
     }
 }
 
-/// The sequence of `certificate`, if it is about a state of `app_id`.
-pub(super) fn get_sequence(app_id: AppId, certificate: &Certificate) -> Option<u64> {
-    let header = certificate.subject.state_header()?;
-    (header.app_id == app_id).then_some(header.sequence)
+/// The proposals of each header, the latest first. The header with the most binding locks is first.
+fn group_locks(locks: Vec<Claim<&Lock>>) -> Vec<Vec<Claim<&StateProposal>>> {
+    let mut groups = BTreeMap::<_, (usize, Vec<_>)>::new();
+    for (validator, lock) in locks {
+        let (binding_count, proposals) = groups.entry(lock.header()).or_default();
+        *binding_count += usize::from(lock.is_binding());
+        proposals.push((validator, &lock.proposal));
+    }
+    let mut groups = Vec::from_iter(groups.into_values());
+    groups.sort_by_key(|(binding_count, proposals)| Reverse((*binding_count, proposals.len())));
+    for (_, proposals) in &mut groups {
+        proposals.sort_by_key(|(_, proposal)| Reverse(proposal.timestamp()));
+    }
+    groups.into_iter().map(|(_, proposals)| proposals).collect()
 }
 
 fn select_claims<'a, T: 'a, I: IntoIterator<Item = &'a T>>(

@@ -1,21 +1,15 @@
-//! Reads that need a quorum's answers: an app's head, and the list of apps.
+//! Reads that need a quorum's answers: what is known about an app, and the validators' statuses.
 
-use super::app_view::{Claim, ClaimVerifier};
 use super::poll::Poll;
 use super::retry::{Attempt, PENDING_TIMEOUT, retry_read};
 use super::{AppView, ReadError, Reader};
 use certda_core::{
-    AppId, AppState, Certificate, MAX_LIST_LENGTH, Request, Response, ValidatorIndex,
-    ValidatorStatus, Verified,
+    AppId, Certificate, Request, Response, ValidatorIndex, ValidatorStatus, Verified,
 };
 use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
-
-/// The apps taken from one page. An honest validator's full page reaches at least this far, even
-/// if half of its entries had neither a grant nor a head.
-const APPS_PER_PAGE: usize = MAX_LIST_LENGTH / 2;
 
 impl Reader {
     /// The highest certificate in a quorum's answers.
@@ -53,21 +47,6 @@ impl Reader {
             self.read_app(app_id, attempt, grace_period)
         })
         .await
-    }
-
-    /// Every app that has a grant or a certified state, in ascending order.
-    pub async fn list_apps(&self) -> Result<Vec<(AppId, AppView)>, ReadError> {
-        let mut apps: Vec<(AppId, AppView)> = Vec::new();
-        loop {
-            let after = apps.last().map(|(app_id, _)| *app_id);
-            let read = |attempt| self.read_apps_page(after, attempt);
-            let page = retry_read(self.client.timeout, read).await?;
-            let is_last_page = page.len() < APPS_PER_PAGE;
-            apps.extend(page);
-            if is_last_page {
-                return Ok(apps);
-            }
-        }
     }
 
     /// Each validator's own report, by index, or why it gave none within the timeout.
@@ -124,55 +103,9 @@ impl Reader {
             }
         }
         let states = Vec::from_iter(states);
-        let view = self.run_compute_job(move |network| {
-            ClaimVerifier::new(network).merge_app_states(app_id, &states)
-        });
+        let mut verifier = self.create_verifier();
+        let view =
+            self.run_compute_job(move |_| AppView::merge_states(&mut verifier, app_id, &states));
         Ok(view.await)
-    }
-
-    /// The page ends after a number of verified apps, not where a validator's page ends, so
-    /// invented entries can neither prolong the listing nor hide an app.
-    async fn read_apps_page(
-        &self,
-        after: Option<AppId>,
-        attempt: Attempt,
-    ) -> Result<Vec<(AppId, AppView)>, ReadError> {
-        let mut poll = Poll::new_broadcast(self, Request::ListApps { after }, attempt);
-        let mut claims = BTreeMap::<AppId, Vec<Claim<AppState>>>::new();
-        let mut answer_count = 0;
-        while answer_count < self.client.network.thresholds().quorum() {
-            let Some(answer) = poll.receive_answer().await else {
-                return Err(poll.describe_missing_quorum(answer_count));
-            };
-            let Response::Apps(page) = answer.response else {
-                continue;
-            };
-            answer_count += 1;
-            let mut previous = after;
-            for (app_id, state) in page.apps.0 {
-                if previous < Some(app_id) {
-                    previous = Some(app_id);
-                    let states = claims.entry(app_id).or_default();
-                    states.push((answer.validator, state));
-                }
-            }
-        }
-        let page = self.run_compute_job(move |network| {
-            let mut verifier = ClaimVerifier::new(network);
-            let mut page = Vec::new();
-            for (app_id, states) in claims {
-                // Anyone can sign a lock for an app of their own invention.
-                let is_admitted =
-                    |(_, state): &Claim<AppState>| state.grant.is_some() || state.head.is_some();
-                if page.len() < APPS_PER_PAGE && states.iter().any(is_admitted) {
-                    let view = verifier.merge_app_states(app_id, &states);
-                    if view.grant.is_some() || view.head.is_some() {
-                        page.push((app_id, view));
-                    }
-                }
-            }
-            page
-        });
-        Ok(page.await)
     }
 }

@@ -12,11 +12,13 @@
 //! | [`ReadError::Expired`] | a certificate's timestamp and the reader's clock |
 //! | [`ReadError::Unavailable`] | none of these within the client's timeout |
 
+mod app_list;
 mod app_view;
 mod apps;
 mod arrival;
 mod blob;
 mod blob_fetch;
+mod claims;
 mod fetch;
 mod fragment_check;
 mod poll;
@@ -39,6 +41,7 @@ pub(crate) use state::StateRange;
 use crate::Client;
 use certda_core::{BlobId, InvalidEncodingProof, Network, Timestamp, Verified};
 use certda_net::JobClass;
+use claims::ClaimVerifier;
 use parking_lot::Mutex;
 use ranking::Ranking;
 use std::sync::Arc;
@@ -116,6 +119,10 @@ impl Reader {
             let _reservation = reservation;
             job(&network)
         })
+    }
+
+    fn create_verifier(&self) -> ClaimVerifier {
+        ClaimVerifier::new(self.client.network.clone())
     }
 
     pub(crate) fn is_expired(&self, timestamp: Timestamp) -> bool {

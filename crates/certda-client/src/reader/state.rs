@@ -4,11 +4,11 @@
 //! one with that lock, that certificate or a later one. Only without all three is it `NotFound`.
 //! A later certificate proves that the state exists (S3), so below the head nothing is `NotFound`.
 
-use super::app_view::{ClaimVerifier, get_sequence};
+use super::claims::{ClaimVerifier, get_sequence};
 use super::poll::Poll;
 use super::ranking::Failure;
 use super::retry::{Attempt, retry_read};
-use super::{ReadError, Reader};
+use super::{AppView, ReadError, Reader};
 use certda_core::{
     AppId, AppState, Certificate, Network, Request, Response, StatesAnswer, Timestamp,
     ValidatorIndex, Verified, verify_all_certificates,
@@ -166,7 +166,8 @@ impl Reader {
 
     async fn explain_absence(&self, absence: &Absence) -> Explanation {
         let (absence, now) = (absence.clone(), self.client.environment.now());
-        self.run_compute_job(move |network| absence.determine_result(network, now))
+        let verifier = self.create_verifier();
+        self.run_compute_job(move |network| absence.determine_result(verifier, network, now))
             .await
     }
 }
@@ -243,13 +244,21 @@ impl Absence {
         is_current && self.current_count == quorum
     }
 
-    fn determine_result(&self, network: &Network, now: Timestamp) -> Explanation {
-        let mut verifier = ClaimVerifier::new(network);
+    fn determine_result(
+        &self,
+        mut verifier: ClaimVerifier,
+        network: &Network,
+        now: Timestamp,
+    ) -> Explanation {
         if let Some(expired) = self.find_expired_range(&mut verifier, network, now) {
             return Ok(Ok(expired));
         }
         let quorum = network.thresholds().quorum();
-        let view = verifier.merge_app_states(self.app_id, &Vec::from_iter(self.states.clone()));
+        let view = AppView::merge_states(
+            &mut verifier,
+            self.app_id,
+            &Vec::from_iter(self.states.clone()),
+        );
         match view.head_header().map(|head| head.sequence) {
             Some(head_sequence) if head_sequence >= self.sequence => {
                 Err(Inconclusive::BelowHead { head_sequence })

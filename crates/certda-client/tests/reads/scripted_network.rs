@@ -169,15 +169,16 @@ impl ScriptedNetwork {
     }
 
     pub fn lock_header(&self, range: Range<usize>, key: &Ed25519SecretKey, header: StateHeader) {
-        let lock = Record::Lock(SignedHeader::sign(
-            key,
-            self.network.id(),
-            header,
-            self.now(),
-        ));
-        self.update_validators(range, |validator| {
-            validator.apply_record(header.app_id, &lock)
-        });
+        let proposal = StateProposal::sign(key, self.network.id(), header, self.now(), None);
+        self.lock_proposal(range, proposal, LockKind::Own);
+    }
+
+    pub fn lock_proposal(&self, range: Range<usize>, proposal: StateProposal, kind: LockKind) {
+        let (app_id, lock) = (
+            proposal.header().app_id,
+            Record::Lock(Lock { proposal, kind }),
+        );
+        self.update_validators(range, |validator| validator.apply_record(app_id, &lock));
     }
 
     /// Certifies the app's next state on all validators.

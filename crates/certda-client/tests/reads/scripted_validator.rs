@@ -53,6 +53,7 @@ pub struct ScriptedValidator {
     pub certificates: BTreeMap<CertificateKey, Certificate>,
     pub apps: BTreeMap<AppId, AppState>,
     pub last_expired: Option<Certificate>,
+    pub apps_per_page: Option<usize>,
     pub request_count: usize,
     pub sent_fragment_count: usize,
 }
@@ -106,6 +107,7 @@ impl ScriptedValidator {
                 let state = self.apps.values().next().cloned().unwrap_or_default();
                 let app_ids = generate_successors(after.unwrap_or(AppId::ZERO).0);
                 page.apps.0 = app_ids.map(|id| (AppId(id), state.clone())).collect();
+                page.has_more = true;
             }
             (Request::ListCertificateKeys { after, .. }, Response::CertificateKeys(keys))
                 if self.is_forging() =>
@@ -227,11 +229,13 @@ impl ScriptedValidator {
             }
             Behavior::Forge => {
                 let head = answer.app_state.head_header();
-                answer.app_state.locks = vec![SignedHeader {
+                let proposal = StateProposal::from(SignedHeader {
                     header: StateHeader::new_successor(app_id, head, BlobId::ZERO, StateRoot::ZERO),
                     timestamp: Timestamp(1),
                     signature: Ed25519Signature::ZERO,
-                }];
+                });
+                let kind = LockKind::Own;
+                answer.app_state.locks = Locks::from_iter([Lock { proposal, kind }]);
                 answer.app_state.head =
                     self.forge_certificate(Subject::State(create_header(u64::MAX)));
                 answer.last_expired =
@@ -270,10 +274,12 @@ impl ScriptedValidator {
                     .apps
                     .iter()
                     .filter(|(app_id, _)| Some(**app_id) > *after);
-                let apps = apps.map(|(app_id, state)| (*app_id, state.clone()));
+                let mut apps = apps.map(|(app_id, state)| (*app_id, state.clone()));
+                let page_length = self.apps_per_page.unwrap_or(MAX_LIST_LENGTH);
                 Response::Apps(AppsPage {
                     boot_id: BootId::ZERO,
-                    apps: take_page(apps),
+                    apps: take_page(apps.by_ref().take(page_length)),
+                    has_more: apps.next().is_some(),
                 })
             }
             Request::GetSummaries { parent } => {

@@ -114,7 +114,9 @@ async fn state_whose_certificate_only_its_writer_holds_is_pending() {
     assert_matches!(reader.get_state(app_id, 1).await, Err(ReadError::Pending));
     assert_eq!(reader.get_head(app_id).await.unwrap(), first);
     assert_eq!(
-        reader.get_app(app_id).await.unwrap().pending[0].header,
+        reader.get_app(app_id).await.unwrap().pending[0]
+            .signed_header
+            .header,
         second_header
     );
 
@@ -143,7 +145,7 @@ async fn split_locks_are_ordered_by_holders_and_prove_an_equivocation() {
     assert_eq!(
         view.pending
             .iter()
-            .map(|lock| lock.header)
+            .map(|lock| *lock.header())
             .collect::<Vec<_>>(),
         [common, rare]
     );

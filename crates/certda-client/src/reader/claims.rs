@@ -1,0 +1,78 @@
+//! Verifies what validators claim, at a cost that faulty ones cannot multiply.
+
+use certda_core::{AppId, Certificate, Network, StateProposal, ValidatorIndex, Verified};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A value, and the validator that sent it.
+pub(super) type Claim<T> = (ValidatorIndex, T);
+
+/// Verifies claims, the best first. A validator's first forgery discards its other claims, so all
+/// faulty validators together cost at most `f` failed checks.
+pub(super) struct ClaimVerifier {
+    network: Arc<Network>,
+    faulty_validators: BTreeSet<ValidatorIndex>,
+}
+
+impl ClaimVerifier {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self {
+            network,
+            faulty_validators: BTreeSet::new(),
+        }
+    }
+
+    /// The valid state certificate of `app_id` with the highest sequence.
+    pub fn find_highest_state(
+        &mut self,
+        app_id: AppId,
+        mut certificates: Vec<Claim<&Certificate>>,
+    ) -> Option<Verified<Certificate>> {
+        certificates.sort_by_key(|(_, certificate)| {
+            Reverse((get_sequence(app_id, certificate), certificate.timestamp))
+        });
+        self.find_valid(&certificates, |network, certificate| {
+            get_sequence(app_id, certificate)?;
+            certificate.clone().verify(network).ok()
+        })
+    }
+
+    /// The first of `proposals` that `app_id` has signed.
+    pub fn find_valid_proposal(
+        &mut self,
+        app_id: AppId,
+        proposals: &[Claim<&StateProposal>],
+    ) -> Option<Verified<StateProposal>> {
+        self.find_valid(proposals, |network, proposal| {
+            let proposal = proposal.clone().verify(network).ok()?;
+            (proposal.header().app_id == app_id).then_some(proposal)
+        })
+    }
+
+    /// The first of `claims` that `verify` accepts. Equal claims are verified once.
+    pub fn find_valid<T: PartialEq, V>(
+        &mut self,
+        claims: &[Claim<&T>],
+        verify: impl Fn(&Network, &T) -> Option<V>,
+    ) -> Option<V> {
+        for (validator, claim) in claims {
+            if self.faulty_validators.contains(validator) {
+                continue;
+            }
+            if let Some(verified) = verify(&self.network, claim) {
+                return Some(verified);
+            }
+            let equal_claims = claims.iter().filter(|(_, other)| other == claim);
+            self.faulty_validators
+                .extend(equal_claims.map(|(validator, _)| validator));
+        }
+        None
+    }
+}
+
+/// The sequence of `certificate`, if it is about a state of `app_id`.
+pub(super) fn get_sequence(app_id: AppId, certificate: &Certificate) -> Option<u64> {
+    let header = certificate.subject.state_header()?;
+    (header.app_id == app_id).then_some(header.sequence)
+}
