@@ -6,7 +6,8 @@ use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 6] = *b"certda";
-const FORMAT_VERSION: u16 = 1;
+/// What this build writes. It reads every version from 1 on.
+const FORMAT_VERSION: u16 = 2;
 
 pub(crate) fn seal_value(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = encode(&(MAGIC, FORMAT_VERSION, encode(value)));
@@ -15,17 +16,22 @@ pub(crate) fn seal_value(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// Decodes the envelope at the start of `bytes`, or returns `None` if it is damaged. An intact
-/// envelope of another version is an error, so that a downgrade is never mistaken for damage.
+/// envelope of an unknown version is an error, so that a downgrade is never mistaken for damage.
 pub(crate) fn unseal_value<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<Option<T>> {
     let Some((version, payload)) = parse_envelope(bytes) else {
         return Ok(None);
     };
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(io::Error::other(format!(
-            "{name} has format version {version}, and this build reads version {FORMAT_VERSION}"
+            "{name} has format version {version}, and this build reads versions 1 to {FORMAT_VERSION}"
         )));
     }
     Ok(decode(&payload).ok())
+}
+
+/// The version of the envelope at the start of `bytes`, or `None` if it is damaged.
+pub(crate) fn read_version(bytes: &[u8]) -> Option<u16> {
+    parse_envelope(bytes).map(|(version, _)| version)
 }
 
 fn parse_envelope(bytes: &[u8]) -> Option<(u16, Vec<u8>)> {
@@ -43,11 +49,11 @@ mod tests {
     #[test]
     fn another_version_is_an_error_and_a_flipped_version_is_damage() {
         let mut bytes = seal_value(&7u8);
-        bytes[MAGIC.len()] = 2;
+        bytes[MAGIC.len()] = 3;
         assert_eq!(unseal_value::<u8>(&bytes, "format").unwrap(), None);
         bytes.truncate(bytes.len() - 8);
         encode_into(&xxh3_64(&bytes), &mut bytes);
         let error = unseal_value::<u8>(&bytes, "format").unwrap_err();
-        assert!(error.to_string().contains("format version 2"));
+        assert!(error.to_string().contains("format version 3"));
     }
 }

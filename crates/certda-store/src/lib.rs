@@ -12,6 +12,7 @@ mod index;
 mod log;
 mod maintenance;
 mod mark;
+mod migration;
 mod phase;
 mod reads;
 mod recovery;

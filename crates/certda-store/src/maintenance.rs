@@ -99,6 +99,7 @@ impl Store {
             self.check_segment_files(state)?;
             self.expire_entries(now, interval)?;
             self.sweep_entries(committed.record_count - previous.record_count)?;
+            self.backfill_usage()?;
             self.update_index(Index::update_summaries)?;
             self.update_index(Index::raise_missing_floor)?;
             if self.is_checkpoint_due(state)? {

@@ -6,8 +6,8 @@ use crate::index::{Index, StateEntry, keys};
 use crate::log::{Location, frame::FrameHeader, segment::format_segment_name};
 use crate::{BlobStatus, FragmentInfo, MissingBlob, Store, StoreError};
 use certda_core::{
-    AppId, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey, Fragment,
-    Record, Timestamp,
+    AppId, AppUsage, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey,
+    Fragment, Record, Timestamp,
 };
 use std::io;
 
@@ -123,6 +123,18 @@ impl Store {
     pub fn read_last_expired(&self, app_id: AppId) -> Result<Option<Certificate>, StoreError> {
         let key = keys::encode_last_expired_key(app_id);
         Ok(self.read_index(|index| index.tables.get_value(&key))?)
+    }
+
+    /// The usage of each of `app_ids`, or `None` until the blobs of a version 1 index are counted.
+    pub fn read_usage(&self, app_ids: &[AppId]) -> Result<Option<Vec<AppUsage>>, StoreError> {
+        Ok(self.read_index(|index| {
+            let totals = app_ids.iter().map(|app_id| index.usage.get_total(*app_id));
+            Ok(index
+                .progress
+                .backfill_key
+                .is_none()
+                .then(|| totals.collect()))
+        })?)
     }
 
     fn read_certificate_at(

@@ -1,6 +1,7 @@
 //! Opening a disk: loads the checkpoint, replays the log's tail, and looks for lost locks (S10).
 
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
+use crate::envelope::read_version;
 use crate::error::{allow_missing, is_corrupt_index, report_corrupt_index};
 use crate::index::Index;
 use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
@@ -12,6 +13,7 @@ use crate::log::segment::{
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
 use crate::mark::{Mark, Owner};
+use crate::migration::{convert_record, convert_uncertified_list};
 use crate::retention::Retention;
 use certda_core::{BlobHeader, Codec, Network, Timestamp};
 use std::{collections::BTreeSet, io, mem};
@@ -32,6 +34,7 @@ pub(crate) fn recover_index(
             owner,
             mark,
             counts: index.progress.cursor.counts,
+            version: index.loaded_version,
             index,
             gap: None,
             group: None,
@@ -46,7 +49,10 @@ pub(crate) fn recover_index(
         let index = disk
             .open_index()
             .and_then(|base| Index::load(base, retention));
-        index.and_then(|index| replay_log(index, mark))
+        index.and_then(|mut index| {
+            convert_uncertified_list(&mut index, disk, &network.codec())?;
+            replay_log(index, mark)
+        })
     };
     match result {
         Err(error) if is_corrupt_index(&error) => {
@@ -92,6 +98,8 @@ struct Replay<'a> {
     index: Index,
     /// What the next frame's header must say if nothing is lost.
     counts: FrameCounts,
+    /// The format version of the last intact segment header, or else of the checkpoint.
+    version: u16,
     /// Set if unreadable bytes follow the last intact header.
     gap: Option<(Cause, SegmentId)>,
     /// That of the last intact header.
@@ -179,6 +187,8 @@ impl Replay<'_> {
         let end = u32::try_from(file_length).unwrap_or(u32::MAX);
         let mut scanner = Scanner::new(file, salt, start.max(SEGMENT_HEADER_BYTES)..end);
         let mut unreadable = None;
+        let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
+        self.version = read_version(&segment_header).unwrap_or(self.version);
         while let Some(ScannedRange { range, frame }) = scanner.scan_next()? {
             let location = Location {
                 segment_id,
@@ -218,11 +228,15 @@ impl Replay<'_> {
                 self.index
                     .update_segment(segment_id, |segment| segment.add_damage(start..range.start));
             }
-            self.index.fold_record(&CommittedRecord {
+            let record = CommittedRecord {
                 summary: RecordSummary::from_record(&record, &self.codec),
                 location,
                 counts: self.counts,
-            })?;
+            };
+            self.index.fold_record(&record)?;
+            if self.version == 1 {
+                convert_record(&mut self.index, self.disk, &self.codec, &record.summary)?;
+            }
             self.limit_overlay()?;
         }
         Ok(())

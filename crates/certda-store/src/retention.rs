@@ -39,8 +39,17 @@ impl Retention {
 
     /// The end of the time slot that holds `timestamp`.
     pub fn round_up_to_slot(&self, timestamp: Timestamp) -> Timestamp {
-        let slot_ms = (to_milliseconds(self.period) / TIME_SLOT_COUNT).max(1);
+        let slot_ms = self.compute_slot_ms();
         Timestamp(timestamp.0.div_ceil(slot_ms).saturating_mul(slot_ms))
+    }
+
+    /// The start of the time slot that holds `timestamp`.
+    pub fn round_down_to_slot(&self, timestamp: Timestamp) -> Timestamp {
+        Timestamp(timestamp.0 - timestamp.0 % self.compute_slot_ms())
+    }
+
+    fn compute_slot_ms(&self) -> u64 {
+        (to_milliseconds(self.period) / TIME_SLOT_COUNT).max(1)
     }
 
     /// Whether a fragment stored at `stored` can back a promise at `promised`.

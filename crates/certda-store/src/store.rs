@@ -59,7 +59,7 @@ impl Store {
         .save(disk)?)
     }
 
-    /// Opens a disk in any state. Only another validator's data, another format version and an
+    /// Opens a disk in any state. Only another validator's data, a later format version and an
     /// I/O error fail.
     pub fn open(
         disk: Arc<dyn Disk>,

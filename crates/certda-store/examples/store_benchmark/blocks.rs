@@ -53,10 +53,13 @@ impl Chains {
                 fragment,
                 timestamp,
             },
-            Record::Lock(SignedHeader {
-                header,
-                timestamp,
-                signature: Ed25519Signature([1; 64]),
+            Record::Lock(Lock {
+                proposal: StateProposal::from(SignedHeader {
+                    header,
+                    timestamp,
+                    signature: Ed25519Signature([1; 64]),
+                }),
+                kind: LockKind::Own,
             }),
             Record::Certificate(Certificate {
                 subject: Subject::State(header),

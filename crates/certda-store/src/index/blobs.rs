@@ -1,13 +1,16 @@
-//! What is known about each blob, and the missing and uncertified lists that follow from it.
+//! What is known about each blob, and the missing list that follows from it.
 
-use super::{Index, keys};
+use super::{Index, keys, overlay::decode_value, version_1};
 use crate::{BlobStatus, MissingBlob, log::Location};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{BlobId, CertificateKey, Timestamp};
+use certda_core::{AppId, BlobHeader, BlobId, CertificateKey, Timestamp};
 use std::io;
 
+/// Precedes an encoded [`BlobEntry`]. One of version 1 starts with the tag of its [`FragmentState`].
+const ENTRY_TAG: u8 = 0x82;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum FragmentState {
+pub(super) enum FragmentState {
     #[default]
     NeverStored,
     Stored(Location),
@@ -18,38 +21,48 @@ enum FragmentState {
 /// Each fact only grows, so the order of records does not matter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct BlobEntry {
-    fragment: FragmentState,
-    promised: Option<Timestamp>,
+    pub fragment: FragmentState,
+    pub promised: Option<Timestamp>,
     /// The latest certificate's timestamp and signer count.
     pub certified: Option<(Timestamp, u16)>,
     pub invalid_encoding: Option<CertificateKey>,
-    uncertified_position: Option<u64>,
-    is_missing: bool,
+    pub is_missing: bool,
+    /// Known from the first fragment on, since a certificate does not state it.
+    pub size: Option<u64>,
+    /// The time slot of the usage counter that includes this blob.
+    pub usage_slot: Option<Timestamp>,
 }
 
 impl BlobEntry {
-    fn get_location(&self) -> Option<Location> {
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        match bytes {
+            [ENTRY_TAG, fields @ ..] => decode_value(fields),
+            _ => version_1::decode_blob(bytes),
+        }
+    }
+
+    pub fn get_location(&self) -> Option<Location> {
         match self.fragment {
             FragmentState::Stored(location) => Some(location),
             _ => None,
         }
     }
 
-    fn get_intact_promise(&self) -> Option<Timestamp> {
+    pub fn get_intact_promise(&self) -> Option<Timestamp> {
         self.get_location().and(self.promised)
     }
 
-    fn get_certified_timestamp(&self) -> Option<Timestamp> {
+    pub fn get_certified_timestamp(&self) -> Option<Timestamp> {
         self.certified.map(|(timestamp, _)| timestamp)
     }
 
-    fn get_invalid_timestamp(&self) -> Option<Timestamp> {
+    pub fn get_invalid_timestamp(&self) -> Option<Timestamp> {
         self.invalid_encoding.map(|key| key.timestamp)
     }
 
     fn compute_missing(&self, blob_id: BlobId, horizon: Timestamp) -> Option<MissingBlob> {
         // A promise that no certificate covers may have fewer than `k` holders, and would stay in the
-        // list for ever. The comparison that follows damage finds it if a certificate can exist.
+        // list for ever. Its other holders complete it if a certificate can exist.
         let (timestamp, holder_count) = self.certified?;
         let covered = self.get_intact_promise().max(self.get_invalid_timestamp());
         (Some(timestamp) > covered && timestamp >= horizon).then_some(MissingBlob {
@@ -72,13 +85,15 @@ impl Index {
     pub(super) fn add_fragment(
         &mut self,
         blob_id: BlobId,
+        header: &BlobHeader,
         timestamp: Timestamp,
         location: Location,
     ) -> io::Result<()> {
         self.limit_provisional_horizon(timestamp);
         self.progress.clock.observe_fragment(timestamp);
         self.retain_segment(location.segment_id, timestamp);
-        self.update_blob(blob_id, |entry| {
+        self.update_blob(blob_id, Some(header.app_id), |entry| {
+            entry.size = Some(header.size);
             if Some(timestamp) >= entry.get_intact_promise() {
                 entry.fragment = FragmentState::Stored(location);
             }
@@ -87,14 +102,14 @@ impl Index {
     }
 
     pub(super) fn add_promise(&mut self, blob_id: BlobId, timestamp: Timestamp) -> io::Result<()> {
-        self.update_blob(blob_id, |entry| {
+        self.update_blob(blob_id, None, |entry| {
             entry.promised = entry.promised.max(Some(timestamp))
         })
     }
 
     /// Records the promise of a fragment that was damaged before it could be indexed.
     pub fn add_lost_fragment(&mut self, blob_id: BlobId, timestamp: Timestamp) -> io::Result<()> {
-        self.update_blob(blob_id, |entry| {
+        self.update_blob(blob_id, None, |entry| {
             if entry.fragment == FragmentState::NeverStored {
                 entry.fragment = FragmentState::Lost;
             }
@@ -104,7 +119,7 @@ impl Index {
 
     /// Brings the blob's entry and list entries up to date with damage and expiry.
     pub fn refresh_blob(&mut self, blob_id: BlobId) -> io::Result<()> {
-        self.update_blob(blob_id, |_| {})
+        self.update_blob(blob_id, None, |_| {})
     }
 
     pub fn locate_fragment(&self, blob_id: BlobId) -> io::Result<Option<Location>> {
@@ -138,14 +153,20 @@ impl Index {
         })
     }
 
+    /// `app_id` is required if `update` changes the entry's size or certificates. Entries do not
+    /// hold it, since every record that makes such a change does.
     pub(super) fn update_blob(
         &mut self,
         blob_id: BlobId,
+        app_id: Option<AppId>,
         update: impl FnOnce(&mut BlobEntry),
     ) -> io::Result<()> {
         let stored = self.load_blob(blob_id)?;
         let mut entry = self.check_fragment(stored);
         update(&mut entry);
+        if let Some(app_id) = app_id {
+            self.count_blob(app_id, &mut entry);
+        }
         if let (Some(location), Some(promised)) = (entry.get_location(), entry.promised) {
             self.retain_segment(location.segment_id, promised);
         }
@@ -160,14 +181,13 @@ impl Index {
         entry.fragment != stored.fragment
     }
 
-    fn load_blob(&self, blob_id: BlobId) -> io::Result<BlobEntry> {
-        Ok(self
-            .tables
-            .get_value(&keys::encode_blob_key(blob_id))?
-            .unwrap_or_default())
+    pub(super) fn load_blob(&self, blob_id: BlobId) -> io::Result<BlobEntry> {
+        let key = keys::encode_blob_key(blob_id);
+        let entry = self.tables.decode_entry(&key, BlobEntry::decode)?;
+        Ok(entry.unwrap_or_default())
     }
 
-    fn check_fragment(&self, mut entry: BlobEntry) -> BlobEntry {
+    pub(super) fn check_fragment(&self, mut entry: BlobEntry) -> BlobEntry {
         if entry
             .get_location()
             .is_some_and(|location| !self.is_intact(location))
@@ -177,7 +197,7 @@ impl Index {
         entry
     }
 
-    /// Replaces `stored` with `entry`, and moves the blob between the lists.
+    /// Replaces `stored` with `entry`, and updates the missing list.
     fn store_blob(&mut self, blob_id: BlobId, stored: BlobEntry, mut entry: BlobEntry) {
         let horizon = self.progress.horizon;
         let listed = stored
@@ -204,7 +224,7 @@ impl Index {
         if !entry.is_expired(horizon) {
             if entry != stored {
                 self.tables
-                    .put_value(keys::encode_blob_key(blob_id), &entry);
+                    .put_value(keys::encode_blob_key(blob_id), &(ENTRY_TAG, entry));
             }
         } else if stored != BlobEntry::default() {
             self.tables.delete_key(keys::encode_blob_key(blob_id));

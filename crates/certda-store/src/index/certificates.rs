@@ -24,15 +24,18 @@ impl Index {
         self.progress.clock.observe_certificate(key.timestamp);
         self.retain_segment(location.segment_id, key.timestamp);
         let signer_count = u16::try_from(certificate.signers.signer_count()).unwrap_or(u16::MAX);
-        self.update_blob(certificate.subject.stored_blob_id(), |entry| {
+        let app_id = Some(certificate.subject.app_id());
+        self.update_blob(certificate.subject.stored_blob_id(), app_id, |entry| {
             entry.certified = entry.certified.max(Some((key.timestamp, signer_count)));
         })?;
         match &certificate.subject {
             Subject::Blob { .. } => {}
             Subject::State(header) => self.add_state(header, certificate, location)?,
-            Subject::InvalidEncoding { blob_id, .. } => self.update_blob(*blob_id, |entry| {
-                entry.invalid_encoding = entry.invalid_encoding.max(Some(key));
-            })?,
+            Subject::InvalidEncoding { blob_id, .. } => {
+                self.update_blob(*blob_id, app_id, |entry| {
+                    entry.invalid_encoding = entry.invalid_encoding.max(Some(key));
+                })?
+            }
         }
         if key.timestamp >= self.progress.horizon {
             self.tables

@@ -4,7 +4,7 @@
 //! entries finds the dead ones instead.
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
-use super::{Index, StateEntry, keys};
+use super::{Index, StateEntry, blobs::BlobEntry, keys};
 use crate::MissingBlob;
 use crate::log::{SegmentId, segment::SegmentInfo};
 use certda_core::{BlobId, Timestamp};
@@ -37,6 +37,7 @@ impl Index {
             self.remove_certificate(&keys::decode_certificate_key(&key)?);
         }
         self.progress.horizon = horizon;
+        self.expire_usage();
         Ok(horizon >= target)
     }
 
@@ -168,7 +169,7 @@ impl Index {
     fn sweep_entry(&mut self, key: Vec<u8>, value: &[u8]) -> io::Result<bool> {
         match key.first() {
             Some(&keys::BLOBS) => {
-                Ok(self.sweep_blob(BlobId(keys::decode_id(&key)?), decode_value(value)?))
+                Ok(self.sweep_blob(BlobId(keys::decode_id(&key)?), BlobEntry::decode(value)?))
             }
             Some(&keys::CERTIFICATES) => {
                 let is_dead = !self.is_intact(decode_value(value)?);

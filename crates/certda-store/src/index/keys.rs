@@ -14,6 +14,7 @@ const SEGMENT_HEADS: u8 = b'f';
 pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
 pub(crate) const MISSING: u8 = b'm';
+pub(crate) const USAGE: u8 = b'n';
 pub(crate) const CHECKPOINT_KEY: &[u8] = b"z";
 
 fn build_key(table: u8, fields: &[&[u8]]) -> Vec<u8> {
@@ -100,4 +101,13 @@ pub(crate) fn decode_missing_key(key: &[u8]) -> io::Result<MissingBlob> {
         timestamp: Timestamp(u64::from_be_bytes(timestamp)),
         blob_id,
     })
+}
+
+pub(crate) fn encode_usage_key(slot: Timestamp, app_id: AppId) -> Vec<u8> {
+    build_key(USAGE, &[&slot.0.to_be_bytes(), &app_id.0])
+}
+
+pub(crate) fn decode_usage_key(key: &[u8]) -> io::Result<(Timestamp, AppId)> {
+    let (_, slot, app_id) = decode_value::<(u8, _, AppId)>(key)?;
+    Ok((Timestamp(u64::from_be_bytes(slot)), app_id))
 }

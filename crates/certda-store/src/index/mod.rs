@@ -6,11 +6,13 @@ mod cleanup;
 pub(crate) mod keys;
 pub(crate) mod overlay;
 mod summaries;
+mod usage;
+mod version_1;
 
 pub(crate) use certificates::StateEntry;
 
 use crate::disk::{Changes, KeyValueIndex};
-use crate::envelope::{seal_value, unseal_value};
+use crate::envelope::{read_version, seal_value, unseal_value};
 use crate::error::report_corrupt_index;
 use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
@@ -20,6 +22,7 @@ use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
+use usage::UsageCounters;
 
 /// Written with every batch.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -29,7 +32,6 @@ pub(crate) struct Progress {
     /// Detects a lost app entry.
     app_count: u64,
     pub missing_count: u64,
-    last_uncertified_position: u64,
     pub clock: ExpiryClock,
     /// Promises and certificates below this have expired. Never decreases after the first
     /// certificate.
@@ -41,6 +43,8 @@ pub(crate) struct Progress {
     pub scrub_position: (SegmentId, u32),
     /// See `StoreStatistics::is_restored`. It is here so that one checkpoint records both a loss and this.
     pub is_restored: bool,
+    /// Blob entries from this key on may be of version 1, which `Index::usage` does not count.
+    pub backfill_key: Option<Vec<u8>>,
 }
 
 pub(crate) struct Index {
@@ -48,8 +52,11 @@ pub(crate) struct Index {
     pub progress: Progress,
     pub segments: BTreeMap<SegmentId, SegmentInfo>,
     pub apps: BTreeMap<AppId, AppState>,
+    pub usage: UsageCounters,
     /// The checkpoint that `load` read covers every segment below this.
     pub loaded_segment_id: SegmentId,
+    /// The format version of that checkpoint, or 1 if there is none.
+    pub loaded_version: u16,
     /// Since `open`.
     pub damage_count: u64,
     /// No key in the missing list is below this. Saves scans over the tombstones of repaired blobs.
@@ -65,6 +72,12 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
         .ok_or_else(|| report_corrupt_index(format_args!("{name} is damaged")))
 }
 
+fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
+    let (app_id, mut state, unresolved): (_, AppState, _) = unseal_entry(bytes, "an app's state")?;
+    state.unresolved = unresolved;
+    Ok((app_id, state))
+}
+
 impl Index {
     /// An index that covers none of the log, over an empty `base`.
     pub fn new(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> Self {
@@ -73,7 +86,9 @@ impl Index {
             progress: Progress::default(),
             segments: BTreeMap::new(),
             apps: BTreeMap::new(),
+            usage: UsageCounters::default(),
             loaded_segment_id: 0,
+            loaded_version: 1,
             damage_count: 0,
             missing_floor: vec![keys::MISSING],
             retention,
@@ -83,22 +98,27 @@ impl Index {
         }
     }
 
-    /// Reads the last checkpoint.
+    /// Reads the last checkpoint. The next one rewrites it in the current version.
     pub fn load(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> io::Result<Self> {
         let progress = base.get_value(keys::CHECKPOINT_KEY)?;
         let progress = progress.ok_or_else(|| report_corrupt_index("it has no checkpoint"))?;
         let mut index = Self::new(base, retention);
-        index.progress = unseal_entry(&progress, "the checkpoint")?;
+        index.loaded_version = read_version(&progress).unwrap_or(1);
+        let is_version_1 = index.loaded_version == 1;
+        index.progress = match is_version_1 {
+            true => version_1::decode_progress(&progress)?,
+            false => unseal_entry(&progress, "the checkpoint")?,
+        };
         index.loaded_segment_id = index.progress.cursor.segment_id;
+        index.usage = UsageCounters::load(&index.tables)?;
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
-                let (app_id, state, unresolved): (AppId, _, _) =
-                    unseal_entry(value, "an app's state")?;
-                let state = AppState {
-                    unresolved,
-                    ..state
+                let (app_id, state) = match is_version_1 {
+                    true => version_1::decode_app(value)?,
+                    false => decode_app(value)?,
                 };
+                index.changed_apps.extend(is_version_1.then_some(app_id));
                 index
                     .apps
                     .extend((keys::decode_id(key)? == app_id.0).then_some((app_id, state)));
@@ -136,8 +156,12 @@ impl Index {
             segment.length = segment.length.max(location.compute_end());
         });
         match &record.summary {
-            RecordSummary::Fragment { blob_id, timestamp } => {
-                self.add_fragment(*blob_id, *timestamp, location)?;
+            RecordSummary::Fragment {
+                blob_id,
+                header,
+                timestamp,
+            } => {
+                self.add_fragment(*blob_id, header, *timestamp, location)?;
             }
             RecordSummary::Other(record) => self.fold_small_record(record, location)?,
         }
@@ -155,12 +179,16 @@ impl Index {
             Record::Certificate(certificate) => self.add_certificate(certificate, location)?,
             _ => {}
         }
-        (self.changed_apps).extend(apply_to_apps(&mut self.apps, record));
+        self.update_app(record);
         Ok(())
     }
 
+    pub fn update_app(&mut self, record: &Record) {
+        (self.changed_apps).extend(apply_to_apps(&mut self.apps, record));
+    }
+
     /// Takes back a horizon that only this validator's clock supports. No certificate has left the
-    /// inventory by then, and the sweep restores the uncertified list.
+    /// inventory by then.
     fn limit_provisional_horizon(&mut self, limit: Timestamp) {
         if self.progress.clock.is_provisional() {
             self.progress.horizon = self.progress.horizon.min(limit);
@@ -284,17 +312,17 @@ mod tests {
             },
             app_count: 5,
             missing_count: 6,
-            last_uncertified_position: 7,
             clock: ExpiryClock::default(),
             horizon: Timestamp(8),
             sweep_key: vec![9],
             damage_pass_count: 10,
             scrub_position: (11, 12),
             is_restored: true,
+            backfill_key: Some(vec![7]),
         };
         let text = "01000000 02000000 03000000 0400 0500000000000000 0600000000000000 \
-                    0700000000000000 000000000000000000 0800000000000000 0100000009 0a \
-                    0b000000 0c000000 01";
+                    000000000000000000 0800000000000000 0100000009 0a \
+                    0b000000 0c000000 01 010100000007";
         let bytes = parse_hex(&text.replace(' ', "")).unwrap();
         assert_eq!(encode(&progress), bytes);
         assert_eq!(encode(&decode::<Progress>(&bytes).unwrap()), bytes);

@@ -45,14 +45,17 @@ impl Overlay {
     }
 
     pub fn get_value<T: BorshDeserialize>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        self.decode_entry(key, decode_value)
+    }
+
+    pub fn decode_entry<T>(
+        &self,
+        key: &[u8],
+        decode: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
         match self.changes.get(key).or_else(|| self.frozen.get(key)) {
-            Some(value) => value.as_deref().map(decode_value).transpose(),
-            None => self
-                .base
-                .get_value(key)?
-                .as_deref()
-                .map(decode_value)
-                .transpose(),
+            Some(value) => value.as_deref().map(decode).transpose(),
+            None => self.base.get_value(key)?.as_deref().map(decode).transpose(),
         }
     }
 

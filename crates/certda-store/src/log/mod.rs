@@ -6,7 +6,7 @@ pub(crate) mod segment;
 pub(crate) mod writer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{BlobId, Codec, Record, Timestamp};
+use certda_core::{BlobHeader, BlobId, Codec, Record, Timestamp};
 
 pub(crate) type SegmentId = u32;
 
@@ -53,6 +53,7 @@ pub(crate) struct LogCursor {
 pub(crate) enum RecordSummary {
     Fragment {
         blob_id: BlobId,
+        header: BlobHeader,
         timestamp: Timestamp,
     },
     Other(Box<Record>),
@@ -66,6 +67,7 @@ impl RecordSummary {
                 timestamp,
             } => Self::Fragment {
                 blob_id: codec.compute_blob_id(&fragment.header),
+                header: fragment.header,
                 timestamp: *timestamp,
             },
             _ => Self::Other(Box::new(record.clone())),

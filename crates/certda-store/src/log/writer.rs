@@ -92,16 +92,17 @@ impl Log {
         buffer.admit_records(added)?;
         for record in records {
             let summary = RecordSummary::from_record(record, codec);
-            if let (
-                Record::Fragment { fragment, .. },
-                RecordSummary::Fragment { blob_id, timestamp },
-            ) = (record, &summary)
+            if let RecordSummary::Fragment {
+                blob_id,
+                header,
+                timestamp,
+            } = summary
             {
                 let info = FragmentInfo {
-                    header: fragment.header,
-                    stored_timestamp: *timestamp,
+                    header,
+                    stored_timestamp: timestamp,
                 };
-                buffer.cache_fragment_info(*blob_id, info);
+                buffer.cache_fragment_info(blob_id, info);
             }
             let header = FrameHeader::append_frame(record, &mut buffer.group.bytes);
             buffer.group.frames.push((header, summary));

@@ -1,7 +1,7 @@
 //! Power loss at every kind of moment, checked against the model.
 
 use crate::fixture::*;
-use crate::model::{check_store, draw_record, fold_apps};
+use crate::model::{check_store, check_usage, draw_record, fold_apps};
 use certda_core::Record;
 use certda_store::{Store, StoreError};
 use std::time::Duration;
@@ -77,15 +77,14 @@ fn power_loss_keeps_every_confirmed_record_and_is_no_lock_loss() {
             let heads = chains
                 .iter()
                 .map(|chain| Record::Certificate(chain[11].to_certificate()));
-            let is_state = unconfirmed
-                .iter()
-                .any(|record| record.state_app_id().is_some());
+            let is_state = unconfirmed.iter().any(|record| record.app_id().is_some());
             let mut repeated: Vec<Record> = heads.filter(|_| is_state).collect();
             repeated.extend(unconfirmed);
             commit_records(&store, &repeated);
             durable.extend(repeated);
             store.maintain_storage(START, Duration::ZERO).unwrap();
             check_store(&store, &chains, &durable);
+            check_usage(&store, &chains, &durable);
             assert!(store.scrub_segments(u64::MAX).unwrap());
             assert_eq!(store.get_statistics().damage_count, 0, "seed {seed}");
             if is_state {

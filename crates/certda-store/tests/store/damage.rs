@@ -84,7 +84,7 @@ fn the_scrub_checks_merkle_proofs() {
     commit_records(&store, &[block.to_fragment_record()]);
     scrub_in_steps(&store);
     assert_eq!(store.get_statistics().damage_count, 1);
-    assert_eq!(store.list_uncertified(0, 9).unwrap(), []);
+    assert_eq!(get_promise(&store, &block), None);
     assert_eq!(read_fragment(&store, &block), None);
     // Only a certificate shows that enough holders exist for a repair.
     assert_eq!(list_missing_ids(&store), []);

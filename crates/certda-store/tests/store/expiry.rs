@@ -74,17 +74,17 @@ fn expiry_empties_the_lists_and_the_index() {
     assert_eq!(
         (
             list_missing_ids(&store).len(),
-            store.list_uncertified(0, 9).unwrap().len()
+            get_promise(&store, &chain[1])
         ),
-        (1, 1)
+        (1, Some(chain[1].timestamp))
     );
     (4..60).for_each(|second| maintain_at(&store, second));
     assert_eq!(
         (
             list_missing_ids(&store).len(),
-            store.list_uncertified(0, 9).unwrap().len()
+            get_promise(&store, &chain[1])
         ),
-        (0, 0)
+        (0, None)
     );
     assert!(store.get_recent_fragment(chain[1].header.blob_id).is_none());
     // The app, its last expired certificate, the active segment and the checkpoint.
@@ -224,8 +224,7 @@ fn a_clock_that_was_ahead_for_a_whole_retention_expires_nothing_early() {
         (0..=(RETENTION + ALLOWANCE).as_secs()).for_each(|second| maintain_at(&store, second));
         assert_eq!(read_fragment(&store, &block), Some(block.fragment.clone()));
         assert_eq!(list_keys(&store).len(), usize::from(is_certified));
-        let uncertified = store.list_uncertified(0, 9).unwrap();
-        assert_eq!(uncertified.len(), usize::from(!is_certified));
+        assert_eq!(get_promise(&store, &block), Some(START));
         (22..60).for_each(|second| maintain_at(&store, second));
         assert_eq!(read_fragment(&store, &block), None);
     }

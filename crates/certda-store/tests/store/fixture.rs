@@ -65,11 +65,27 @@ impl Block {
         }
     }
 
-    pub fn to_lock_record(&self) -> Record {
-        Record::Lock(SignedHeader {
+    pub fn to_signed_header(&self) -> SignedHeader {
+        SignedHeader {
             header: self.header,
             timestamp: self.timestamp,
             signature: Ed25519Signature([0xa1; 64]),
+        }
+    }
+
+    pub fn to_lock_record(&self) -> Record {
+        Record::Lock(Lock {
+            proposal: self.to_signed_header().into(),
+            kind: LockKind::Own,
+        })
+    }
+
+    pub fn to_blob_vote(&self, authorization: Authorization) -> Record {
+        Record::BlobVote(BlobProposal {
+            app_id: self.header.app_id,
+            blob_id: self.header.blob_id,
+            timestamp: self.timestamp,
+            authorization,
         })
     }
 
@@ -131,6 +147,17 @@ pub fn read_fragment(store: &Store, block: &Block) -> Option<Fragment> {
         .read_fragment(block.header.blob_id)
         .unwrap()
         .map(|(fragment, _)| fragment)
+}
+
+pub fn get_promise(store: &Store, block: &Block) -> Option<Timestamp> {
+    store
+        .get_blob_status(block.header.blob_id)
+        .unwrap()
+        .promised
+}
+
+pub fn read_usage(store: &Store, app_id: AppId) -> Option<AppUsage> {
+    Some(store.read_usage(&[app_id]).unwrap()?[0])
 }
 
 pub fn list_missing_ids(store: &Store) -> Vec<BlobId> {

@@ -90,8 +90,8 @@ fn damage_in_the_tail_is_a_loss_only_for_a_lock() {
                 assert!(opened.store.get_statistics().damage_count > 0);
                 if !is_lock {
                     assert_eq!(
-                        opened.apps[&block.header.app_id].locks[0].header,
-                        chain[2].header
+                        opened.apps[&block.header.app_id].locks[0].header(),
+                        &chain[2].header
                     );
                     let is_certified = block_index == 1;
                     assert_eq!(

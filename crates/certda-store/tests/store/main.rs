@@ -1,6 +1,7 @@
 //! The store's behavior through its public API, on a `MemoryDisk` and on the real file system.
 #![allow(clippy::unwrap_used, clippy::cast_possible_truncation)]
 
+mod app_usage;
 mod capacity;
 mod concurrency;
 mod crash;
@@ -9,6 +10,7 @@ mod expiry;
 mod fixture;
 mod index;
 mod lock_loss;
+mod migration;
 mod model;
 mod portable_disk;
 mod relocation;

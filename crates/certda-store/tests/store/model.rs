@@ -8,10 +8,8 @@ use std::time::Duration;
 
 /// Records about few blobs, so that duplicates and every order occur.
 pub fn draw_record(chains: &[Vec<Block>], random: &mut Random) -> Record {
-    let mut draw_block = || {
-        let chain = &chains[random.draw_below(chains.len() as u64) as usize];
-        chain[random.draw_below(chain.len() as u64) as usize].clone()
-    };
+    let chain = &chains[random.draw_below(chains.len() as u64) as usize];
+    let mut draw_block = || chain[random.draw_below(chain.len() as u64) as usize].clone();
     let (mut block, other) = (draw_block(), draw_block());
     block.timestamp = block.timestamp + Duration::from_secs(random.draw_below(3) * 40);
     block.signers.0[0] >>= random.draw_below(2);
@@ -24,7 +22,7 @@ pub fn draw_record(chains: &[Vec<Block>], random: &mut Random) -> Record {
             ..block.to_certificate()
         })
     };
-    match random.draw_below(16) {
+    match random.draw_below(19) {
         0..5 => block.to_fragment_record(),
         5 => Record::Promise {
             blob_id,
@@ -33,6 +31,15 @@ pub fn draw_record(chains: &[Vec<Block>], random: &mut Random) -> Record {
         6..11 => block.to_lock_record(),
         11..14 => certify(Subject::State(block.header)),
         14 => certify(Subject::Blob { app_id, blob_id }),
+        15 => block.to_blob_vote(Authorization::Blob(Ed25519Signature([0xa2; 64]))),
+        16 => Record::Fence {
+            app_id,
+            timestamp: block.timestamp,
+        },
+        17 => Record::Settlement {
+            subject: Subject::Blob { app_id, blob_id },
+            timestamp: block.timestamp,
+        },
         _ => certify(Subject::InvalidEncoding {
             app_id,
             blob_id,
@@ -44,9 +51,7 @@ pub fn draw_record(chains: &[Vec<Block>], random: &mut Random) -> Record {
 pub fn fold_apps(records: &[Record]) -> BTreeMap<AppId, AppState> {
     let mut apps = BTreeMap::<AppId, AppState>::new();
     for record in records {
-        if let Some(app_id) = record.state_app_id() {
-            apps.entry(app_id).or_default().apply_record(record);
-        }
+        apply_to_apps(&mut apps, record);
     }
     apps
 }
@@ -105,9 +110,30 @@ fn compute_status(records: &[Record], block: &Block) -> (BlobStatus, u16) {
     )
 }
 
+/// The usage of the app of `chain`, if nothing has expired or is damaged.
+pub fn compute_usage(records: &[Record], chain: &[Block]) -> AppUsage {
+    let is_counted = |block: &&Block| {
+        let (status, _) = compute_status(records, block);
+        let invalid_timestamp = status.invalid_encoding.map(|key| key.timestamp);
+        status.promised.is_some() && status.certified > invalid_timestamp
+    };
+    let sizes = (chain.iter().filter(is_counted)).map(|block| block.fragment.header.size);
+    AppUsage {
+        blob_count: sizes.clone().count() as u64,
+        blob_bytes: sizes.sum(),
+    }
+}
+
+pub fn check_usage(store: &Store, chains: &[Vec<Block>], records: &[Record]) {
+    for chain in chains {
+        let usage = read_usage(store, chain[0].header.app_id);
+        assert_eq!(usage, Some(compute_usage(records, chain)));
+    }
+}
+
 /// Asserts that `store`, maintained since its last commit, holds exactly `records`.
 pub fn check_store(store: &Store, chains: &[Vec<Block>], records: &[Record]) {
-    let (mut missing, mut uncertified) = (BTreeSet::new(), BTreeSet::new());
+    let mut missing = BTreeSet::new();
     for block in chains.iter().flatten() {
         let blob_id = block.header.blob_id;
         let (status, holder_count) = compute_status(records, block);
@@ -121,15 +147,6 @@ pub fn check_store(store: &Store, chains: &[Vec<Block>], records: &[Record]) {
             timestamp,
             blob_id,
         }));
-        let covered = status
-            .certified
-            .max(status.invalid_encoding.map(|key| key.timestamp));
-        uncertified.extend(
-            status
-                .promised
-                .filter(|_| status.promised > covered)
-                .map(|timestamp| (blob_id, timestamp)),
-        );
     }
     let mut listed: Vec<MissingBlob> = Vec::new();
     while let page @ [_, ..] = &store.list_missing(listed.last(), 3).unwrap()[..] {
@@ -137,18 +154,6 @@ pub fn check_store(store: &Store, chains: &[Vec<Block>], records: &[Record]) {
     }
     assert_eq!(listed, Vec::from_iter(missing));
     assert_eq!(store.get_statistics().missing_count, listed.len() as u64);
-    let mut listed: Vec<UncertifiedBlob> = Vec::new();
-    while let page @ [_, ..] = &store
-        .list_uncertified(listed.last().map_or(0, |blob| blob.position), 3)
-        .unwrap()[..]
-    {
-        listed.extend(page);
-    }
-    assert_eq!(listed.len(), uncertified.len());
-    assert_eq!(
-        BTreeSet::from_iter(listed.iter().map(|blob| (blob.blob_id, blob.timestamp))),
-        uncertified
-    );
 
     let keys: BTreeSet<_> = list_certificates(records)
         .map(CertificateKey::from_certificate)
@@ -196,6 +201,7 @@ fn answers_match_the_model_for_any_record_order() {
                 .maintain_storage(START, Duration::from_secs(round * 4))
                 .unwrap();
             check_store(&store, &chains, &records);
+            check_usage(&store, &chains, &records);
         }
         assert!(store.scrub_segments(u64::MAX).unwrap());
         assert_eq!(store.get_statistics().damage_count, 0);

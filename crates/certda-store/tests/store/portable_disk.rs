@@ -103,3 +103,8 @@ impl DiskFile for PortableFile {
         self.file.sync_all()
     }
 }
+
+/// [`open_portable_disk`] for any disk.
+pub fn wrap_portable_disk(disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+    Arc::new(PortableDisk(disk, create_portable_identity))
+}

@@ -322,7 +322,13 @@ fn a_provisional_horizon_starts_no_relocation() {
     );
     maintain_at(&store, RETENTION_SECONDS as u64);
     maintain_at(&store, EXPIRY_SECONDS as u64 + 60);
-    assert_eq!(store.list_uncertified(0, 20).unwrap().len(), 1);
+    // The horizon has passed the first ten fragments, so they are no longer recent.
+    let is_recent = |index: usize| {
+        store
+            .get_recent_fragment(chain[index].header.blob_id)
+            .is_some()
+    };
+    assert_eq!([0, 9, 200].map(is_recent), [false, false, true]);
     assert_eq!(store.prepare_relocation(), Ok(None));
 
     // The first certificate shows that the clock was ahead, and that nothing has expired.

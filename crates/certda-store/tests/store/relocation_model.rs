@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, Store, StoreError};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const RETENTION: Duration = Duration::from_secs(48);
@@ -16,7 +16,7 @@ const DEFAULT_SEED_COUNT: u64 = 30;
 struct Model {
     promises: BTreeMap<BlobId, Timestamp>,
     certificates: BTreeMap<CertificateKey, Certificate>,
-    locks: Vec<SignedHeader>,
+    locks: Vec<Lock>,
 }
 
 struct Run<'a> {
@@ -182,7 +182,10 @@ impl Run<'_> {
         let opened = self.fixture.open_store();
         assert_eq!(opened.lock_loss, None);
         for lock in &self.model.locks {
-            assert_eq!(opened.apps[&lock.header.app_id].locks, [*lock]);
+            assert_eq!(
+                &*opened.apps[&lock.header().app_id].locks,
+                std::slice::from_ref(lock)
+            );
         }
         for certificate in self.model.certificates.values() {
             let header = certificate.subject.state_header().unwrap();
@@ -211,6 +214,7 @@ impl Run<'_> {
             }
             self.check_fragments();
             self.check_certificates();
+            self.check_usage();
         }
     }
 
@@ -236,6 +240,35 @@ impl Run<'_> {
             let status = self.store.get_blob_status(block.header.blob_id).unwrap();
             assert!(status.promised >= Some(promised));
         }
+    }
+
+    /// Counts every blob that is stored and certified for a further time slot, and none twice or
+    /// without a certificate in the inventory.
+    fn check_usage(&self) {
+        let has_fragment = |blob_id: &BlobId| {
+            (self.model.promises.get(blob_id)).is_some_and(|promised| self.is_live(*promised))
+        };
+        let live = (self.model.certificates.values())
+            .filter(|certificate| self.is_live(certificate.timestamp - RETENTION / 32))
+            .map(|certificate| certificate.subject.blob_id());
+        let min_count = BTreeSet::from_iter(live.filter(has_fragment)).len();
+        self.store.update_summaries().unwrap();
+        let subject_hashes = list_keys(&self.store)
+            .into_iter()
+            .map(|key| key.subject_hash);
+        let max_count = BTreeSet::from_iter(subject_hashes).len();
+        let usages = (0..APP_COUNT).map(|app| read_usage(&self.store, AppId([app; 32])).unwrap());
+        let blob_count: u64 = usages.clone().map(|usage| usage.blob_count).sum();
+        assert_eq!(
+            usages.map(|usage| usage.blob_bytes).sum::<u64>(),
+            1000 * blob_count
+        );
+        assert!(
+            blob_count as usize >= min_count,
+            "{blob_count} < {min_count}"
+        );
+        // A tombstone removes certificates from the inventory before a restarted clock expires them.
+        assert!(blob_count as usize <= max_count || self.may_lack_last_expired);
     }
 
     fn check_certificates(&self) {
@@ -288,6 +321,7 @@ fn run_seed(seed: u64, blocks: &[Block]) -> usize {
             run.check_fragments();
             run.check_promises();
             run.check_certificates();
+            run.check_usage();
             assert!(run.may_lack_last_expired || run.store.get_statistics().damage_count == 0);
         }
     }

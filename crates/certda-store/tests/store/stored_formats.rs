@@ -15,22 +15,22 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/store-v1");
 const RETENTION: Duration = Duration::from_secs(60);
 /// Long after the retention from `START`.
-const WRITE_TIME: Timestamp = Timestamp(START.0 + 1_000_000);
+pub const WRITE_TIME: Timestamp = Timestamp(START.0 + 1_000_000);
 const LOCK_LOSS_REASON: &str = "a lock was lost";
 /// Files that replace those of `data`, each with whether its format mark says the index is corrupt.
 const MARK_DIRECTORIES: [(&str, bool); 2] = [("lock-loss", false), ("corrupt-index", true)];
 
 /// What the fixture holds.
-struct Content {
-    network: Arc<Network>,
+pub struct Content {
+    pub network: Arc<Network>,
     /// In a segment that was dropped. It precedes the first chain.
     expired_block: Block,
     /// The records of the first chain are behind the checkpoint, and those of the second after it.
-    chains: [Vec<Block>; 2],
+    pub chains: [Vec<Block>; 2],
 }
 
 impl Content {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let text = fs::read_to_string(Path::new(FIXTURE_PATH).join("network.toml")).unwrap();
         let network = Arc::new(Network::from_toml(&text).unwrap());
         let expired_block = Block::new(&network, 1, None, 100, START);
@@ -57,13 +57,26 @@ impl Content {
         self.chains[0][1].to_fragment_record()
     }
 
-    fn list_intact_records(&self) -> Vec<Record> {
+    pub fn list_intact_records(&self) -> Vec<Record> {
         let records = self.chains.iter().flat_map(|chain| create_records(chain));
         let damaged_record = self.get_damaged_record();
         records.filter(|record| *record != damaged_record).collect()
     }
 
-    fn open_store(&self, disk: Arc<dyn Disk>) -> OpenedStore {
+    /// The promise of block 3 of each chain has no certificate, so it becomes an unsigned vote.
+    pub fn compute_apps(&self) -> BTreeMap<AppId, AppState> {
+        let mut records = self.list_intact_records();
+        records.extend(self.chains.iter().map(|chain| {
+            let promised = Block {
+                timestamp: chain[4].timestamp,
+                ..chain[3].clone()
+            };
+            promised.to_blob_vote(Authorization::Unsigned)
+        }));
+        fold_apps(&records)
+    }
+
+    pub fn open_store(&self, disk: Arc<dyn Disk>) -> OpenedStore {
         Store::open(disk, self.network.clone(), VALIDATOR).unwrap()
     }
 }
@@ -101,7 +114,7 @@ fn create_records(chain: &[Block]) -> Vec<Record> {
     records.extend([
         Record::Certificate(chain[2].to_certificate()),
         chain[3].to_fragment_record(),
-        Record::Lock(first),
+        Record::LockV1(first),
         Record::Equivocation(EquivocationProof { first, second }),
         Record::Promise {
             blob_id: get_blob_id(3),
@@ -201,7 +214,7 @@ fn create_mark_files(content: &Content, is_index_corrupt: bool) -> BTreeMap<Stri
 }
 
 /// Opening writes to the directory, so each test has its own copy.
-fn copy_data_directory() -> tempfile::TempDir {
+pub fn copy_data_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     dircpy::copy_dir(format!("{FIXTURE_PATH}/data"), directory.path()).unwrap();
     directory
@@ -216,7 +229,7 @@ fn list_summaries(store: &Store, parent: Bucket) -> Vec<BucketSummary> {
     summaries
 }
 
-fn check_content(content: &Content, opened: &OpenedStore) {
+pub fn check_content(content: &Content, opened: &OpenedStore) {
     let (store, expired_block) = (&opened.store, &content.expired_block);
     // Only the index holds these two, so a rebuilt one lacks them.
     assert!(store.get_statistics().is_restored, "the index was rebuilt");
@@ -230,7 +243,7 @@ fn check_content(content: &Content, opened: &OpenedStore) {
     );
 
     let records = content.list_intact_records();
-    assert_eq!(opened.apps, fold_apps(&records));
+    assert_eq!(opened.apps, content.compute_apps());
     check_store(store, &content.chains, &records);
 
     // Peers compare bucket hashes, so the stored ones must equal those that this build computes.
@@ -339,7 +352,12 @@ fn a_tombstone_stands_for_its_segment() {
         }
         let opened = content.open_store(open_portable_disk(directory.path()));
         assert_eq!(opened.lock_loss.is_none(), has_tombstone);
-        assert_eq!(opened.apps, fold_apps(&content.list_intact_records()));
+        // A vote needs its fragment, and that of the first chain was in the segment.
+        let mut apps = content.compute_apps();
+        apps.get_mut(&content.expired_block.header.app_id)
+            .unwrap()
+            .unresolved = UnresolvedVotes::EMPTY;
+        assert_eq!(opened.apps, apps);
     }
 }
 

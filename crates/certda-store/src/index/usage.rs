@@ -1,0 +1,117 @@
+//! Each app's certified blobs and bytes. See journal/usage-counters.md.
+//!
+//! A blob is in one counter: that of its app and of the time slot of its latest certificate. Expiry
+//! removes whole slots, so it needs no lookup for each blob.
+
+use super::overlay::{Overlay, decode_value};
+use super::{Index, blobs::BlobEntry, keys};
+use certda_core::{AppId, AppUsage, Timestamp};
+use std::{collections::BTreeMap, io};
+
+/// The only slot of a network without a retention.
+const UNLIMITED_SLOT: Timestamp = Timestamp(u64::MAX);
+
+/// A copy of the usage table. No counter is zero.
+#[derive(Default)]
+pub(crate) struct UsageCounters {
+    by_slot: BTreeMap<(Timestamp, AppId), AppUsage>,
+    by_app: BTreeMap<AppId, AppUsage>,
+}
+
+/// `u64::saturating_add` or `u64::saturating_sub`.
+type Operation = fn(u64, u64) -> u64;
+
+/// Returns the new value of the counter, unless that is zero.
+fn update_counter<K: Ord + Copy>(
+    counters: &mut BTreeMap<K, AppUsage>,
+    key: K,
+    operation: Operation,
+    operand: AppUsage,
+) -> Option<AppUsage> {
+    let counter = counters.entry(key).or_default();
+    counter.blob_count = operation(counter.blob_count, operand.blob_count);
+    counter.blob_bytes = operation(counter.blob_bytes, operand.blob_bytes);
+    if counter.blob_count > 0 {
+        return Some(*counter);
+    }
+    counters.remove(&key);
+    None
+}
+
+impl UsageCounters {
+    pub fn load(tables: &Overlay) -> io::Result<Self> {
+        let mut counters = Self::default();
+        tables.visit_range(&[keys::USAGE], &[keys::USAGE + 1], |key, value| {
+            let key = keys::decode_usage_key(key)?;
+            counters.update_slot(key, u64::saturating_add, decode_value(value)?);
+            Ok(())
+        })?;
+        Ok(counters)
+    }
+
+    pub fn get_total(&self, app_id: AppId) -> AppUsage {
+        self.by_app.get(&app_id).copied().unwrap_or_default()
+    }
+
+    fn update_slot(
+        &mut self,
+        (slot, app_id): (Timestamp, AppId),
+        operation: Operation,
+        operand: AppUsage,
+    ) -> Option<AppUsage> {
+        update_counter(&mut self.by_app, app_id, operation, operand);
+        update_counter(&mut self.by_slot, (slot, app_id), operation, operand)
+    }
+}
+
+impl Index {
+    /// Moves the blob to the counter that `entry` now implies. The caller stores `entry`.
+    pub(super) fn count_blob(&mut self, app_id: AppId, entry: &mut BlobEntry) {
+        let Some(blob_bytes) = entry.size else {
+            return;
+        };
+        // Repair replaces an invalid encoding with its proof, so only the proof is on every validator.
+        let certified = (entry.get_certified_timestamp())
+            .filter(|certified| Some(*certified) > entry.get_invalid_timestamp());
+        // Rounded down, so that every counted certificate is in the inventory that repair restores.
+        let slot = certified.map(|certified| {
+            (self.retention).map_or(UNLIMITED_SLOT, |retention| {
+                retention.round_down_to_slot(certified)
+            })
+        });
+        let previous_slot = std::mem::replace(&mut entry.usage_slot, slot);
+        if previous_slot == slot {
+            return;
+        }
+        let changes: [(_, Operation); 2] = [
+            (previous_slot, u64::saturating_sub),
+            (slot, u64::saturating_add),
+        ];
+        for (slot, operation) in changes {
+            if let Some(slot) = slot.filter(|slot| *slot >= self.progress.horizon) {
+                let blob = AppUsage {
+                    blob_count: 1,
+                    blob_bytes,
+                };
+                self.update_usage((slot, app_id), operation, blob);
+            }
+        }
+    }
+
+    /// Removes the slots that start below the horizon.
+    pub(super) fn expire_usage(&mut self) {
+        while let Some((&(slot, app_id), &usage)) = self.usage.by_slot.first_key_value()
+            && slot < self.progress.horizon
+        {
+            self.update_usage((slot, app_id), u64::saturating_sub, usage);
+        }
+    }
+
+    fn update_usage(&mut self, key: (Timestamp, AppId), operation: Operation, operand: AppUsage) {
+        let table_key = keys::encode_usage_key(key.0, key.1);
+        match self.usage.update_slot(key, operation, operand) {
+            Some(usage) => self.tables.put_value(table_key, &usage),
+            None => self.tables.delete_key(table_key),
+        }
+    }
+}
