@@ -130,7 +130,7 @@ impl Locks {
 
     /// Ends the locks that `head` covers, and returns them. Also ends those that provably do not
     /// descend from it, and no others: a descendant may have a hidden certificate.
-    pub(crate) fn apply_head(&mut self, head: &StateHeader) -> Vec<Lock> {
+    pub fn apply_head(&mut self, head: &StateHeader) -> Vec<Lock> {
         let covered_count = self.partition_point(|lock| lock.header().sequence <= head.sequence);
         let covered = self.0.drain(..covered_count).collect();
         let (head_hash, mut ended_hashes) = (head.compute_hash(), BTreeSet::<SubjectHash>::new());

@@ -2,6 +2,7 @@
 
 use super::Auditor;
 use super::inventory::{KeyPages, read_certificates, sample_keys, wait_for_complete_inventories};
+use super::pending::{PendingState, list_pending_states};
 use crate::ReadError;
 use crate::reader::{
     CheckedAnswer, check_fragment_answer, count_fragment_bytes, is_full_response,
@@ -11,7 +12,7 @@ use certda_core::{
     AppId, BlobId, Bucket, Certificate, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
     Request, ValidatorIndex, Verified,
 };
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,9 +32,11 @@ pub struct AvailabilityOptions {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AvailabilityReport {
-    /// Whether a quorum had compared its inventory within the client's timeout. Otherwise the blobs
-    /// that the most validators have lost may be missing from this report.
+    /// Whether a quorum had caught up and compared its inventory within the client's timeout. Otherwise
+    /// the blobs that the most validators have lost may be missing from this report.
     pub is_listing_complete: bool,
+    /// By app id. The blobs of these states may be certified, and were not checked.
+    pub pending_states: Vec<PendingState>,
     /// The blobs that were checked, apart from those below.
     pub blob_count: u64,
     /// Blobs that are certified as invalid encodings. Their proofs are checked as blobs of their own.
@@ -97,12 +100,15 @@ impl Auditor {
         report_progress: impl FnMut(&AvailabilityReport),
     ) -> Result<AvailabilityReport, ReadError> {
         let thresholds = self.reader.client().network.thresholds();
-        let inventories = wait_for_complete_inventories(&self.reader).await;
+        let inventories = wait_for_complete_inventories(&self.reader);
+        let (inventories, pending_states) =
+            join(inventories, list_pending_states(&self.reader)).await;
         let mut holder_check = HolderCheck {
             auditor: self,
             response_timeout: options.response_timeout,
             report: AvailabilityReport {
-                is_listing_complete: inventories.is_ok(),
+                is_listing_complete: inventories.is_ok() && pending_states.is_ok(),
+                pending_states: pending_states.unwrap_or_default(),
                 validators: vec![ValidatorService::default(); thresholds.validator_count()],
                 ..AvailabilityReport::default()
             },

@@ -1,7 +1,7 @@
 //! The first stage of a replay: an app's state certificates, in order, verified and linked.
 
 use super::{ReplayError, ReplayItem, ReplayOptions};
-use crate::reader::{Attempt, StateRange, retry_read};
+use crate::reader::{Attempt, MAX_CHEAP_CERTIFICATE_COUNT, StateRange, retry_read};
 use crate::{ReadError, Reader};
 use certda_core::{AppId, Certificate, StateHeader, Verified};
 use futures::future::{join, join_all};
@@ -55,8 +55,10 @@ pub(super) struct ChainCursor {
     state_count: u64,
     quorum_asked_at: Option<Instant>,
     has_reported_equivocation: bool,
-    /// Whether a header was locked at `end_sequence`. Its write may have returned already.
-    has_pending_state: bool,
+    /// The sequence after the last one that was locked in those answers, and is not ruled out (S17).
+    locked_end_sequence: u64,
+    /// The value of the latest [`ReplayItem::PendingSequence`].
+    pending_sequence: Option<u64>,
     /// Ends the replay once the states before it are delivered.
     broken_link: Option<BrokenLink>,
 }
@@ -76,7 +78,8 @@ impl ChainCursor {
             state_count: 0,
             quorum_asked_at: None,
             has_reported_equivocation: false,
-            has_pending_state: false,
+            locked_end_sequence: 0,
+            pending_sequence: None,
             broken_link: None,
         }
     }
@@ -86,14 +89,21 @@ impl ChainCursor {
         if let Some(link) = self.broken_link.take() {
             return Err(link.into());
         }
-        let is_past_to = self.options.to.is_some_and(|to| self.next_sequence > to);
+        let is_locked = self.next_sequence < self.locked_end_sequence;
+        let is_resolved = |sequence: &mut u64| *sequence < self.next_sequence || !is_locked;
+        if self.pending_sequence.take_if(is_resolved).is_some() {
+            return Ok(Some(create_events([ReplayItem::PendingSequence(None)])));
+        }
+        let is_following = self.options.follow && self.next_sequence < self.get_sequence_limit();
         let result = match self.quorum_asked_at {
             None => self.read_head().await,
             Some(_) if self.next_sequence < self.end_sequence => self.read_ranges().await,
-            Some(_) if self.has_pending_state => self.read_pending_state().await,
-            Some(_) if is_past_to || !self.options.follow => return Ok(None),
-            Some(asked_at) if asked_at.elapsed() >= QUORUM_INTERVAL => self.read_head().await,
-            Some(_) => self.probe_range().await,
+            Some(asked_at) if is_following && asked_at.elapsed() >= QUORUM_INTERVAL => {
+                self.read_head().await
+            }
+            Some(_) if is_locked => self.read_locked_range().await,
+            Some(_) if is_following => self.probe_range().await,
+            Some(_) => return Ok(None),
         };
         match result {
             Err(error) if self.options.follow && error.is_transient() => {
@@ -109,11 +119,13 @@ impl ChainCursor {
         let view = self.reader.get_app(self.app_id).await;
         let view = view.map_err(|error| self.locate_error(error))?;
         let is_unknown_app = view.grant.is_none() && view.head.is_none();
-        let is_pending = !view.pending.is_empty();
-        let max_sequence = view.next_sequence().saturating_add(is_pending.into());
         let is_range_required = !self.options.follow && !self.options.stop_at_head;
-        if is_range_required && (is_unknown_app || self.next_sequence > max_sequence) {
+        if is_range_required && is_unknown_app {
             return Err(self.locate_error(ReadError::NotFound));
+        }
+        if is_range_required && self.next_sequence > view.next_sequence() {
+            let previous = self.reader.get_state(self.app_id, self.next_sequence - 1);
+            previous.await.map_err(|error| self.locate_error(error))?;
         }
         self.quorum_asked_at = Some(Instant::now());
         self.state_count = view.next_sequence();
@@ -121,10 +133,8 @@ impl ChainCursor {
             Some(_) if is_range_required => self.get_sequence_limit(),
             _ => self.state_count.min(self.get_sequence_limit()),
         };
-        self.has_pending_state = is_pending
-            && !self.options.follow
-            && self.end_sequence < self.get_sequence_limit()
-            && self.next_sequence <= self.end_sequence;
+        let locked_end_sequence = (view.highest_locked_sequence).map_or(0, |last| last + 1);
+        self.locked_end_sequence = locked_end_sequence.min(self.get_sequence_limit());
         let mut items = vec![ReplayItem::EndSequence(self.end_sequence)];
         if let Some(proof) = view
             .equivocation
@@ -133,8 +143,7 @@ impl ChainCursor {
             self.has_reported_equivocation = true;
             items.push(ReplayItem::Equivocation(Box::new(proof)));
         }
-        let items = items.into_iter().map(Box::new);
-        Ok(items.map(ChainEvent::Item).collect())
+        Ok(create_events(items))
     }
 
     /// Reads the next range and, for idle cores, those after it. A later range is dropped unless it
@@ -152,36 +161,51 @@ impl ChainCursor {
             .map(|from| read(from, Attempt::new(timeout, Duration::ZERO)));
         let first_read = retry_read(timeout, |attempt| read(from, attempt));
         let (range, later_ranges) = join(first_read, join_all(later_reads)).await;
-        match range.map_err(|error| self.locate_error(error))? {
-            StateRange::Certified(mut states) => {
-                for range in later_ranges {
-                    if let Ok(StateRange::Certified(later_states)) = range
-                        && let Some(header) = later_states[0].subject.state_header()
-                        && header.sequence == from + states.len() as u64
-                    {
-                        states.extend(later_states);
-                    }
-                }
-                Ok(self.append_states(states))
+        let mut range = range.map_err(|error| self.locate_error(error))?;
+        for later_range in later_ranges {
+            if let StateRange::Certified(states) = &mut range
+                && let Ok(StateRange::Certified(later_states)) = later_range
+                && let Some(header) = later_states[0].subject.state_header()
+                && header.sequence == from + states.len() as u64
+            {
+                states.extend(later_states);
             }
-            StateRange::Expired(certificate) => {
-                self.previous = certificate.subject.state_header().copied();
-                self.next_sequence = self.previous.map_or(from, |last| last.sequence) + 1;
-                Ok(vec![ChainEvent::Item(Box::new(ReplayItem::Expired {
-                    first_sequence: from,
-                    certificate,
-                }))])
+        }
+        Ok(self.append_range(range))
+    }
+
+    /// Waits for the certificates of locked headers, while the blobs before them are fetched.
+    async fn read_locked_range(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
+        let from = self.next_sequence;
+        let count =
+            compute_range_length(from, self.locked_end_sequence).min(MAX_CHEAP_CERTIFICATE_COUNT);
+        let read = |attempt| self.reader.read_states(self.app_id, from, count, attempt);
+        match retry_read(self.reader.client().timeout, read).await {
+            Ok(range) => Ok(self.append_range(range)),
+            Err(ReadError::NotFound) => {
+                self.locked_end_sequence = from;
+                Ok(Vec::new())
             }
+            Err(ReadError::Pending) if self.options.follow && self.pending_sequence.is_none() => {
+                self.pending_sequence = Some(from);
+                Ok(create_events([ReplayItem::PendingSequence(Some(from))]))
+            }
+            Err(error) => Err(self.locate_error(error)),
         }
     }
 
-    /// Waits briefly, while the blobs before it are fetched. Without a certificate the chain ends here.
-    async fn read_pending_state(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
-        self.has_pending_state = false;
-        match self.reader.get_state(self.app_id, self.next_sequence).await {
-            Ok(state) => Ok(self.append_states(vec![state])),
-            Err(ReadError::Pending | ReadError::NotFound) => Ok(Vec::new()),
-            Err(error) => Err(self.locate_error(error)),
+    fn append_range(&mut self, range: StateRange) -> Vec<ChainEvent> {
+        match range {
+            StateRange::Certified(states) => self.append_states(states),
+            StateRange::Expired(certificate) => {
+                let first_sequence = self.next_sequence;
+                self.previous = certificate.subject.state_header().copied();
+                self.next_sequence = self.previous.map_or(first_sequence, |last| last.sequence) + 1;
+                create_events([ReplayItem::Expired {
+                    first_sequence,
+                    certificate,
+                }])
+            }
         }
     }
 
@@ -226,6 +250,11 @@ impl ChainCursor {
             cause,
         }
     }
+}
+
+fn create_events(items: impl IntoIterator<Item = ReplayItem>) -> Vec<ChainEvent> {
+    let items = items.into_iter().map(Box::new);
+    items.map(ChainEvent::Item).collect()
 }
 
 fn compute_range_length(from: u64, end_sequence: u64) -> u16 {

@@ -3,10 +3,12 @@
 mod availability;
 mod chain;
 mod inventory;
+mod pending;
 mod replay;
 
 pub use availability::{AvailabilityOptions, AvailabilityReport, BlobHolders, ValidatorService};
 pub use chain::{BrokenLink, check_link};
+pub use pending::PendingState;
 pub use replay::{ReplayError, ReplayItem, ReplayOptions};
 
 use crate::Reader;

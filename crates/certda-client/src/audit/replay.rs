@@ -27,7 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReplayOptions {
     pub from: u64,
-    /// The last sequence. Without it, the replay ends at the head that it finds when it starts.
+    /// The last sequence. Without it, the replay covers every state that was certified when it
+    /// started, or fails with `Pending` at the first one that may be and has no certificate.
     pub to: Option<u64>,
     /// Ends at the head if the range reaches past it, instead of failing with `NotFound`.
     pub stop_at_head: bool,
@@ -53,8 +54,11 @@ pub enum ReplayItem {
         first_sequence: u64,
         certificate: Verified<Certificate>,
     },
-    /// The app signed two headers for one sequence. Reported once, whatever the range.
+    /// The app signed two headers with one predecessor. Reported once, whatever the range.
     Equivocation(Box<Verified<EquivocationProof>>),
+    /// Only with `follow`, which keeps waiting: the state at this sequence may be certified, and its
+    /// certificate did not arrive within the timeout. `None` once it has arrived or is ruled out.
+    PendingSequence(Option<u64>),
     /// For progress displays: the sequence after the last one that the replay now expects.
     EndSequence(u64),
 }

@@ -1,6 +1,7 @@
 //! Merges what validators claim about an app into what the claims prove.
 
 use super::claims::{Claim, ClaimVerifier};
+use super::head::find_highest_lock;
 use certda_core::{
     AppGrant, AppId, AppState, Certificate, EquivocationProof, LOCK_WINDOW, Lock, StateHeader,
     StateProposal, SubjectHash, Verified,
@@ -21,6 +22,8 @@ pub struct AppView {
     /// The latest proposal of each locked header that descends from `head`, ascending by sequence.
     /// Of one sequence, the five most widely locked, in that order.
     pub pending: Vec<Verified<StateProposal>>,
+    /// No state above this sequence, or above `head` if it is `None`, was certified before the read began.
+    pub highest_locked_sequence: Option<u64>,
     /// Two headers with one predecessor, neither of which is a replacement.
     pub equivocation: Option<Verified<EquivocationProof>>,
 }
@@ -53,6 +56,14 @@ impl AppView {
             ..Self::default()
         };
         view.pending = view.list_pending(verifier, app_id, states);
+        let locks = (states.iter()).map(|(validator, state)| (*validator, state.locks.clone()));
+        view.highest_locked_sequence = find_highest_lock(
+            verifier,
+            app_id,
+            view.head_header(),
+            &mut locks.collect(),
+            1,
+        );
         view.equivocation = view.find_equivocation(verifier, app_id, states);
         view
     }

@@ -1,37 +1,18 @@
 //! Reads that need a quorum's answers: what is known about an app, and the validators' statuses.
 
 use super::poll::Poll;
-use super::retry::{Attempt, PENDING_TIMEOUT, retry_read};
+use super::retry::{Attempt, retry_read};
 use super::{AppView, ReadError, Reader};
-use certda_core::{
-    AppId, Certificate, Request, Response, ValidatorIndex, ValidatorStatus, Verified,
-};
+use certda_core::{AppId, Request, Response, ValidatorIndex, ValidatorStatus};
 use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
 
 impl Reader {
-    /// The highest certificate in a quorum's answers.
-    ///
-    /// A lock on the next sequence may belong to a write that has already returned, so this waits
-    /// briefly for that certificate. If it does not arrive, the result is the head below the lock,
-    /// or `Pending` if there is none; [`Self::get_app`] reports the lock itself.
-    pub async fn get_head(&self, app_id: AppId) -> Result<Verified<Certificate>, ReadError> {
-        let started_at = Instant::now();
-        let view = self.get_app(app_id).await?;
-        if view.pending.is_empty() {
-            return view.head.ok_or(ReadError::NotFound);
-        }
-        let remaining = self.client.timeout.saturating_sub(started_at.elapsed());
-        let sequence = view.next_sequence();
-        let read = |attempt| self.read_state(app_id, sequence, attempt);
-        retry_read(remaining.min(PENDING_TIMEOUT), read)
-            .await
-            .or_else(|_| view.head.ok_or(ReadError::Pending))
-    }
-
     /// What a quorum knows about `app_id`. The view of an unknown app is empty.
+    ///
+    /// Does not wait for certificates, so its head may be older than that of [`Self::get_head`].
     pub async fn get_app(&self, app_id: AppId) -> Result<AppView, ReadError> {
         self.get_app_with_grace_period(app_id, Duration::ZERO).await
     }

@@ -8,7 +8,7 @@
 //! | bytes | `k` fragments that decode and re-encode to the blob's Merkle root |
 //! | [`ReadError::InvalidEncoding`] | `k` fragments that do not |
 //! | [`ReadError::NotFound`] | `q` denials from validators that have caught up |
-//! | [`ReadError::Pending`] | a header with the app's signature, and no certificate for it |
+//! | [`ReadError::Pending`] | an app-signed header that `q` answers do not rule out, and no certificate within the timeout |
 //! | [`ReadError::Expired`] | a certificate's timestamp and the reader's clock |
 //! | [`ReadError::Unavailable`] | none of these within the client's timeout |
 
@@ -21,6 +21,7 @@ mod blob_fetch;
 mod claims;
 mod fetch;
 mod fragment_check;
+mod head;
 mod poll;
 mod ranking;
 mod retry;
@@ -34,7 +35,7 @@ pub(crate) use blob_fetch::CheckedAnswer;
 pub(crate) use fragment_check::{
     check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
 };
-pub(crate) use poll::Poll;
+pub(crate) use poll::{MAX_CHEAP_CERTIFICATE_COUNT, Poll};
 pub(crate) use retry::{Attempt, retry_read};
 pub(crate) use state::StateRange;
 
@@ -55,7 +56,9 @@ pub enum ReadError {
     },
     #[error("expired: the retention period from {timestamp} has ended")]
     Expired { timestamp: Timestamp },
-    #[error("pending: a proposal is locked, but no certificate has reached the validators")]
+    #[error(
+        "pending: a locked header may be certified, but no certificate has reached the validators"
+    )]
     Pending,
     #[error("unavailable, retry later: {cause}")]
     Unavailable { cause: String },

@@ -1,7 +1,7 @@
 //! One request, sent to more and more validators until the caller has enough answers.
 
 use super::ranking::Failure;
-use super::retry::{Attempt, MAX_BACKOFF};
+use super::retry::{Attempt, FIRST_BACKOFF, MAX_BACKOFF};
 use super::{ReadError, Reader};
 use crate::failures::{NO_RESPONSE, describe_call_error, format_failures};
 use certda_core::{Request, Response, ValidatorIndex};
@@ -20,7 +20,7 @@ const WAVE_GROWTH_FACTOR: usize = 8;
 /// A validator reads each certificate of a list from its disk, one after another.
 const READ_TIME_PER_CERTIFICATE: Duration = Duration::from_millis(1);
 /// A request for more certificates costs a validator too much to be repeated on many.
-const MAX_CHEAP_CERTIFICATE_COUNT: u16 = 16;
+pub(crate) const MAX_CHEAP_CERTIFICATE_COUNT: u16 = 16;
 
 /// The validator, when the request was sent, and the result.
 type CallResult = (ValidatorIndex, Instant, Result<Response, CallError>);
@@ -36,6 +36,7 @@ pub(crate) struct Poll<'a> {
     reader: &'a Reader,
     request: Request,
     attempt: Attempt,
+    started_at: Instant,
     /// The validators that have not been asked, the preferred one last.
     candidates: Vec<ValidatorIndex>,
     wave_size: usize,
@@ -74,6 +75,7 @@ impl<'a> Poll<'a> {
             reader,
             request,
             attempt,
+            started_at: Instant::now(),
             candidates,
             wave_size: first_wave_size,
             wave_sent_at: Instant::now(),
@@ -149,14 +151,15 @@ impl<'a> Poll<'a> {
 
     /// Asks `validator` again after a backoff, unless the request is costly. One silent validator
     /// keeps a poll open for the whole straggler timeout, and the others may recover meanwhile.
-    /// The caller must not have counted the previous answer of `validator`.
+    /// The caller must count each validator once.
     pub fn repeat_request(&mut self, validator: ValidatorIndex) {
         if self.is_costly {
             return;
         }
         let (transport, request) = (self.reader.client.transport.clone(), self.request.clone());
+        let backoff = self.started_at.elapsed().clamp(FIRST_BACKOFF, MAX_BACKOFF);
         self.responses.push(Box::pin(async move {
-            sleep(MAX_BACKOFF).await;
+            sleep(backoff).await;
             let sent_at = Instant::now();
             let result = transport.call(validator, &request).await;
             (validator, sent_at, result)

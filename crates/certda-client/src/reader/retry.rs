@@ -4,10 +4,7 @@ use super::ReadError;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
-/// How long a read waits for the certificate of a locked header. A writer submits it, and the
-/// validators verify it in a batch, some hundreds of milliseconds after the votes at most.
-pub(super) const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+pub(super) const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const FIRST_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Stands for any longer timeout, which could overflow an `Instant`.
@@ -32,8 +29,7 @@ impl Attempt {
     }
 }
 
-/// Calls `read` until its result is final: `Unavailable` is retried for `timeout`, and `Pending`
-/// for [`PENDING_TIMEOUT`].
+/// Calls `read` until its result is final: `Unavailable` and `Pending` are retried for `timeout`.
 pub(crate) async fn retry_read<T, F>(
     timeout: Duration,
     mut read: impl FnMut(Attempt) -> F,
@@ -43,19 +39,23 @@ where
 {
     let mut attempt = Attempt::new(timeout, FIRST_STRAGGLER_TIMEOUT);
     let mut backoff = FIRST_BACKOFF;
-    let mut pending_deadline = None;
+    let mut was_pending = false;
     loop {
         let started_at = Instant::now();
         let result = read(attempt).await;
         let now = Instant::now();
-        let retry_deadline = match &result {
-            Err(ReadError::Unavailable { .. }) => attempt.deadline,
-            Err(ReadError::Pending) => *pending_deadline.get_or_insert(now + PENDING_TIMEOUT),
+        match &result {
+            // The deadline cut this attempt short.
+            Err(ReadError::Unavailable { .. }) if was_pending && now >= attempt.deadline => {
+                return Err(ReadError::Pending);
+            }
+            Err(ReadError::Unavailable { .. }) => {}
+            Err(ReadError::Pending) => was_pending = true,
             _ => return result,
-        };
+        }
         // An attempt that the deadline cuts short would replace this result with a less specific one.
         let expected_duration = (now - started_at).min(MAX_BACKOFF) + FIRST_BACKOFF;
-        if now + backoff + expected_duration >= retry_deadline.min(attempt.deadline) {
+        if now + backoff + expected_duration >= attempt.deadline {
             return result;
         }
         if now - started_at >= attempt.straggler_timeout {

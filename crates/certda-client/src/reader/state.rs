@@ -1,19 +1,22 @@
 //! Reads state certificates by sequence, and explains a missing one (S7).
 //!
-//! A certified header was locked by `q` validators, so any `q` current answers include an honest
-//! one with that lock, that certificate or a later one. Only without all three is it `NotFound`.
-//! A later certificate proves that the state exists (S3), so below the head nothing is `NotFound`.
+//! A state is `NotFound` only if `q` current answers rule out every header at its sequence and above
+//! (S17). A later certificate proves that the state exists (S3), so below the head nothing is
+//! `NotFound`, although the state's own certificate may follow only seconds later (S15).
 
-use super::claims::{ClaimVerifier, get_sequence};
+use super::claims::get_sequence;
+use super::head::HeadEvidence;
 use super::poll::Poll;
 use super::ranking::Failure;
 use super::retry::{Attempt, retry_read};
-use super::{AppView, ReadError, Reader};
+use super::{ReadError, Reader};
 use certda_core::{
-    AppId, AppState, Certificate, Network, Request, Response, StatesAnswer, Timestamp,
-    ValidatorIndex, Verified, verify_all_certificates,
+    AppId, Certificate, Network, Request, Response, StatesAnswer, Timestamp, ValidatorIndex,
+    Verified, verify_all_certificates,
 };
-use std::collections::BTreeMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// One certificate is enough; the second request hides a slow validator.
@@ -27,7 +30,7 @@ pub(crate) enum StateRange {
 }
 
 impl Reader {
-    /// The state certificate at `sequence`. Waits briefly for one that is `Pending`.
+    /// The state certificate at `sequence`. Waits for one that may exist, up to the timeout.
     pub async fn get_state(
         &self,
         app_id: AppId,
@@ -39,7 +42,7 @@ impl Reader {
         .await
     }
 
-    pub(super) async fn read_state(
+    async fn read_state(
         &self,
         app_id: AppId,
         sequence: u64,
@@ -66,9 +69,9 @@ impl Reader {
             from,
             count,
         };
-        let quorum = self.client.network.thresholds().quorum();
         let mut poll = Poll::new(self, request, FIRST_WAVE_SIZE, attempt);
-        let mut absence = Absence::new(app_id, from);
+        let absence = Absence::new(app_id, from, self.create_head_evidence(app_id));
+        let absence = Arc::new(Mutex::new(absence));
         let mut non_holders = BTreeMap::new();
         while let Some(answer) = poll.receive_answer().await {
             let (validator, sent_at) = (answer.validator, answer.sent_at);
@@ -80,11 +83,14 @@ impl Reader {
             let run = take_consecutive_states(&mut states, app_id, from, count);
             if run.is_empty() {
                 non_holders.insert(validator, sent_at);
-                if !states.is_app_state_current {
+                let app_state = &states.app_state;
+                let expects_certificate = app_state.next_sequence() > from
+                    || !app_state.locks.get_at_sequence(from).is_empty();
+                if !states.is_app_state_current || expects_certificate {
                     poll.repeat_request(validator);
                 }
-                let has_new_quorum = absence.add_answer(validator, *states, quorum);
-                if has_new_quorum && let Ok(result) = self.explain_absence(&absence).await {
+                let is_new_evidence = absence.lock().add_answer(validator, *states);
+                if is_new_evidence && let Ok(result) = self.explain_absence(&absence).await {
                     return result;
                 }
                 continue;
@@ -105,15 +111,16 @@ impl Reader {
         }
         match self.explain_absence(&absence).await {
             Ok(result) => result,
-            Err(Inconclusive::TooFewAnswers) => {
-                Err(poll.describe_missing_quorum(absence.current_count))
+            Err(Inconclusive::TooFewAnswers { current_count }) => {
+                Err(poll.describe_missing_quorum(current_count))
             }
+            Err(Inconclusive::Locked) => Err(ReadError::Pending),
             Err(Inconclusive::BelowHead { head_sequence }) => Err(ReadError::Unavailable {
                 cause: format!(
                     "no validator served sequence {from} of app {app_id}, whose head is at \
                      sequence {head_sequence}, or a certificate that shows its expiry; {} \
                      validators lack it in a complete history",
-                    absence.denial_count
+                    absence.lock().deniers.len()
                 ),
             }),
         }
@@ -164,10 +171,9 @@ impl Reader {
         .await
     }
 
-    async fn explain_absence(&self, absence: &Absence) -> Explanation {
+    async fn explain_absence(&self, absence: &Arc<Mutex<Absence>>) -> Explanation {
         let (absence, now) = (absence.clone(), self.client.environment.now());
-        let verifier = self.create_verifier();
-        self.run_compute_job(move |network| absence.determine_result(verifier, network, now))
+        self.run_compute_job(move |network| absence.lock().determine_result(network, now))
             .await
     }
 }
@@ -194,108 +200,81 @@ fn take_consecutive_states(
 
 /// Why more answers are needed.
 enum Inconclusive {
-    TooFewAnswers,
+    TooFewAnswers { current_count: usize },
     BelowHead { head_sequence: u64 },
+    Locked,
 }
 
 type Explanation = Result<Result<StateRange, ReadError>, Inconclusive>;
 
-/// The answers that hold no certificate for `sequence`. A validator's answer replaces its previous
-/// one, which was not current, so that no validator counts twice.
-#[derive(Clone)]
+/// The answers that hold no certificate for `sequence`.
 struct Absence {
     app_id: AppId,
     sequence: u64,
-    states: BTreeMap<ValidatorIndex, AppState>,
-    last_expired: BTreeMap<ValidatorIndex, Certificate>,
-    current_count: usize,
-    /// Complete histories that reach past `sequence` and lack it.
-    denial_count: usize,
+    evidence: HeadEvidence,
+    /// The head and the last expired state of each answer, current or not.
+    kept_states: BTreeMap<ValidatorIndex, [Option<Certificate>; 2]>,
+    /// The validators whose complete history reaches past `sequence` and lacks it.
+    deniers: BTreeSet<ValidatorIndex>,
 }
 
 impl Absence {
-    fn new(app_id: AppId, sequence: u64) -> Self {
+    fn new(app_id: AppId, sequence: u64, evidence: HeadEvidence) -> Self {
         Self {
             app_id,
             sequence,
-            states: BTreeMap::new(),
-            last_expired: BTreeMap::new(),
-            current_count: 0,
-            denial_count: 0,
+            evidence,
+            kept_states: BTreeMap::new(),
+            deniers: BTreeSet::new(),
         }
     }
 
-    /// Returns whether this answer completes a quorum of current answers.
-    fn add_answer(
-        &mut self,
-        validator: ValidatorIndex,
-        answer: StatesAnswer,
-        quorum: usize,
-    ) -> bool {
-        let is_current = answer.is_app_state_current;
-        let is_denial = is_current
+    /// Returns whether there is a quorum of current answers, and `answer` adds to it.
+    fn add_answer(&mut self, validator: ValidatorIndex, mut answer: StatesAnswer) -> bool {
+        if answer.is_app_state_current
             && answer.is_history_complete
-            && answer.app_state.next_sequence() > self.sequence;
-        self.current_count += usize::from(is_current);
-        self.denial_count += usize::from(is_denial);
-        self.states.insert(validator, answer.app_state);
-        self.last_expired
-            .extend(answer.last_expired.map(|expired| (validator, expired)));
-        is_current && self.current_count == quorum
+            && answer.app_state.next_sequence() > self.sequence
+        {
+            self.deniers.insert(validator);
+        }
+        let kept_states = [answer.app_state.head.clone(), answer.last_expired.take()];
+        self.kept_states.insert(validator, kept_states);
+        self.evidence.add_answer(validator, answer)
     }
 
-    fn determine_result(
-        &self,
-        mut verifier: ClaimVerifier,
-        network: &Network,
-        now: Timestamp,
-    ) -> Explanation {
-        if let Some(expired) = self.find_expired_range(&mut verifier, network, now) {
+    fn determine_result(&mut self, network: &Network, now: Timestamp) -> Explanation {
+        if let Some(expired) = self.find_expired_range(network, now) {
             return Ok(Ok(expired));
         }
-        let quorum = network.thresholds().quorum();
-        let view = AppView::merge_states(
-            &mut verifier,
-            self.app_id,
-            &Vec::from_iter(self.states.clone()),
-        );
-        match view.head_header().map(|head| head.sequence) {
+        let target = self.evidence.find_target();
+        match self.evidence.get_head_sequence() {
             Some(head_sequence) if head_sequence >= self.sequence => {
                 Err(Inconclusive::BelowHead { head_sequence })
             }
-            _ if view.next_sequence() == self.sequence && !view.pending.is_empty() => {
-                Ok(Err(ReadError::Pending))
-            }
-            _ if self.current_count >= quorum => Ok(Err(ReadError::NotFound)),
-            _ => Err(Inconclusive::TooFewAnswers),
+            _ if !self.evidence.has_quorum() => Err(Inconclusive::TooFewAnswers {
+                current_count: self.evidence.count_current_answers(),
+            }),
+            _ if target >= Some(self.sequence) => Err(Inconclusive::Locked),
+            _ => Ok(Err(ReadError::NotFound)),
         }
     }
 
-    /// An app can date a state before its predecessor, by up to the width of the vote window. So a
-    /// later state that has only just expired counts only with a quorum of answers, current or not.
-    /// They include a correct signer of the successor, which has stored the requested state (S3).
-    fn find_expired_range(
-        &self,
-        verifier: &mut ClaimVerifier,
-        network: &Network,
-        now: Timestamp,
-    ) -> Option<StateRange> {
-        let parameters = network.parameters();
-        let checked_time = if self.states.len() >= network.thresholds().quorum() {
-            now
-        } else {
-            now - parameters.vote_window - parameters.clock_allowance
-        };
-        let states = self.states.iter();
-        let heads =
-            states.filter_map(|(validator, state)| Some((*validator, state.head.as_ref()?)));
-        let last_expired = self.last_expired.iter();
-        let candidates = heads
-            .chain(last_expired.map(|(validator, certificate)| (*validator, certificate)))
+    /// A state can have a later timestamp than its successor: its app can date it so, and a
+    /// completion does (S15). So an expired later state counts only if a quorum of answers, current
+    /// or not, lack the requested one.
+    fn find_expired_range(&mut self, network: &Network, now: Timestamp) -> Option<StateRange> {
+        if self.kept_states.len() < network.thresholds().quorum() {
+            return None;
+        }
+        let candidates = (self.kept_states.iter())
+            .flat_map(|(validator, states)| {
+                states.iter().flatten().map(|state| (*validator, state))
+            })
             .filter(|(_, certificate)| {
                 get_sequence(self.app_id, certificate) >= Some(self.sequence)
-                    && parameters.is_expired(certificate.timestamp, checked_time)
+                    && network.parameters().is_expired(certificate.timestamp, now)
             });
+        let verifier = &mut self.evidence.verifier;
         let certificate = verifier.find_highest_state(self.app_id, candidates.collect());
         certificate.map(StateRange::Expired)
     }

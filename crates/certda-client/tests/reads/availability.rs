@@ -1,8 +1,9 @@
 //! The count of holders.
 
+use crate::heads::COMPLETION_DELAY;
 use crate::scripted_network::{RETENTION, ScriptedNetwork};
 use crate::scripted_validator::{Behavior, FAULTS};
-use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport, Reader};
+use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport, PendingState, Reader};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,4 +133,21 @@ async fn census_gives_a_validator_no_time_for_corrupt_fragments() {
     let report = check_availability(&network, None).await;
     assert_eq!(report.holder_counts, BTreeMap::from([(3, 20)]));
     assert!(started_at.elapsed() < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn census_waits_for_locked_states_and_reports_those_that_stay_pending() {
+    let network = ScriptedNetwork::new(4);
+    let [hiding, interrupted, ruled_out] = [(); 3].map(|()| network.add_app());
+    network.append_block(hiding.app_id(), 10);
+    network.lock_chain(0..4, &hiding, 1);
+    network.lock_chain(0..1, &ruled_out, 1);
+    let header = network.lock_chain(0..4, &interrupted, 1)[0];
+    let (report, _) = tokio::join!(check_availability(&network, None), async {
+        sleep(COMPLETION_DELAY).await;
+        network.submit_state(header)
+    });
+    let (app_id, sequence) = (hiding.app_id(), 1);
+    assert_eq!(report.pending_states, [PendingState { app_id, sequence }]);
+    assert_eq!((report.blob_count, report.is_listing_complete), (2, true));
 }

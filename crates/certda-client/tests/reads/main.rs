@@ -4,7 +4,9 @@
 
 mod availability;
 mod blobs;
+mod heads;
 mod replay;
 mod scripted_network;
 mod scripted_validator;
 mod states;
+mod views;

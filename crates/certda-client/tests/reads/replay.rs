@@ -1,5 +1,6 @@
 //! The replay stream.
 
+use crate::heads::COMPLETION_DELAY;
 use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork, TIMEOUT};
 use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
@@ -54,6 +55,10 @@ async fn describe_replay(
         }) => {
             format!("unavailable:{sequence}")
         }
+        Err(ReplayError::Read {
+            sequence,
+            cause: ReadError::Pending,
+        }) => format!("pending:{sequence}"),
         item => panic!("unexpected {item:?}"),
     };
     let words = start_replay(network, app_id, options).map(describe_item);
@@ -218,21 +223,102 @@ async fn replay_continues_past_expiry_and_the_faults_of_the_app() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replay_includes_a_pending_state_only_if_its_certificate_arrives() {
+async fn replay_does_not_pass_while_a_certificate_is_hidden() {
     let network = ScriptedNetwork::new(4);
     let key = network.add_app();
-    let (app_id, all) = (key.app_id(), ReplayOptions::default());
-    network.append_block(app_id, 10);
-    let header = network.create_header(app_id, network.store_blob(app_id, 10).0);
-    network.lock_header(0..4, &key, header);
-    assert_eq!(describe_replay(&network, app_id, all).await, "block:0");
-    let submit_certificate = async {
-        sleep(Duration::from_millis(400)).await;
-        let certificate = network.certify_subject(Subject::State(header));
-        network.update_all(|validator| validator.store_certificate(&certificate));
+    network.append_block(key.app_id(), 10);
+    network.lock_chain(0..4, &key, 2);
+    for (from, to, stop_at_head, expected) in [
+        (0, None, false, "block:0 pending:1"),
+        (0, None, true, "block:0 pending:1"),
+        (0, Some(9), true, "block:0 pending:1"),
+        (0, Some(1), false, "block:0 pending:1"),
+        (0, Some(0), false, "block:0"),
+        (2, None, true, "pending:2"),
+        (3, None, false, "pending:3"),
+        (4, None, false, "not_found:4"),
+    ] {
+        let options = ReplayOptions {
+            stop_at_head,
+            ..select_range(from, to)
+        };
+        assert_eq!(
+            describe_replay(&network, key.app_id(), options).await,
+            expected,
+            "{options:?}"
+        );
+    }
+}
+
+/// Validators complete a chain from the top down.
+#[tokio::test(start_paused = true)]
+async fn replay_includes_the_writes_whose_submission_was_lost_and_no_later_one() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    network.append_block(key.app_id(), 10);
+    let headers = network.lock_chain(0..4, &key, 3);
+    let replay = describe_replay(&network, key.app_id(), ReplayOptions::default());
+    let (words, ()) = tokio::join!(replay, async {
+        sleep(COMPLETION_DELAY).await;
+        network.lock_header(0..4, &key, network.create_successor(&headers[2]));
+        for header in headers.iter().rev() {
+            network.submit_state(*header);
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+    assert_eq!(words, "block:0 block:1 block:2 block:3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_passes_beside_a_header_that_is_ruled_out() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    network.append_block(key.app_id(), 10);
+    network.lock_chain(0..1, &key, 2);
+    // The holder answers first.
+    network.set_behavior(0..1, Behavior::ShortPrefix);
+    for (from, expected) in [(0, "block:0"), (2, "not_found:2")] {
+        assert_eq!(
+            describe_replay(&network, key.app_id(), select_range(from, None)).await,
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn following_replay_reports_a_pending_state_until_it_is_resolved() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    let options = ReplayOptions {
+        follow: true,
+        ..ReplayOptions::default()
     };
-    let (words, ()) = tokio::join!(describe_replay(&network, app_id, all), submit_certificate);
-    assert_eq!(words, "block:0 block:1");
+    let mut items = start_replay(&network, key.app_id(), options);
+    let mut receive_item = async || timeout(TIMEOUT * 3, items.next()).await.ok().flatten();
+    let header = network.lock_chain(0..4, &key, 1)[0];
+    assert_matches!(
+        receive_item().await,
+        Some(Ok(ReplayItem::PendingSequence(Some(0))))
+    );
+    assert_matches!(receive_item().await, None);
+    network.submit_state(header);
+    assert_matches!(receive_item().await, Some(Ok(ReplayItem::Block { .. })));
+    assert_matches!(
+        receive_item().await,
+        Some(Ok(ReplayItem::PendingSequence(None)))
+    );
+
+    network.set_behavior(3..4, Behavior::Unreachable);
+    network.lock_chain(0..1, &key, 1);
+    assert_matches!(
+        receive_item().await,
+        Some(Ok(ReplayItem::PendingSequence(Some(1))))
+    );
+    network.set_behavior(3..4, Behavior::Honest);
+    assert_matches!(
+        receive_item().await,
+        Some(Ok(ReplayItem::PendingSequence(None)))
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,7 +86,7 @@ impl ScriptedNetwork {
         count
     }
 
-    pub fn certify_subject(&self, subject: Subject) -> Verified<Certificate> {
+    pub fn certify_subject<S: Statement>(&self, subject: S) -> Verified<Certificate<S>> {
         let timestamp = self.now();
         let message = VoteMessage::new(self.network.id(), &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
@@ -168,9 +168,40 @@ impl ScriptedNetwork {
         StateHeader::new_successor(app_id, previous, blob_id, StateRoot(self.generate_seed()))
     }
 
+    /// Has the blob of `previous`.
+    pub fn create_successor(&self, previous: &StateHeader) -> StateHeader {
+        let state_root = StateRoot(self.generate_seed());
+        StateHeader::new_successor(
+            previous.app_id,
+            Some(previous),
+            previous.blob_id,
+            state_root,
+        )
+    }
+
+    pub fn sign_header(&self, key: &Ed25519SecretKey, header: StateHeader) -> StateProposal {
+        StateProposal::sign(key, self.network.id(), header, self.now(), None)
+    }
+
     pub fn lock_header(&self, range: Range<usize>, key: &Ed25519SecretKey, header: StateHeader) {
-        let proposal = StateProposal::sign(key, self.network.id(), header, self.now(), None);
-        self.lock_proposal(range, proposal, LockKind::Own);
+        self.lock_proposal(range, self.sign_header(key, header), LockKind::Own);
+    }
+
+    /// Locks `length` linked headers above the head, and stores their blobs on all validators.
+    pub fn lock_chain(
+        &self,
+        range: Range<usize>,
+        key: &Ed25519SecretKey,
+        length: usize,
+    ) -> Vec<StateHeader> {
+        let first = self.create_header(key.app_id(), self.store_blob(key.app_id(), 10).0);
+        let chain =
+            std::iter::successors(Some(first), |header| Some(self.create_successor(header)));
+        let headers: Vec<_> = chain.take(length).collect();
+        for header in &headers {
+            self.lock_header(range.clone(), key, *header);
+        }
+        headers
     }
 
     pub fn lock_proposal(&self, range: Range<usize>, proposal: StateProposal, kind: LockKind) {
@@ -183,7 +214,12 @@ impl ScriptedNetwork {
 
     /// Certifies the app's next state on all validators.
     pub fn append_state(&self, app_id: AppId, blob_id: BlobId) -> Verified<Certificate> {
-        let certificate = self.certify_subject(Subject::State(self.create_header(app_id, blob_id)));
+        self.submit_state(self.create_header(app_id, blob_id))
+    }
+
+    /// Certifies `header`, and stores the certificate on all validators.
+    pub fn submit_state(&self, header: StateHeader) -> Verified<Certificate> {
+        let certificate = self.certify_subject(Subject::State(header));
         self.update_all(|validator| validator.store_certificate(&certificate));
         certificate
     }

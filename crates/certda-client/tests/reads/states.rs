@@ -112,7 +112,7 @@ async fn state_whose_certificate_only_its_writer_holds_is_pending() {
     let second_header = network.create_header(app_id, BlobId::ZERO);
     network.lock_header(3..7, &key, second_header);
     assert_matches!(reader.get_state(app_id, 1).await, Err(ReadError::Pending));
-    assert_eq!(reader.get_head(app_id).await.unwrap(), first);
+    assert_matches!(reader.get_head(app_id).await, Err(ReadError::Pending));
     assert_eq!(
         reader.get_app(app_id).await.unwrap().pending[0]
             .signed_header
@@ -131,25 +131,6 @@ async fn state_whose_certificate_only_its_writer_holds_is_pending() {
         submit_certificate
     );
     assert_eq!((state.unwrap(), head.unwrap()), (second.clone(), second));
-}
-
-#[tokio::test(start_paused = true)]
-async fn split_locks_are_ordered_by_holders_and_prove_an_equivocation() {
-    let network = ScriptedNetwork::new(10);
-    let key = network.add_app();
-    let [rare, common] = [(); 2].map(|()| network.create_header(key.app_id(), BlobId::ZERO));
-    network.lock_header(0..2, &key, rare);
-    network.lock_header(2..10, &key, common);
-    network.set_behavior(7..10, Behavior::Silent);
-    let view = network.create_reader().get_app(key.app_id()).await.unwrap();
-    assert_eq!(
-        view.pending
-            .iter()
-            .map(|lock| *lock.header())
-            .collect::<Vec<_>>(),
-        [common, rare]
-    );
-    assert!(view.equivocation.is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -219,7 +200,7 @@ async fn state_is_not_expired_because_its_successor_has_an_earlier_timestamp() {
         sleep(Duration::from_secs(20)).await;
         let first = network.certify_subject(Subject::State(first));
         network.update_all(|validator| validator.store_certificate(&second));
-        // The fewest honest validators that can have signed `second`, which made them store `first` (S3).
+        // The fewest honest validators that can have signed `second`, and so store `first` (S15).
         network.update_validators(6..10, |validator| {
             validator.store_certificate(&first);
             validator.behavior = Behavior::Slow;

@@ -125,7 +125,7 @@ impl Export {
                     .has_equivocation = true;
                 self.unsynced_directories.insert(self.directory.clone());
             }
-            ReplayItem::EndSequence(_) => {}
+            ReplayItem::EndSequence(_) | ReplayItem::PendingSequence(_) => {}
         }
         self.wait_for_syncs(MAX_CONCURRENT_SYNCS).await
     }

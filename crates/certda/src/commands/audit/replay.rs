@@ -293,6 +293,7 @@ impl Replay {
                     "last_sequence": last_sequence,
                 })
             }
+            ReplayItem::PendingSequence(_) => return Ok(()),
             ReplayItem::EndSequence(end_sequence) => {
                 self.extend_progress(app_id, *end_sequence);
                 return Ok(());

@@ -1,0 +1,176 @@
+//! Current heads (S17): no head is older than a write that was acknowledged before the read began.
+//!
+//! `q` validators voted for such a write, and any `q` current answers include a correct one of
+//! them, with a binding lock on the header or a head that covers it. So a header that `q` current
+//! answers lack is *ruled out*, and the *target* is the highest sequence with one that is not.
+//!
+//! Only each validator's first current answer counts. The first `q` thus rule out every header that
+//! they do not hold, and later proposals never raise the target.
+
+use super::claims::{Claim, ClaimVerifier, get_sequence};
+use super::poll::Poll;
+use super::retry::{Attempt, retry_read};
+use super::{ReadError, Reader};
+use certda_core::{
+    AppId, Certificate, LOCK_WINDOW, Locks, Request, Response, StateHeader, StatesAnswer,
+    ValidatorIndex, Verified,
+};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+impl Reader {
+    /// The app's latest state, at least as recent as every write that returned before this call.
+    ///
+    /// Waits for the certificate of a locked header that may have one, and is `Pending` if none
+    /// arrives within the timeout. [`Self::get_app`] returns the head and the locks without waiting.
+    pub async fn get_head(&self, app_id: AppId) -> Result<Verified<Certificate>, ReadError> {
+        let (result, head) = self.wait_for_target(app_id).await;
+        result.and(head.ok_or(ReadError::NotFound))
+    }
+
+    /// Whether the head reached the target, and the highest certificate that was seen.
+    pub(crate) async fn wait_for_target(
+        &self,
+        app_id: AppId,
+    ) -> (Result<(), ReadError>, Option<Verified<Certificate>>) {
+        let evidence = Arc::new(Mutex::new(self.create_head_evidence(app_id)));
+        let poll = |attempt| self.poll_head(app_id, &evidence, attempt);
+        let result = retry_read(self.client.timeout, poll).await;
+        (result, evidence.lock().head.take())
+    }
+
+    pub(super) fn create_head_evidence(&self, app_id: AppId) -> HeadEvidence {
+        HeadEvidence {
+            app_id,
+            quorum: self.client.network.thresholds().quorum(),
+            verifier: self.create_verifier(),
+            head: None,
+            unverified_heads: BTreeMap::new(),
+            locks: BTreeMap::new(),
+        }
+    }
+
+    async fn poll_head(
+        &self,
+        app_id: AppId,
+        evidence: &Arc<Mutex<HeadEvidence>>,
+        attempt: Attempt,
+    ) -> Result<(), ReadError> {
+        let request = Request::GetStates {
+            app_id,
+            from: 0,
+            count: 0,
+        };
+        let mut poll = Poll::new_broadcast(self, request, attempt);
+        while let Some(answer) = poll.receive_answer().await {
+            let Response::States(states) = answer.response else {
+                continue;
+            };
+            if !states.is_app_state_current || !states.app_state.locks.is_empty() {
+                poll.repeat_request(answer.validator);
+            }
+            if evidence.lock().add_answer(answer.validator, *states) {
+                let evidence = evidence.clone();
+                let target = self.run_compute_job(move |_| evidence.lock().find_target());
+                if target.await.is_none() {
+                    return Ok(());
+                }
+            }
+        }
+        let evidence = evidence.lock();
+        Err(match evidence.has_quorum() {
+            true => ReadError::Pending,
+            false => poll.describe_missing_quorum(evidence.count_current_answers()),
+        })
+    }
+}
+
+/// The answers about one app since a read began.
+pub(super) struct HeadEvidence {
+    app_id: AppId,
+    quorum: usize,
+    pub verifier: ClaimVerifier,
+    head: Option<Verified<Certificate>>,
+    /// The claims above `head` since the last [`Self::find_target`].
+    unverified_heads: BTreeMap<ValidatorIndex, Certificate>,
+    /// From each validator's first current answer.
+    locks: BTreeMap<ValidatorIndex, Locks>,
+}
+
+impl HeadEvidence {
+    /// Returns whether there is a quorum, and `answer` can change the result of [`Self::find_target`].
+    pub fn add_answer(&mut self, validator: ValidatorIndex, answer: StatesAnswer) -> bool {
+        let is_first = answer.is_app_state_current && !self.locks.contains_key(&validator);
+        if is_first {
+            self.locks.insert(validator, answer.app_state.locks);
+        }
+        let is_higher = |head: &_| get_sequence(self.app_id, head) > self.get_head_sequence();
+        let higher_head = answer.app_state.head.filter(is_higher);
+        let is_new = is_first || higher_head.is_some();
+        (self.unverified_heads).extend(higher_head.map(|head| (validator, head)));
+        is_new && self.has_quorum()
+    }
+
+    pub fn count_current_answers(&self) -> usize {
+        self.locks.len()
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.count_current_answers() >= self.quorum
+    }
+
+    pub fn get_head_sequence(&self) -> Option<u64> {
+        get_sequence(self.app_id, self.head.as_ref()?)
+    }
+
+    /// Verifies the highest head, and returns the target if it is above that head.
+    pub fn find_target(&mut self) -> Option<u64> {
+        let heads = std::mem::take(&mut self.unverified_heads);
+        let claims = heads.iter().map(|(validator, head)| (*validator, head));
+        if let Some(head) = (self.verifier).find_highest_state(self.app_id, claims.collect()) {
+            self.head = Some(head);
+        }
+        let head = (self.head.as_ref()).and_then(|head| head.subject.state_header());
+        // With fewer holders, `quorum` answers lack the header.
+        let min_holder_count = (self.locks.len() + 1).saturating_sub(self.quorum);
+        let (verifier, locks) = (&mut self.verifier, &mut self.locks);
+        find_highest_lock(verifier, self.app_id, head, locks, min_holder_count)
+    }
+}
+
+/// The highest sequence with an app-signed header that may descend from `head`, and that
+/// `min_holder_count` of `answers` hold. Removes from `answers` the locks that `head` ends.
+///
+/// An answer holds a header if it has a binding lock on it, or may have discarded one.
+pub(super) fn find_highest_lock(
+    verifier: &mut ClaimVerifier,
+    app_id: AppId,
+    head: Option<&StateHeader>,
+    answers: &mut BTreeMap<ValidatorIndex, Locks>,
+    min_holder_count: usize,
+) -> Option<u64> {
+    if let Some(head) = head {
+        (answers.values_mut()).for_each(|locks| drop(locks.apply_head(head)));
+    }
+    answers.values().find(|locks| !locks.is_empty())?;
+    let first_sequence = head.map_or(0, |head| head.sequence.saturating_add(1));
+    (first_sequence..first_sequence.saturating_add(LOCK_WINDOW)).rfind(|&sequence| {
+        let mut claims_by_header = BTreeMap::<_, Vec<Claim<_>>>::new();
+        for (&validator, locks) in &*answers {
+            let locks = locks.get_at_sequence(sequence).iter();
+            for lock in locks.filter(|lock| lock.is_binding()) {
+                let claims = claims_by_header.entry(lock.header()).or_default();
+                claims.push((validator, &lock.proposal));
+            }
+        }
+        let is_saturated = |locks: &Locks| locks.is_saturated(sequence);
+        let saturated_count = answers.values().filter(|locks| is_saturated(locks)).count();
+        claims_by_header.values().any(|claims| {
+            let holders = claims.iter().map(|(validator, _)| &answers[validator]);
+            let unsaturated_count = holders.filter(|locks| !is_saturated(locks)).count();
+            saturated_count + unsaturated_count >= min_holder_count
+                && verifier.find_valid_proposal(app_id, claims).is_some()
+        })
+    })
+}
