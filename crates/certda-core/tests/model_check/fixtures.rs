@@ -8,14 +8,22 @@ use certda_core::{
     Timestamp, Verified,
 };
 
+/// Its state root is the start of `path`, for traces.
 pub fn create_header(path: &str) -> StateHeader {
-    let append_header = |previous: Option<StateHeader>, letter| {
-        let (blob_id, state_root) = (BlobId([letter; 32]), StateRoot::ZERO);
-        let header =
-            StateHeader::new_successor(AppId::ZERO, previous.as_ref(), blob_id, state_root);
-        Some(header)
-    };
-    let header = path.bytes().fold(None, append_header);
+    let mut state_root = StateRoot::ZERO;
+    let mut header = None;
+    for (index, letter) in path.bytes().enumerate() {
+        if let Some(byte) = state_root.0.get_mut(index) {
+            *byte = letter;
+        }
+        let blob_id = BlobId([letter; 32]);
+        header = Some(StateHeader::new_successor(
+            AppId::ZERO,
+            header.as_ref(),
+            blob_id,
+            state_root,
+        ));
+    }
     header.expect("path is not empty")
 }
 

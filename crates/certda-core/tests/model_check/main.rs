@@ -1,8 +1,15 @@
 //! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes of CPU time.
+//!
+//! [`model`] covers one sequence with clocks, syncs and catch-up rounds; its scenarios are in this file.
+//! [`chains`] covers the safety of chained votes, and [`replacement`] the progress of an honest app.
 
+mod chains;
 mod fixtures;
 mod model;
+mod replacement;
 mod rules;
+mod search;
+mod state_table;
 
 use model::{ReducedScenario, Scenario};
 use stateright::{Checker, HasDiscoveries, Model};

@@ -3,9 +3,10 @@
 use crate::fixtures::*;
 use certda_core::LockKind::{Loss, Own, Restart};
 use certda_core::{
-    AppState, LOCK_WINDOW, LockKind, Parameters, Record, Refusal, Subject, Timestamp,
-    ValidatorIndex, Verified,
+    AppState, BootId, CatchUp, LOCK_WINDOW, LockKind, Parameters, RESTART_GRACE_PERIOD, Record,
+    Refusal, Subject, Thresholds, Timestamp, ValidatorIndex, Verified,
 };
+use std::time::Duration;
 
 const START: Timestamp = Timestamp(0);
 /// Locks at sequence 1 whose predecessors no validator knows.
@@ -225,4 +226,15 @@ fn a_second_replay_changes_nothing() {
             );
         }
     }
+}
+
+#[test]
+fn a_restart_needs_2f_answers() {
+    let mut catch_up = CatchUp::new(Thresholds::new(7).unwrap(), &Parameters::default(), false);
+    let round = catch_up.begin_round(Duration::ZERO);
+    for peer in 1..=4 {
+        assert!(!catch_up.can_vote(RESTART_GRACE_PERIOD));
+        catch_up.handle_answer(round, ValidatorIndex(peer), BootId([0; 16]), Duration::ZERO);
+    }
+    assert!(catch_up.can_vote(RESTART_GRACE_PERIOD));
 }
