@@ -95,6 +95,32 @@ pub fn fill_store(arguments: &Arguments) -> Result<()> {
     std::process::exit(0)
 }
 
+/// A directory of format version 1 first needs a pass over its blobs, which runs here without pauses.
+fn check_usage(store: &Store, blob_count: u64) -> Result<()> {
+    let app_ids = Vec::from_iter((0..APP_COUNT).map(compute_app_id));
+    let (start, mut call_count) = (Instant::now(), 0);
+    let usages = loop {
+        if let Some(usages) = store.read_usage(&app_ids)? {
+            break usages;
+        }
+        call_count += 1;
+        store.maintain_storage(
+            compute_timestamp(blob_count),
+            Duration::from_secs(call_count),
+        )?;
+    };
+    let counted: u64 = usages.iter().map(|usage| usage.blob_count).sum();
+    ensure!(
+        counted == blob_count,
+        "the usage has {counted} of {blob_count} blobs"
+    );
+    println!(
+        "usage: complete after {call_count} maintenance calls, {:.1?}",
+        start.elapsed()
+    );
+    Ok(())
+}
+
 pub fn read_store(arguments: &Arguments) -> Result<()> {
     let network = load_network(arguments)?;
     let start = Instant::now();
@@ -106,6 +132,7 @@ pub fn read_store(arguments: &Arguments) -> Result<()> {
         opened.lock_loss
     );
     let store = opened.store;
+    check_usage(&store, arguments.blob_count)?;
 
     let mut durations: [Vec<Duration>; 4] = Default::default();
     for lookup_index in 0..LOOKUP_COUNT {

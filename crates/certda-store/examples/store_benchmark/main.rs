@@ -2,6 +2,7 @@
 #![allow(clippy::cast_possible_truncation)]
 
 mod blocks;
+mod checkpoint;
 mod history;
 mod load;
 
@@ -17,12 +18,15 @@ enum Command {
     Read(history::Arguments),
     /// Runs many stores on one disk, each at 300 blocks of 512 KiB a second.
     Load(load::Arguments),
+    /// Times checkpoints of 300 apps with few and with many locks and unresolved votes.
+    Checkpoint(checkpoint::Arguments),
 }
 
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Fill(arguments) => history::fill_store(&arguments),
         Command::Read(arguments) => history::read_store(&arguments),
+        Command::Checkpoint(arguments) => checkpoint::measure_checkpoints(&arguments),
         Command::Load(arguments) => load::run_load(&arguments),
     }
 }
