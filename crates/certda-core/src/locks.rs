@@ -48,10 +48,14 @@ impl Lock {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct Locks(Vec<Lock>);
 
+fn get_sort_key(lock: &Lock) -> (u64, StateHeader) {
+    (lock.header().sequence, *lock.header())
+}
+
 impl FromIterator<Lock> for Locks {
     fn from_iter<I: IntoIterator<Item = Lock>>(locks: I) -> Self {
         let mut locks = Vec::from_iter(locks);
-        locks.sort_by_key(|lock| (lock.header().sequence, *lock.header()));
+        locks.sort_by_key(get_sort_key);
         locks.dedup_by_key(|lock| *lock.header());
         Self(locks)
     }
@@ -59,7 +63,10 @@ impl FromIterator<Lock> for Locks {
 
 impl BorshDeserialize for Locks {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        deserialize_list::<MAX_LOCK_COUNT, _, _>(reader).map(Self::from_iter)
+        let locks: Vec<Lock> = deserialize_list::<MAX_LOCK_COUNT, _, _>(reader)?;
+        (locks.is_sorted_by(|left, right| get_sort_key(left) < get_sort_key(right)))
+            .then_some(Self(locks))
+            .ok_or_else(|| std::io::Error::other("the locks are not in ascending order"))
     }
 }
 

@@ -1,6 +1,7 @@
 use crate::committee::*;
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_sig::PublicKey;
+use certda_core::Statement;
 
 #[test]
 fn accepts_every_quorum_size() {

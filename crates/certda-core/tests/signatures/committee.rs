@@ -43,7 +43,7 @@ impl Committee {
         }
     }
 
-    pub fn hash_message(&self, subject: &Subject) -> VoteMessage {
+    pub fn hash_message(&self, subject: &impl Statement) -> VoteMessage {
         VoteMessage::new(self.network.id(), subject, TIMESTAMP)
     }
 
@@ -60,11 +60,11 @@ impl Committee {
     }
 
     /// Aggregates the votes of `signers`, whether or not they are a quorum.
-    pub fn certify_subject(
+    pub fn certify_subject<S: Statement>(
         &self,
-        subject: Subject,
+        subject: S,
         signers: impl IntoIterator<Item = u16>,
-    ) -> Certificate {
+    ) -> Certificate<S> {
         let signers: Vec<_> = signers.into_iter().collect();
         let message = self.hash_message(&subject);
         let votes = signers

@@ -5,10 +5,17 @@ use crate::committee::*;
 use certda_core::*;
 use serde_json::{Value, json};
 
-const VECTORS_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../tests/vectors/certificates.json"
-);
+const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors");
+
+/// Asserts that the file `name` holds `generated`.
+pub fn check_vectors_file(name: &str, generated: &Value) {
+    let path = format!("{VECTORS_DIRECTORY}/{name}");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(&path, format!("{generated:#}\n")).unwrap();
+    }
+    let stored: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(stored == *generated, "the formats no longer produce {path}");
+}
 
 fn get_error_code(error: &ArtifactError) -> &'static str {
     match error {
@@ -200,15 +207,8 @@ fn load_network(vectors: &Value) -> Network {
 
 #[test]
 fn vectors_are_reproduced_and_give_their_expected_results() {
-    let generated = generate_vectors();
-    if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(VECTORS_PATH, format!("{generated:#}\n")).unwrap();
-    }
-    let vectors: Value = serde_json::from_slice(&std::fs::read(VECTORS_PATH).unwrap()).unwrap();
-    assert!(
-        vectors == generated,
-        "the formats no longer produce {VECTORS_PATH}"
-    );
+    let vectors = generate_vectors();
+    check_vectors_file("certificates.json", &vectors);
 
     load_network(&vectors["network_with_retention"]);
     let network = load_network(&vectors);

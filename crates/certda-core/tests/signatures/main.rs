@@ -11,3 +11,4 @@ mod certificates;
 mod committee;
 mod golden_vectors;
 mod network_file;
+mod proposals;

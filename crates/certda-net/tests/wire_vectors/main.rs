@@ -138,6 +138,11 @@ fn every_message_encodes_to_its_vector_and_decodes_from_it() {
     vectors.check_enum("Refusal", &list_refusals());
     vectors.check_enum("Principal", &list_principals());
     vectors.check_enum("ProposalBody", &list_proposal_bodies());
+    vectors.check_enum("Authorization", &list_authorizations());
+    vectors.check_enum(
+        "LockKind",
+        &[LockKind::Restart, LockKind::Loss, LockKind::Own],
+    );
     vectors.check_enum("Subject", &list_subjects());
     vectors.check_enum("FragmentAnswer", &list_fragment_answers());
     vectors.check_enum("ValidatorState", &list_validator_states());

@@ -13,6 +13,10 @@ pub const BLOB_SUBJECT: Subject = Subject::Blob {
     app_id: APP_ID,
     blob_id: BLOB_ID,
 };
+pub const DENIAL: Denial = Denial {
+    app_id: APP_ID,
+    sequence: 258,
+};
 pub const BLOB_HEADER: BlobHeader = BlobHeader {
     app_id: APP_ID,
     size: 7,
@@ -38,6 +42,18 @@ pub fn create_signed_header(state_root_byte: u8) -> SignedHeader {
         },
         timestamp: TIMESTAMP,
         signature: Ed25519Signature([0xe1; 64]),
+    }
+}
+
+pub fn create_replacement() -> StateProposal {
+    StateProposal {
+        signed_header: create_signed_header(0x51),
+        denials: Some(Box::new(Denials {
+            subject: DENIAL,
+            timestamp: LATER_TIMESTAMP,
+            signers: SignerBitmap(vec![0xfb, 0x01]),
+            signature: BlsSignature([0xf4; 48]),
+        })),
     }
 }
 
@@ -76,7 +92,12 @@ pub fn create_app_state() -> AppState {
     AppState {
         grant: Some(create_grant()),
         head: Some(create_certificate()),
-        locks: vec![create_signed_header(0x51)],
+        locks: Locks::from_iter([Lock {
+            proposal: create_replacement(),
+            kind: LockKind::Own,
+        }]),
+        fence: Some(LATER_TIMESTAMP),
+        unresolved: UnresolvedVotes::EMPTY,
         equivocation: Some(EquivocationProof {
             first: create_signed_header(0x52),
             second: create_signed_header(0x53),

@@ -5,7 +5,7 @@ use certda_core::*;
 
 pub fn list_requests() -> Vec<Request> {
     let blob_ids = || List(vec![BLOB_ID, PROOF_BLOB_ID]);
-    let [blob_body, _] = list_proposal_bodies();
+    let [blob_body, state_body] = list_proposal_bodies();
     vec![
         Request::Authenticate(Authentication {
             principal: Principal::Validator(ValidatorIndex(5)),
@@ -43,9 +43,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::CatchUp {
             after: Some(APP_ID),
         },
-        Request::ListUncertified {
-            after_position: 259,
-        },
+        Request::GetUnresolvedAge,
         Request::GetPromises {
             blob_ids: blob_ids(),
         },
@@ -67,6 +65,18 @@ pub fn list_requests() -> Vec<Request> {
             proof_blob_id: PROOF_BLOB_ID,
             offset: 2,
         },
+        Request::Complete(Box::new(Completion {
+            grant: create_grant(),
+            proposal: Proposal {
+                body: state_body,
+                fragment: None,
+            },
+            timestamp: LATER_TIMESTAMP,
+        })),
+        Request::Deny {
+            denial: DENIAL,
+            timestamp: TIMESTAMP,
+        },
     ]
 }
 
@@ -74,10 +84,7 @@ pub fn list_responses() -> Vec<Response> {
     vec![
         Response::Done,
         Response::Refused(Refusal::MissingPredecessor { next_sequence: 258 }),
-        Response::Vote {
-            vote: Vote([0xf3; 96]),
-            is_congested: true,
-        },
+        Response::Vote(Vote([0xf3; 96])),
         Response::Fragments(List(list_fragment_answers().into())),
         Response::States(Box::new(StatesAnswer {
             certificates: List(vec![create_certificate()]),
@@ -89,6 +96,7 @@ pub fn list_responses() -> Vec<Response> {
         Response::Apps(AppsPage {
             boot_id: BOOT_ID,
             apps: List(vec![(APP_ID, create_app_state())]),
+            has_more: true,
         }),
         Response::Status(Box::new(create_status())),
         Response::Summaries(List(vec![BucketSummary {
@@ -98,14 +106,7 @@ pub fn list_responses() -> Vec<Response> {
         }])),
         Response::CertificateKeys(List(vec![CERTIFICATE_KEY])),
         Response::Certificates(List(vec![create_certificate()])),
-        Response::Uncertified {
-            boot_id: BOOT_ID,
-            blobs: List(vec![UncertifiedBlob {
-                position: 259,
-                blob_id: BLOB_ID,
-                timestamp: TIMESTAMP,
-            }]),
-        },
+        Response::UnresolvedAge { age_ms: 259 },
         Response::Promises(List(vec![Some(TIMESTAMP), None])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 2 },
@@ -138,7 +139,7 @@ pub fn list_refusals() -> Vec<Refusal> {
             head: Box::new(create_certificate()),
         },
         Refusal::Locked {
-            lock: Box::new(create_signed_header(0x51)),
+            lock: Box::new(create_replacement()),
         },
         Refusal::OutsideVoteWindow {
             validator_time: TIMESTAMP,
@@ -154,6 +155,8 @@ pub fn list_refusals() -> Vec<Refusal> {
         Refusal::LoadShed {
             retry_after_ms: 400,
         },
+        Refusal::Fenced { fence: TIMESTAMP },
+        Refusal::TooManyUnresolved { count: 128 },
     ]
 }
 
@@ -166,15 +169,21 @@ pub fn list_principals() -> [Principal; 2] {
 
 pub fn list_proposal_bodies() -> [ProposalBody; 2] {
     [
-        ProposalBody::Blob {
+        ProposalBody::Blob(BlobProposal {
             app_id: APP_ID,
             blob_id: BLOB_ID,
             timestamp: TIMESTAMP,
-        },
-        ProposalBody::State {
-            signed_header: create_signed_header(0x51),
-            predecessor: Some(create_certificate()),
-        },
+            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64])),
+        }),
+        ProposalBody::State(create_signed_header(0x51).into()),
+    ]
+}
+
+pub fn list_authorizations() -> [Authorization; 3] {
+    [
+        Authorization::Unsigned,
+        Authorization::Blob(Ed25519Signature([0xe4; 64])),
+        Authorization::State(Box::new(create_replacement())),
     ]
 }
 
