@@ -44,12 +44,21 @@ pub fn list_records() -> Vec<Record> {
                 block.blob.get_fragment(VALIDATOR),
                 block.certificate.timestamp,
             ),
-            Record::Lock(block.signed_header),
+            Record::Lock(block.create_lock(LockKind::Own)),
             Record::Certificate(block.certificate.clone()),
         ]);
     }
     records.extend([
-        Record::Lock(FIXTURE.blocks[3].signed_header),
+        Record::Lock(FIXTURE.blocks[3].create_lock(LockKind::Loss)),
+        Record::Fence {
+            app_id: FIXTURE.grant.app_id,
+            timestamp: START,
+        },
+        Record::BlobVote(FIXTURE.blob_proposal.clone()),
+        Record::Settlement {
+            subject: FIXTURE.blob_proposal.subject(),
+            timestamp: START,
+        },
         Record::Equivocation(FIXTURE.equivocation),
         Record::Certificate(FIXTURE.invalid_encoding_certificate.clone()),
     ]);
@@ -132,6 +141,5 @@ fn read_everything(store: &Store, has_honest_checksums: bool) {
     for bucket in [Bucket::ROOT, Bucket::from_timestamp(START, 1)] {
         let _ = store.read_summaries(bucket);
     }
-    let _ = store.list_uncertified(0, PAGE_LENGTH);
     let _ = store.list_missing(None, PAGE_LENGTH);
 }

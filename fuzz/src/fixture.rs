@@ -22,6 +22,13 @@ pub struct Block {
     pub certificate: Certificate,
 }
 
+impl Block {
+    pub fn create_lock(&self, kind: LockKind) -> Lock {
+        let proposal = self.signed_header.into();
+        Lock { proposal, kind }
+    }
+}
+
 pub struct Fixture {
     pub network: Arc<Network>,
     pub app_key: Ed25519SecretKey,
@@ -33,6 +40,9 @@ pub struct Fixture {
     pub invalid_state_certificate: Certificate,
     pub invalid_encoding_certificate: Certificate,
     pub equivocation: EquivocationProof,
+    pub blob_proposal: BlobProposal,
+    /// Replaces the second block's header.
+    pub replacement: StateProposal,
 }
 
 impl Fixture {
@@ -69,6 +79,15 @@ impl Fixture {
             ..first.header
         };
         let certify = |subject| certify_subject(&network, subject, START);
+        let denial = Denial {
+            app_id,
+            sequence: 1,
+        };
+        let denials = Some(certify_subject(&network, denial, START));
+        let SignedHeader {
+            header, timestamp, ..
+        } = blocks[1].signed_header;
+        let replacing_header = StateHeader { blob_id, ..header };
         let (label, quota) = ("ledger".to_owned(), Quota::default());
         Self {
             grant: AppGrant::sign(&admin_key, network.id(), app_id, label, 1, quota),
@@ -83,6 +102,14 @@ impl Fixture {
                 first,
                 second: SignedHeader::sign(&app_key, network.id(), conflicting_header, START),
             },
+            blob_proposal: BlobProposal::sign(&app_key, network.id(), blob_id, START),
+            replacement: StateProposal::sign(
+                &app_key,
+                network.id(),
+                replacing_header,
+                timestamp,
+                denials,
+            ),
             invalid_proof: invalid_proof.into_inner(),
             blocks,
             app_key,
@@ -120,6 +147,28 @@ impl Fixture {
         }
     }
 
+    pub fn check_state_proposal(&self, proposal: &StateProposal) {
+        if proposal.denials.is_none() {
+            self.check_signed_header(proposal.signed_header);
+        } else if proposal.clone().verify(&self.network).is_ok() {
+            assert_eq!(*proposal, self.replacement);
+        }
+    }
+
+    pub fn check_blob_proposal(&self, proposal: &BlobProposal) {
+        if proposal.clone().verify(&self.network).is_err() {
+            return;
+        }
+        let expected = match &proposal.authorization {
+            Authorization::State(state) => {
+                self.check_state_proposal(state);
+                StateProposal::clone(state).into()
+            }
+            _ => self.blob_proposal.clone(),
+        };
+        assert_eq!(*proposal, expected);
+    }
+
     /// Whatever header `fragment` has, it may verify for a block only if it is that block's.
     pub fn check_fragment(&self, fragment: &Fragment) {
         let codec = self.network.codec();
@@ -153,7 +202,11 @@ fn create_network(admin_key: Ed25519PublicKey) -> Arc<Network> {
     Arc::new(Network::new(admin_key, parameters, validators.collect()).unwrap())
 }
 
-fn certify_subject(network: &Arc<Network>, subject: Subject, timestamp: Timestamp) -> Certificate {
+fn certify_subject<S: Statement>(
+    network: &Arc<Network>,
+    subject: S,
+    timestamp: Timestamp,
+) -> Certificate<S> {
     let message = VoteMessage::new(network.id(), &subject, timestamp);
     let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
     for index in 1..VALIDATOR_COUNT {

@@ -17,7 +17,15 @@ pub fn check_input(input: &[u8]) {
                 assert_eq!(grant.verify(network).is_ok(), grant == FIXTURE.grant);
             }
         }
-        Some(Request::Propose(proposal)) => check_proposal(proposal),
+        Some(Request::Propose(proposal)) => check_proposal(proposal.body.timestamp(), proposal),
+        Some(Request::Complete(completion)) => {
+            check_proposal(completion.timestamp, completion.proposal)
+        }
+        Some(Request::Deny { denial, timestamp }) => {
+            let result =
+                create_app_state().handle_denial(denial, timestamp, network.parameters(), START);
+            assert!(result.is_err() || denial.sequence > 1);
+        }
         Some(Request::SubmitCertificate { certificate, .. }) => {
             FIXTURE.check_certificate(&certificate)
         }
@@ -37,12 +45,6 @@ pub fn check_input(input: &[u8]) {
                 .unwrap();
             assert!(keys.iter().all(|key| after < *key && key.timestamp < until));
         }
-        Some(Request::ListUncertified { after_position }) => {
-            let blobs = STORE
-                .list_uncertified(after_position, MAX_LIST_LENGTH)
-                .unwrap();
-            assert!(blobs.iter().all(|blob| blob.position > after_position));
-        }
         Some(Request::StoreFragments { fragments }) => {
             (fragments.0.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
         }
@@ -55,25 +57,28 @@ pub fn check_input(input: &[u8]) {
     }
 }
 
-fn check_proposal(Proposal { body, fragment }: Proposal) {
-    let parameters = FIXTURE.network.parameters();
-    (fragment.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
-    let _ = check_vote_window(parameters, body.timestamp(), START);
-    let ProposalBody::State {
-        signed_header,
-        predecessor,
-    } = body
-    else {
-        return;
-    };
-    FIXTURE.check_signed_header(signed_header);
+/// A head and one vote above it.
+fn create_app_state() -> AppState {
     let mut state = AppState::default();
-    if let Some(certificate) = predecessor {
-        FIXTURE.check_certificate(&certificate);
-        state.apply_record(&Record::Certificate(certificate));
-    }
+    state.apply_record(&Record::Certificate(FIXTURE.blocks[0].certificate.clone()));
+    state.apply_record(&Record::Lock(FIXTURE.blocks[1].create_lock(LockKind::Own)));
+    state
+}
+
+fn check_proposal(timestamp: Timestamp, Proposal { body, fragment }: Proposal) {
+    (fragment.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
+    let proposal = match body {
+        ProposalBody::Blob(proposal) => return FIXTURE.check_blob_proposal(&proposal),
+        ProposalBody::State(proposal) => proposal,
+    };
+    FIXTURE.check_state_proposal(&proposal);
     // An app can sign any header, so the voting rule also sees those that do not verify here.
-    let _ = state.handle_proposal(&Verified::new_unchecked(signed_header), parameters, START);
+    let (mut state, proposal) = (create_app_state(), Verified::new_unchecked(proposal));
+    let result = state.handle_proposal(&proposal, timestamp, FIXTURE.network.parameters(), START);
+    if let Ok(accepted) = result {
+        (accepted.record.iter()).for_each(|record| state.apply_record(record));
+        assert!(state.may_have_voted(proposal.header()));
+    }
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
@@ -88,22 +93,34 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         let credential = Credential { principal, key };
         Request::Authenticate(credential.authenticate(FIXTURE.network.id(), &CHANNEL_BINDING))
     };
-    let propose = |body| {
+    let create_proposal = |body| {
         let fragment = Some(fragment.clone());
-        Request::Propose(Proposal { body, fragment })
+        Proposal { body, fragment }
     };
     let requests = [
         authenticate(Principal::App(FIXTURE.grant.clone())),
         authenticate(Principal::Validator(VALIDATOR)),
-        propose(ProposalBody::Blob {
-            app_id,
-            blob_id,
+        Request::Propose(create_proposal(ProposalBody::Blob(
+            FIXTURE.blob_proposal.clone(),
+        ))),
+        Request::Propose(create_proposal(ProposalBody::State(
+            FIXTURE.blocks[2].signed_header.into(),
+        ))),
+        Request::Propose(create_proposal(ProposalBody::State(
+            FIXTURE.replacement.clone(),
+        ))),
+        Request::Complete(Box::new(Completion {
+            grant: FIXTURE.grant.clone(),
+            proposal: create_proposal(ProposalBody::Blob(FIXTURE.replacement.clone().into())),
             timestamp,
-        }),
-        propose(ProposalBody::State {
-            signed_header: block.signed_header,
-            predecessor: Some(FIXTURE.blocks[0].certificate.clone()),
-        }),
+        })),
+        Request::Deny {
+            denial: Denial {
+                app_id,
+                sequence: 2,
+            },
+            timestamp,
+        },
         Request::from_certificate(block.certificate.clone()),
         Request::GetFragments {
             blob_ids: blob_ids(),
@@ -126,7 +143,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetCertificates { keys },
         Request::CatchUp { after: None },
-        Request::ListUncertified { after_position: 1 },
+        Request::GetUnresolvedAge,
         Request::GetPromises {
             blob_ids: blob_ids(),
         },

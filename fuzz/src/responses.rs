@@ -9,7 +9,7 @@ const MAX_CHECKED_ITEM_COUNT: usize = 4;
 pub fn check_input(input: &[u8]) {
     match decode_canonical(input) {
         Some(Response::Refused(refusal)) => drop((refusal.to_string(), refusal.reason_code())),
-        Some(Response::Vote { vote, .. }) => {
+        Some(Response::Vote(vote)) => {
             let subject = FIXTURE.blob_certificate.subject;
             let mut aggregator = VoteAggregator::new(FIXTURE.network.clone(), subject, START);
             for validator in FIXTURE.network.thresholds().validator_indexes() {
@@ -45,7 +45,13 @@ pub fn check_input(input: &[u8]) {
 fn check_app_state(state: &AppState) {
     let _ = state.next_sequence();
     (state.head.iter()).for_each(|head| FIXTURE.check_certificate(head));
-    (state.locks.iter()).for_each(|lock| FIXTURE.check_signed_header(*lock));
+    (state.locks.iter().take(MAX_CHECKED_ITEM_COUNT))
+        .for_each(|lock| FIXTURE.check_state_proposal(&lock.proposal));
+    let _ = AppState::default().list_adoptable_locks(&state.locks, LockKind::Loss);
+    state
+        .locks
+        .clone()
+        .apply_head(&FIXTURE.blocks[0].signed_header.header);
     let _ = (state.equivocation).map(|proof| proof.verify(FIXTURE.network.id()));
 }
 
@@ -65,12 +71,21 @@ fn check_batch(mut certificates: Vec<Certificate>) {
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let block = &FIXTURE.blocks[1];
-    let (app_id, blob_id) = (FIXTURE.grant.app_id, block.blob.blob_id());
+    let app_id = FIXTURE.grant.app_id;
     let boot_id = BootId::ZERO;
     let app_state = AppState {
         grant: Some(FIXTURE.grant.clone()),
         head: Some(FIXTURE.blocks[0].certificate.clone()),
-        locks: vec![block.signed_header],
+        locks: Locks::from_iter([
+            block.create_lock(LockKind::Own),
+            FIXTURE.blocks[2].create_lock(LockKind::Restart),
+            Lock {
+                proposal: FIXTURE.replacement.clone(),
+                kind: LockKind::Loss,
+            },
+        ]),
+        fence: Some(START),
+        unresolved: UnresolvedVotes::EMPTY,
         equivocation: Some(FIXTURE.equivocation),
     };
     let subject = FIXTURE.blob_certificate.subject;
@@ -97,14 +112,12 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             validator_time: START,
         }),
         Response::Refused(Refusal::Locked {
-            lock: Box::new(block.signed_header),
+            lock: Box::new(FIXTURE.replacement.clone()),
         }),
         Response::Refused(Refusal::SequenceCertified {
             head: Box::new(block.certificate.clone()),
         }),
-        Response::from_vote(
-            VoteMessage::new(FIXTURE.network.id(), &subject, START).sign(&vote_key),
-        ),
+        Response::Vote(VoteMessage::new(FIXTURE.network.id(), &subject, START).sign(&vote_key)),
         Response::Fragments(List(vec![
             FragmentAnswer::Found(block.blob.get_fragment(VALIDATOR)),
             FragmentAnswer::InvalidEncoding(FIXTURE.invalid_encoding_certificate.clone()),
@@ -120,6 +133,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Response::Apps(AppsPage {
             boot_id,
             apps: List(vec![(app_id, app_state)]),
+            has_more: true,
         }),
         Response::Status(Box::new(status)),
         Response::Summaries(List(vec![BucketSummary {
@@ -131,14 +145,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             &block.certificate,
         )])),
         Response::Certificates(List(FIXTURE.list_certificates()[2..6].to_vec())),
-        Response::Uncertified {
-            boot_id,
-            blobs: List(vec![UncertifiedBlob {
-                position: 1,
-                blob_id,
-                timestamp: START,
-            }]),
-        },
+        Response::UnresolvedAge { age_ms: 1 },
         Response::Promises(List(vec![None, Some(START)])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 1 },

@@ -62,17 +62,16 @@ pub async fn post_invalid_block(workspace: &Workspace) {
     let propose = |validator, header| {
         let index = codec.assign_fragment(blob_id, validator);
         let request = Request::Propose(Proposal {
-            body: ProposalBody::State {
-                signed_header: SignedHeader::sign(&key, network.id(), header, timestamp),
-                predecessor: Some(head.clone().into_inner()),
-            },
+            body: ProposalBody::State(
+                SignedHeader::sign(&key, network.id(), header, timestamp).into(),
+            ),
             fragment: Some(fragments[index.to_usize()].clone()),
         });
         client.transport.call(validator, &request)
     };
     let mut aggregator = VoteAggregator::new(network.clone(), Subject::State(header), timestamp);
     for validator in network.thresholds().validator_indexes() {
-        let Response::Vote { vote, .. } = propose(validator, header).await.unwrap() else {
+        let Response::Vote(vote) = propose(validator, header).await.unwrap() else {
             panic!("validator {validator} did not vote");
         };
         aggregator.add_vote(validator, &vote);

@@ -56,7 +56,7 @@ fn forced_recovery_adopts_a_single_survivors_lock_and_resumes_writes() {
 }
 
 /// Sends one request as the first app.
-fn call_validator(
+pub fn call_validator(
     workspace: &Workspace,
     validator: ValidatorIndex,
     build_request: impl FnOnce(&Client, &Ed25519SecretKey) -> Request,
@@ -86,10 +86,9 @@ fn propose_header(
         let header = StateHeader::new_successor(key.app_id(), None, blob.blob_id(), state_root);
         let now = client.environment.now();
         Request::Propose(Proposal {
-            body: ProposalBody::State {
-                signed_header: SignedHeader::sign(key, client.network.id(), header, now),
-                predecessor: None,
-            },
+            body: ProposalBody::State(
+                SignedHeader::sign(key, client.network.id(), header, now).into(),
+            ),
             fragment: Some(blob.get_fragment(validator)),
         })
     })
@@ -102,6 +101,6 @@ fn list_locked_roots(workspace: &Workspace, validator: ValidatorIndex) -> Vec<St
     let Ok(Response::Apps(page)) = response else {
         panic!("expected a page of apps, found {response:?}");
     };
-    let locks = page.apps.0.into_iter().flat_map(|(_, state)| state.locks);
-    locks.map(|lock| lock.header.state_root).collect()
+    let locks = page.apps.0.iter().flat_map(|(_, state)| state.locks.iter());
+    locks.map(|lock| lock.header().state_root).collect()
 }

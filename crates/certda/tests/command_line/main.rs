@@ -9,6 +9,7 @@ mod environment;
 mod faults;
 mod forced_recovery;
 mod harness;
+mod heads;
 mod localnet;
 mod setup;
 mod states;

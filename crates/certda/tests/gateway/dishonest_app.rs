@@ -9,10 +9,10 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
     let client = Client::new(read_network_file(&network.get_path("network.toml")).unwrap());
     let seed = read_key_file(&network.get_path("apps/app-0/app.key"), KeyRole::App).unwrap();
     let grant = read_grant_file(&network.get_path("apps/app-0/grant.toml")).unwrap();
-    let app_id = grant.app_id;
+    let (app_id, key) = (grant.app_id, Ed25519SecretKey::from_seed(seed));
     client.transport.add_credential(Credential {
         principal: Principal::App(grant),
-        key: Ed25519SecretKey::from_seed(seed),
+        key: key.clone(),
     });
 
     let codec = client.network.codec();
@@ -21,11 +21,8 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
     let fragments = codec.commit_fragments(app_id, 4096, shares.into()).unwrap();
     let blob_id = codec.compute_blob_id(&fragments[0].header);
     let timestamp = client.environment.now();
-    let body = ProposalBody::Blob {
-        app_id,
-        blob_id,
-        timestamp,
-    };
+    let proposal = BlobProposal::sign(&key, client.network.id(), blob_id, timestamp);
+    let body = ProposalBody::Blob(proposal);
     let mut votes = VoteAggregator::new(client.network.clone(), body.subject(), timestamp);
     for validator in client.network.thresholds().validator_indexes() {
         let request = Request::Propose(Proposal {
@@ -33,7 +30,7 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
             fragment: Some(fragments[codec.assign_fragment(blob_id, validator).to_usize()].clone()),
         });
         match client.transport.call(validator, &request).await {
-            Ok(Response::Vote { vote, .. }) => votes.add_vote(validator, &vote),
+            Ok(Response::Vote(vote)) => votes.add_vote(validator, &vote),
             response => panic!("expected a vote, found {response:?}"),
         }
     }

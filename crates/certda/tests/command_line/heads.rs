@@ -1,0 +1,99 @@
+//! Heads and audits when a state's certificate has not reached the validators (S17).
+
+use crate::forced_recovery::call_validator;
+use crate::harness::{Workspace, assert_exit_code, format_root};
+use certda_client::read_network_file;
+use certda_core::*;
+use certda_net::get_system_environment;
+
+const SECOND_BLOCK: &str = "second block";
+
+/// Posts sequence 0, then collects `vote_count` votes for sequence 1 and submits nothing. Returns
+/// whether the votes form a certificate.
+fn post_without_submission(workspace: &Workspace, vote_count: u16) -> bool {
+    workspace.write_blob("first", 1000);
+    workspace.write_file("second", SECOND_BLOCK);
+    let root = format_root(1);
+    workspace.run_json(&format!(
+        "post first --state-root {root} --certificate state"
+    ));
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let artifact = Artifact::from_bytes(&workspace.read_file("state"), network.id());
+    let Ok(Artifact::Certificate(first)) = artifact else {
+        panic!("expected a certificate, found {artifact:?}");
+    };
+    let (app_id, previous) = (first.subject.app_id(), first.subject.state_header());
+    let blob = (network.codec().encode_blob(app_id, SECOND_BLOCK.into())).unwrap();
+    let header = StateHeader::new_successor(app_id, previous, blob.blob_id(), StateRoot::ZERO);
+    let timestamp = get_system_environment().now();
+    let mut votes = VoteAggregator::new(network.clone(), Subject::State(header), timestamp);
+    for validator in (0..vote_count).map(ValidatorIndex) {
+        call_validator(workspace, validator, |_, _| {
+            Request::from_certificate(first.clone())
+        })
+        .unwrap();
+        let response = call_validator(workspace, validator, |_, key| {
+            let proposal = StateProposal::sign(key, network.id(), header, timestamp, None);
+            Request::Propose(Proposal {
+                body: ProposalBody::State(proposal),
+                fragment: Some(blob.get_fragment(validator)),
+            })
+        });
+        let Ok(Response::Vote(vote)) = response else {
+            panic!("expected a vote, found {response:?}");
+        };
+        votes.add_vote(validator, &vote);
+    }
+    votes.build_certificate().is_some()
+}
+
+fn get_head_sequence(workspace: &Workspace) -> serde_json::Value {
+    workspace.run_json(&format!("head --app-id {}", workspace.get_app_id()))["sequence"].take()
+}
+
+#[test]
+fn replay_includes_a_state_whose_certificate_the_app_hides() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    assert!(post_without_submission(&workspace, 3));
+    assert_eq!(workspace.run_json("audit replay --all")["block_count"], 2);
+    assert_eq!(get_head_sequence(&workspace), 1);
+}
+
+#[test]
+fn head_includes_a_write_whose_submission_a_crash_of_all_validators_lost() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    assert!(post_without_submission(&workspace, 4));
+    workspace.run_json("localnet kill --dir net");
+    workspace.run_json("localnet up --dir net");
+    assert_eq!(get_head_sequence(&workspace), 1);
+    let selector = format!("--app-id {} --sequence 1", workspace.get_app_id());
+    workspace.assert_retrieves(&selector, "second");
+}
+
+#[test]
+fn reads_and_audits_fail_as_pending_only_until_a_quorum_rules_the_header_out() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    assert!(!post_without_submission(&workspace, 1));
+    workspace.run_json("localnet pause --dir net 3");
+    let app_id = workspace.get_app_id();
+    let get_second = format!("get --app-id {app_id} --sequence 1 --output -");
+    let commands = [
+        &format!("head --app-id {app_id}"),
+        &format!("audit replay --app-id {app_id}"),
+        "audit replay --all",
+        "audit availability",
+    ];
+    for command in commands.into_iter().chain([&*get_second]) {
+        let output = workspace.run_command(&format!("{command} --timeout 5s"));
+        assert_exit_code(&output, 3);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("pending"), "{command}: {message}");
+    }
+
+    workspace.run_json("localnet resume --dir net 3");
+    for command in commands {
+        workspace.run_json(command);
+    }
+    assert_eq!(get_head_sequence(&workspace), 0);
+    workspace.assert_failure(&get_second, 4, "not found");
+}
