@@ -5,6 +5,7 @@ mod app_usage;
 mod capacity;
 mod concurrency;
 mod crash;
+mod current_format;
 mod damage;
 mod expiry;
 mod fixture;

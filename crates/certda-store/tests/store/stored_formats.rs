@@ -1,8 +1,7 @@
 //! Opens `tests/vectors/store-v1`, a committed data directory. A failure means that this build
 //! cannot open what validators have stored.
 //!
-//! Never replace the fixture of a released format. For a new version, keep these tests, give
-//! `write_fixture` a new path, and run `cargo test -p certda-store write_fixture -- --ignored`.
+//! Commit 8c8d821 wrote it, with the `write_fixture` that this file had there. Never replace it.
 
 use crate::fixture::*;
 use crate::model::{check_store, fold_apps};
@@ -83,7 +82,7 @@ impl Content {
 
 /// Every kind of record and of subject. Blocks 0 to 2 are certified, and block 2 is missing.
 /// Block 3 is locked and uncertified. Block 4 is an invalid encoding, and block 5 its proof.
-fn create_records(chain: &[Block]) -> Vec<Record> {
+pub fn create_records(chain: &[Block]) -> Vec<Record> {
     let app_id = chain[0].header.app_id;
     let get_blob_id = |index: usize| chain[index].header.blob_id;
     let certify_subject = |index: usize, subject| {
@@ -139,46 +138,6 @@ fn create_records(chain: &[Block]) -> Vec<Record> {
         ),
     ]);
     records
-}
-
-#[test]
-#[ignore = "writes the fixture"]
-fn write_fixture() {
-    let path = Path::new(FIXTURE_PATH);
-    fs::create_dir(path).expect("FIXTURE_PATH must be new: a fixture is never overwritten");
-    let network = create_network_with_retention(4, Some(RETENTION));
-    fs::write(path.join("network.toml"), network.to_toml()).unwrap();
-    let content = Content::new();
-    let open_disk = || open_portable_disk(&path.join("data"));
-    Store::initialize(&*open_disk(), &network, VALIDATOR).unwrap();
-
-    // Each start begins a segment.
-    let store = content.open_store(open_disk()).store;
-    commit_records(&store, &content.expired_block.to_records());
-    drop(store);
-
-    let store = content.open_store(open_disk()).store;
-    commit_records(&store, &create_records(&content.chains[0]));
-    let segment_path = path.join("data/segment-0000000002.log");
-    let mut bytes = fs::read(&segment_path).unwrap();
-    let body = encode(&content.get_damaged_record());
-    let offset = bytes.windows(body.len()).position(|window| window == body);
-    bytes[offset.unwrap() + body.len() / 2] ^= 1;
-    fs::write(&segment_path, bytes).unwrap();
-    assert_eq!(read_fragment(&store, &content.chains[0][1]), None);
-    store.maintain_storage(WRITE_TIME, Duration::ZERO).unwrap();
-    assert!(!store.scrub_segments(1).unwrap());
-    store.mark_restored(|| true).unwrap();
-
-    commit_records(&store, &create_records(&content.chains[1]));
-    drop(store);
-
-    for (name, is_index_corrupt) in MARK_DIRECTORIES {
-        fs::create_dir(path.join(name)).unwrap();
-        for (file_name, bytes) in create_mark_files(&content, is_index_corrupt) {
-            fs::write(path.join(name).join(file_name), bytes).unwrap();
-        }
-    }
 }
 
 /// The format mark and the anchor in `path`, by name.

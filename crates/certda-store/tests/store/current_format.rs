@@ -1,0 +1,152 @@
+//! Opens `tests/vectors/store-v2`: `store-v1` after its migration, and further records of every kind.
+//!
+//! Never replace the fixture of a released format. For a new version, keep these tests, give
+//! `write_fixture` a new path, and run `cargo test -p certda-store write_fixture -- --ignored`.
+
+use crate::fixture::*;
+use crate::model::{check_store, check_usage};
+use crate::portable_disk::open_portable_disk;
+use crate::stored_formats::{Content, WRITE_TIME, copy_data_directory, create_records};
+use certda_core::*;
+use certda_store::open_directory;
+use std::collections::BTreeSet;
+use std::{path::Path, time::Duration};
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/store-v2");
+
+/// The records of the first chain are behind the checkpoint, and those of the second after it.
+fn create_new_chains(network: &Network) -> [Vec<Block>; 2] {
+    [3, 4].map(|app| {
+        let mut chain = create_chain(network, app, 12, 300);
+        for (block, second) in chain.iter_mut().zip(20..) {
+            block.timestamp = WRITE_TIME + Duration::from_secs(second);
+        }
+        chain
+    })
+}
+
+/// The app's state keeps a trace of each record that follows those of `create_records`.
+fn create_new_records(chain: &[Block]) -> Vec<Record> {
+    let (app_id, timestamp) = (chain[0].header.app_id, chain[0].timestamp);
+    let create_lock = |proposal, kind| Record::Lock(Lock { proposal, kind });
+    let create_proposal = |index: usize| StateProposal::from(chain[index].to_signed_header());
+    let replacement = StateProposal {
+        denials: Some(Box::new(Denials {
+            subject: Denial {
+                app_id,
+                sequence: 9,
+            },
+            timestamp,
+            signers: chain[0].signers.clone(),
+            signature: BlsSignature([0xd4; 48]),
+        })),
+        ..create_proposal(9)
+    };
+    let signature = Authorization::Blob(Ed25519Signature([0xa2; 64]));
+    let mut records = create_records(chain);
+    records.retain(|record| !matches!(record, Record::LockV1(_)));
+    records.extend([
+        // The certificate makes this lock an unresolved ancestor.
+        chain[6].to_lock_record(),
+        Record::Certificate(chain[7].to_certificate()),
+        create_lock(create_proposal(8), LockKind::Restart),
+        create_lock(replacement, LockKind::Own),
+        create_lock(create_proposal(10), LockKind::Loss),
+        Record::Fence { app_id, timestamp },
+        chain[8].to_blob_vote(signature.clone()),
+        chain[9].to_blob_vote(Authorization::Unsigned),
+        Record::BlobVote(create_proposal(10).into()),
+        chain[11].to_blob_vote(signature),
+        Record::Settlement {
+            subject: Subject::Blob {
+                app_id,
+                blob_id: chain[11].header.blob_id,
+            },
+            timestamp: chain[11].timestamp,
+        },
+    ]);
+    records
+}
+
+#[test]
+#[ignore = "writes the fixture"]
+fn write_fixture() {
+    let is_new = !Path::new(FIXTURE_PATH).exists();
+    assert!(
+        is_new,
+        "FIXTURE_PATH must be new: a fixture is never overwritten"
+    );
+    let (content, directory) = (Content::new(), copy_data_directory());
+    let chains = create_new_chains(&content.network);
+    let store = content
+        .open_store(open_portable_disk(directory.path()))
+        .store;
+    store.maintain_storage(WRITE_TIME, Duration::ZERO).unwrap();
+    commit_records(&store, &create_new_records(&chains[0]));
+    store.flush().unwrap();
+    commit_records(&store, &create_new_records(&chains[1]));
+    drop(store);
+    dircpy::copy_dir(directory.path(), FIXTURE_PATH).unwrap();
+}
+
+fn copy_fixture() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
+    directory
+}
+
+#[test]
+fn the_fixture_has_every_table_and_every_record_kind() {
+    let directory = copy_fixture();
+    let disk = open_directory(directory.path()).unwrap();
+    let entries = disk
+        .open_index()
+        .unwrap()
+        .scan_range(&[0], &[u8::MAX], usize::MAX);
+    let tables = BTreeSet::from_iter(entries.unwrap().iter().map(|(key, _)| char::from(key[0])));
+    assert_eq!(String::from_iter(tables), "abcdefghmnz");
+
+    let records = create_new_records(&create_new_chains(&Content::new().network)[0]);
+    let mut tags = BTreeSet::from_iter(records.iter().map(|record| encode(record)[0]));
+    // `LockV1` is in the segments of version 1.
+    tags.insert(2);
+    let is_tag = |tag: &u8| {
+        let error = borsh::from_slice::<Record>(&[*tag]).unwrap_err();
+        !error.to_string().contains("Unexpected variant tag")
+    };
+    assert_eq!(tags, (0..=u8::MAX).filter(is_tag).collect());
+}
+
+#[test]
+fn the_fixture_opens_whole_with_its_index_and_without() {
+    let content = Content::new();
+    let new_chains = create_new_chains(&content.network);
+    let (mut records, mut apps) = (content.list_intact_records(), content.compute_apps());
+    for record in new_chains
+        .iter()
+        .flat_map(|chain| create_new_records(chain))
+    {
+        apply_to_apps(&mut apps, &record);
+        records.push(record);
+    }
+    let chains = [content.chains.clone(), new_chains].concat();
+    for chain in &chains[2..] {
+        let app = &apps[&chain[0].header.app_id];
+        let (ancestors, blobs) = (&app.unresolved.ancestors, &app.unresolved.blobs);
+        assert_eq!((app.locks.len(), ancestors.len(), blobs.len()), (3, 1, 3));
+    }
+    for has_index in [true, false] {
+        let directory = copy_fixture();
+        let disk = open_portable_disk(directory.path());
+        if !has_index {
+            disk.remove_index().unwrap();
+        }
+        let opened = content.open_store(disk);
+        assert_eq!(
+            (opened.lock_loss.is_none(), &opened.apps),
+            (has_index, &apps)
+        );
+        check_store(&opened.store, &chains, &records);
+        check_usage(&opened.store, &chains, &records);
+    }
+}
