@@ -98,6 +98,8 @@ impl Auditor {
     ) -> Result<AvailabilityReport, ReadError> {
         let thresholds = self.reader.client().network.thresholds();
         let inventories = wait_for_complete_inventories(&self.reader).await;
+        // Every later judgement of expiry extrapolates this sample.
+        self.reader.get_validator_time().await?;
         let mut holder_check = HolderCheck {
             auditor: self,
             response_timeout: options.response_timeout,
@@ -118,7 +120,8 @@ impl Auditor {
         } else {
             // Ends at the present, or a busy network would never let it end.
             let client = self.reader.client();
-            let until = client.environment.now() + client.network.parameters().clock_allowance;
+            let until =
+                self.reader.estimate_validator_time() + client.network.parameters().clock_allowance;
             let mut pages = KeyPages::new(&self.reader, Bucket::ROOT.time_range().start..until);
             while let Some(page) = pages.read_page().await? {
                 holder_check.check_keys(&page).await?;
@@ -181,7 +184,7 @@ impl Auditor {
         blob_ids: Vec<BlobId>,
         answers: Vec<FragmentAnswer>,
     ) -> Vec<Result<Observation, String>> {
-        let now = self.reader.client().environment.now();
+        let now = self.reader.estimate_validator_time();
         let job = self.reader.run_compute_job(move |network| {
             let classify_answer = |(blob_id, answer)| {
                 Ok(

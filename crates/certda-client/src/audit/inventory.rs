@@ -239,7 +239,7 @@ fn get_expiry_cutoff(reader: &Reader) -> Timestamp {
     let client = reader.client();
     let retention = client.network.parameters().retention;
     retention.map_or(Timestamp(0), |retention| {
-        client.environment.now() - retention
+        reader.estimate_validator_time() - retention
     })
 }
 

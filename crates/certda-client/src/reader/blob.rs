@@ -22,7 +22,8 @@ impl Reader {
         .await
     }
 
-    /// Like `get_blob`, but never `NotFound`: the certificate's timestamp decides between `Expired` and `Unavailable`.
+    /// Like `get_blob`, but never `NotFound`: the certificate's timestamp and the validators'
+    /// clocks decide between `Expired` and `Unavailable`.
     pub async fn get_certified_blob(
         &self,
         certificate: &Verified<Certificate>,
@@ -60,14 +61,17 @@ impl Reader {
             Subject::InvalidEncoding { .. } => Err(self.read_proof(certificate, attempt).await),
             _ => self.read_blob(blob_id, partial, attempt).await,
         };
-        result.map_err(|error| match error {
-            ReadError::NotFound | ReadError::Unavailable { .. } if self.is_expired(timestamp) => {
-                ReadError::Expired { timestamp }
+        let cause = match result {
+            Err(ReadError::NotFound) => {
+                format!("a quorum of validators denies the certified blob {blob_id}")
             }
-            ReadError::NotFound => ReadError::Unavailable {
-                cause: format!("a quorum of validators denies the certified blob {blob_id}"),
-            },
-            error => error,
+            Err(ReadError::Unavailable { cause }) => cause,
+            result => return result,
+        };
+        let parameters = self.client.network.parameters();
+        Err(match self.read_expiry_time(attempt).await {
+            Some(now) if parameters.is_expired(timestamp, now) => ReadError::Expired { timestamp },
+            _ => ReadError::Unavailable { cause },
         })
     }
 

@@ -309,7 +309,7 @@ impl<'a> Fetch<'a> {
 
     async fn check_arrivals(&mut self, arrivals: Vec<Arrival>) -> Vec<CheckedArrival> {
         let client = &self.reader.client;
-        let now = client.environment.now();
+        let now = self.reader.estimate_validator_time();
         if is_check_inline(&arrivals) {
             return verify_arrivals(&client.network, now, arrivals);
         }

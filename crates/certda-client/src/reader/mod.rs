@@ -9,7 +9,7 @@
 //! | [`ReadError::InvalidEncoding`] | `k` fragments that do not |
 //! | [`ReadError::NotFound`] | `q` denials from validators that have caught up |
 //! | [`ReadError::Pending`] | a header with the app's signature, and no certificate for it |
-//! | [`ReadError::Expired`] | a certificate's timestamp and the reader's clock |
+//! | [`ReadError::Expired`] | a certificate's timestamp and the clocks of `q` validators |
 //! | [`ReadError::Unavailable`] | none of these within the client's timeout |
 
 mod app_view;
@@ -23,6 +23,8 @@ mod poll;
 mod ranking;
 mod retry;
 mod state;
+mod state_wait;
+mod validator_clock;
 
 pub use app_view::AppView;
 pub use blob_fetch::FetchOutcome;
@@ -42,6 +44,7 @@ use certda_net::JobClass;
 use parking_lot::Mutex;
 use ranking::Ranking;
 use std::sync::Arc;
+use validator_clock::ClockSample;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
@@ -70,6 +73,7 @@ pub struct Reader {
     state_ranking: Arc<Ranking>,
     /// The largest blob of the latest fetch, which sizes the first requests of the next.
     blob_size_estimate: Arc<Mutex<Option<usize>>>,
+    clock_sample: Arc<Mutex<Option<ClockSample>>>,
     resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
 }
 
@@ -81,6 +85,7 @@ impl Reader {
             fragment_ranking: Arc::new(Ranking::new(thresholds)),
             state_ranking: Arc::new(Ranking::new(thresholds)),
             blob_size_estimate: Arc::default(),
+            clock_sample: Arc::default(),
             resize_reservation: None,
         }
     }
@@ -116,11 +121,6 @@ impl Reader {
             let _reservation = reservation;
             job(&network)
         })
-    }
-
-    pub(crate) fn is_expired(&self, timestamp: Timestamp) -> bool {
-        let parameters = self.client.network.parameters();
-        parameters.is_expired(timestamp, self.client.environment.now())
     }
 
     pub(crate) fn create_random_generator(&self) -> fastrand::Rng {

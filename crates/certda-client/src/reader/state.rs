@@ -84,7 +84,8 @@ impl Reader {
                     poll.repeat_request(validator);
                 }
                 let has_new_quorum = absence.add_answer(validator, *states, quorum);
-                if has_new_quorum && let Ok(result) = self.explain_absence(&absence).await {
+                if has_new_quorum && let Ok(result) = self.explain_absence(&absence, attempt).await
+                {
                     return result;
                 }
                 continue;
@@ -103,7 +104,7 @@ impl Reader {
             }
             return Ok(StateRange::Certified(certificates));
         }
-        match self.explain_absence(&absence).await {
+        match self.explain_absence(&absence, attempt).await {
             Ok(result) => result,
             Err(Inconclusive::TooFewAnswers) => {
                 Err(poll.describe_missing_quorum(absence.current_count))
@@ -164,8 +165,12 @@ impl Reader {
         .await
     }
 
-    async fn explain_absence(&self, absence: &Absence) -> Explanation {
-        let (absence, now) = (absence.clone(), self.client.environment.now());
+    async fn explain_absence(&self, absence: &Absence, attempt: Attempt) -> Explanation {
+        let now = match absence.has_later_state() {
+            true => self.read_expiry_time(attempt).await,
+            false => None,
+        };
+        let absence = absence.clone();
         self.run_compute_job(move |network| absence.determine_result(network, now))
             .await
     }
@@ -243,9 +248,18 @@ impl Absence {
         is_current && self.current_count == quorum
     }
 
-    fn determine_result(&self, network: &Network, now: Timestamp) -> Explanation {
+    /// Whether any validator claims a state whose expiry would explain the absence.
+    fn has_later_state(&self) -> bool {
+        let heads = self.states.values().filter_map(|state| state.head.as_ref());
+        (heads.chain(self.last_expired.values()))
+            .any(|certificate| get_sequence(self.app_id, certificate) >= Some(self.sequence))
+    }
+
+    fn determine_result(&self, network: &Network, now: Option<Timestamp>) -> Explanation {
         let mut verifier = ClaimVerifier::new(network);
-        if let Some(expired) = self.find_expired_range(&mut verifier, network, now) {
+        if let Some(now) = now
+            && let Some(expired) = self.find_expired_range(&mut verifier, network, now)
+        {
             return Ok(Ok(expired));
         }
         let quorum = network.thresholds().quorum();

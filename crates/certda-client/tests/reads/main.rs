@@ -4,6 +4,7 @@
 
 mod availability;
 mod blobs;
+mod clocks;
 mod replay;
 mod scripted_network;
 mod scripted_validator;

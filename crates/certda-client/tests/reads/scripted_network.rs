@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, FutureExt, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +24,8 @@ pub struct ScriptedNetwork {
     validators: Mutex<Vec<ScriptedValidator>>,
     random: Mutex<fastrand::Rng>,
     started_at: Instant,
+    /// How far the readers' clock is ahead of the true time, in milliseconds.
+    pub reader_clock_offset_ms: AtomicI64,
 }
 
 impl ScriptedNetwork {
@@ -40,6 +43,7 @@ impl ScriptedNetwork {
             keys,
             random: Mutex::new(fastrand::Rng::with_seed(1)),
             started_at: Instant::now(),
+            reader_clock_offset_ms: AtomicI64::new(0),
         })
     }
 
@@ -50,6 +54,15 @@ impl ScriptedNetwork {
             environment: self.clone(),
             timeout: TIMEOUT,
         })
+    }
+
+    /// The time on a clock that is `offset_ms` ahead of the true time.
+    fn get_time(&self, offset_ms: i64) -> Timestamp {
+        Timestamp(
+            (START_TIME + self.started_at.elapsed())
+                .0
+                .saturating_add_signed(offset_ms),
+        )
     }
 
     pub fn get_validators(&self, range: Range<usize>) -> MappedMutexGuard<'_, [ScriptedValidator]> {
@@ -87,7 +100,7 @@ impl ScriptedNetwork {
     }
 
     pub fn certify_subject(&self, subject: Subject) -> Verified<Certificate> {
-        let timestamp = self.now();
+        let timestamp = self.get_time(0);
         let message = VoteMessage::new(self.network.id(), &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         let thresholds = self.network.thresholds();
@@ -173,7 +186,7 @@ impl ScriptedNetwork {
             key,
             self.network.id(),
             header,
-            self.now(),
+            self.get_time(0),
         ));
         self.update_validators(range, |validator| {
             validator.apply_record(header.app_id, &lock)
@@ -213,6 +226,7 @@ impl Transport for ScriptedNetwork {
             // A faulty validator answers first, which gives its answer the most weight.
             _ => ROUND_TRIP / 2,
         };
+        validator.time = self.get_time(validator.clock_offset_ms);
         match validator.answer_request(request, neighbor) {
             Some(result) => sleep(delay).map(|()| result).boxed(),
             None => pending().boxed(),
@@ -228,7 +242,7 @@ impl Transport for ScriptedNetwork {
 
 impl Environment for ScriptedNetwork {
     fn now(&self) -> Timestamp {
-        START_TIME + self.started_at.elapsed()
+        self.get_time(self.reader_clock_offset_ms.load(Ordering::Relaxed))
     }
 
     fn generate_seed(&self) -> [u8; 32] {

@@ -53,6 +53,9 @@ pub struct ScriptedValidator {
     pub certificates: BTreeMap<CertificateKey, Certificate>,
     pub apps: BTreeMap<AppId, AppState>,
     pub last_expired: Option<Certificate>,
+    pub clock_offset_ms: i64,
+    /// Its clock at the latest request.
+    pub time: Timestamp,
     pub request_count: usize,
     pub sent_fragment_count: usize,
 }
@@ -90,7 +93,13 @@ impl ScriptedValidator {
                 return Some(Err(CallError::Unreachable { cause }));
             }
             Behavior::WrongResponseType => Response::Done,
-            Behavior::Deny | Behavior::CatchingUp => Self::default().answer_honestly(request),
+            Behavior::Deny | Behavior::CatchingUp => {
+                let empty = Self {
+                    time: self.time,
+                    ..Self::default()
+                };
+                empty.answer_honestly(request)
+            }
             Behavior::WrongIndex => neighbor.answer_honestly(request),
             _ => self.answer_honestly(request),
         };
@@ -122,6 +131,7 @@ impl ScriptedValidator {
             (_, Response::Summaries(summaries)) if self.is_forging() => {
                 (summaries.0.iter_mut()).for_each(|summary| summary.certificate_count = u64::MAX);
             }
+            (_, Response::Status(status)) if self.is_forging() => status.time = Timestamp(u64::MAX),
             (_, Response::Certificates(certificates)) => {
                 self.alter_certificates(&mut certificates.0)
             }
@@ -300,6 +310,13 @@ impl ScriptedValidator {
             Request::GetCertificates { keys } => {
                 let certificates = keys.0.iter().filter_map(|key| self.certificates.get(key));
                 Response::Certificates(take_page(certificates.cloned()))
+            }
+            Request::GetStatus => {
+                // Zero bytes decode as a status in which every field is zero or empty.
+                let mut status: ValidatorStatus =
+                    borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+                status.time = self.time;
+                Response::Status(Box::new(status))
             }
             _ => panic!("a reader sent {request:?}"),
         }

@@ -193,7 +193,7 @@ impl Session for ByzantineSession {
             adversary.record_blob(proposal.body.subject().blob_id());
         }
         let behavior = *adversary.behavior.borrow();
-        // A true status lets a test observe the process, and no protocol rule depends on it.
+        // A true status lets a test observe the process. Readers use only its time.
         let is_exempt = matches!(request, Request::Authenticate(_) | Request::GetStatus);
         if behavior == ValidatorBehavior::Honest || is_exempt || is_one_way {
             return session.handle_request(request, is_one_way);

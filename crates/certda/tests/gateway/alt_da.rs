@@ -103,12 +103,16 @@ async fn a_payload_is_404_once_its_retention_has_ended() {
     let network = TestNetwork::start_with("--retention 1s");
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
     let path = build_get_path(&expect_bytes(gateway.put("/put", "payload")).await);
-    network.run_localnet("kill");
-
-    let reader = network.start_gateway("--timeout 1s").await;
-    wait_until("the expiry", async || {
-        reader.get(&path).send().await.unwrap().status() != 503
+    wait_until("the validators to drop the payload", async || {
+        // A validator's expiry time advances with new certificates.
+        expect_bytes(gateway.put("/put", "later payload")).await;
+        gateway.get(&path).send().await.unwrap().status() != 200
     })
     .await;
-    expect_error(reader.get(&path), 404, "expired").await;
+    expect_error(gateway.get(&path), 404, "expired").await;
+
+    // The gateway's own clock is no proof.
+    network.run_localnet("kill");
+    let reader = network.start_gateway("--timeout 1s").await;
+    expect_error(reader.get(&path), 503, "unavailable").await;
 }
