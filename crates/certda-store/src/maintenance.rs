@@ -118,6 +118,8 @@ impl Store {
     /// Commits and checkpoints, so that the next `open` replays nothing.
     pub fn flush(&self) -> Result<(), StoreError> {
         self.commit()?;
+        // A new anchor invalidates every backup that was taken while the store was open.
+        self.mark.lock().is_saved = false;
         self.run_maintenance(|state| {
             self.sweep_entries(0)?;
             self.write_checkpoint(state)
@@ -304,8 +306,11 @@ impl Store {
     }
 
     fn write_index_batch(&self, state: &mut Maintenance) -> io::Result<()> {
+        let is_rollover_due = self.read_index(|index| Ok(self.is_rollover_due(state, index)))?;
+        // A new anchor invalidates every backup that lacks the new segment.
+        self.mark.lock().is_saved &= !is_rollover_due;
         self.mark.lock().save(&*self.disk)?;
-        if self.read_index(|index| Ok(self.is_rollover_due(state, index)))? {
+        if is_rollover_due {
             self.start_segment(state)?;
         } else if let Some(open) = &state.segment {
             let file_length = open.file.get_length()?;

@@ -1,8 +1,8 @@
 //! The format mark: whose disk this is, whether it was copied, and whether locks were lost.
 //!
-//! A file cannot hold its own change time, so the mark holds the identity of a separate, empty
-//! anchor file. Every start writes a new anchor, so that even a tool that skips unchanged files
-//! has to recreate it when it restores a backup.
+//! The mark holds the identity of a separate, empty anchor file. Every start, clean shutdown and
+//! new segment replaces the anchor, so that even a tool that skips unchanged files has to recreate
+//! it when it restores a backup. See journal/restore-detection.md.
 
 use crate::disk::{BLOCK_BYTES, Disk, FileIdentity};
 use crate::envelope::{seal_value, unseal_value};
@@ -46,6 +46,9 @@ pub(crate) struct Mark {
     pub is_index_corrupt: bool,
     #[borsh(skip)]
     pub is_saved: bool,
+    /// The previous process could read birth times, and this one cannot.
+    #[borsh(skip)]
+    pub has_lost_birth_times: bool,
 }
 
 impl Mark {
@@ -57,7 +60,18 @@ impl Mark {
             lock_loss: None,
             is_index_corrupt: false,
             is_saved: false,
+            has_lost_birth_times: false,
         }
+    }
+
+    /// The payload ends with the anchor's `has_reserved_blocks`, which release 0.1.0 did not write.
+    fn decode_payload(bytes: &[u8]) -> io::Result<Option<Self>> {
+        let Some((mut mark, has_reserved_blocks)) = unseal_value::<(Self, bool)>(bytes, MARK_FILE)?
+        else {
+            return unseal_value(bytes, MARK_FILE);
+        };
+        mark.anchor_identity.has_reserved_blocks = has_reserved_blocks;
+        Ok(Some(mark))
     }
 
     /// Reads the mark. One that is absent, damaged or copied comes back with a lock loss.
@@ -66,20 +80,23 @@ impl Mark {
         let bytes = file
             .map(|file| file.read_range(0, BLOCK_BYTES))
             .transpose()?;
-        let Some(mut mark) = unseal_value::<Self>(&bytes.unwrap_or_default(), MARK_FILE)? else {
+        let Some(mut mark) = Self::decode_payload(&bytes.unwrap_or_default())? else {
             let mut mark = Self::new(owner);
             mark.add_lock_loss("the data directory has no intact format mark");
             return Ok(mark);
         };
         owner.check_file(mark.owner, MARK_FILE)?;
-        let anchor = allow_missing(disk.open_file(&mark.format_anchor_name()))?;
-        match anchor.map(|anchor| anchor.get_identity()).transpose()? {
-            Some(identity) if identity == mark.anchor_identity => {}
-            Some(_) => mark.add_lock_loss("the data directory was copied or restored from a backup"),
-            None => mark.add_lock_loss(
+        let Some(anchor) = allow_missing(disk.open_file(&mark.format_anchor_name()))? else {
+            mark.add_lock_loss(
                 "the anchor file is missing: files were restored, or locks were lost on a full disk",
-            ),
+            );
+            return Ok(mark);
+        };
+        let (recorded, found) = (mark.anchor_identity, anchor.get_identity()?);
+        if !recorded.is_same_file(&found) || anchor.get_length()? != 0 {
+            mark.add_lock_loss("the data directory was copied or restored from a backup");
         }
+        mark.has_lost_birth_times = recorded.birth_time_ns != 0 && found.birth_time_ns == 0;
         Ok(mark)
     }
 
@@ -102,9 +119,11 @@ impl Mark {
         // On a full disk this fails before it can leave an anchor behind.
         file.allocate_space(BLOCK_BYTES as u64)?;
         let anchor = disk.create_file(&anchor_name)?;
+        anchor.reserve_blocks();
         anchor.sync_all()?;
         self.anchor_identity = anchor.get_identity()?;
-        file.write_blocks(0, &[&seal_value(self)])?;
+        let payload = (&*self, self.anchor_identity.has_reserved_blocks);
+        file.write_blocks(0, &[&seal_value(&payload)])?;
         file.sync_all()?;
         disk.sync_directory()?;
         disk.rename_file(TEMPORARY_MARK_FILE, MARK_FILE)?;
@@ -136,6 +155,12 @@ impl Mark {
 fn remove_anchors(disk: &dyn Disk, kept_name: Option<&str>) -> io::Result<()> {
     for name in disk.list_files()? {
         if name.starts_with(ANCHOR_PREFIX) && Some(name.as_str()) != kept_name {
+            // A backup of hard links shares the inode, so a length of 1 invalidates its anchor too.
+            let anchor = disk.open_file(&name);
+            match anchor.and_then(|anchor| anchor.set_length(1).and_then(|()| anchor.sync_all())) {
+                Err(error) if is_disk_full(&error) => {}
+                result => result?,
+            }
             disk.remove_file(&name)?;
         }
     }

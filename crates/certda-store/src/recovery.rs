@@ -7,7 +7,7 @@ use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
 use crate::log::scanner::{ScannedRange, Scanner};
 use crate::log::segment::{
     SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, format_segment_name, format_tombstone_name,
-    measure_segment, parse_file_name, read_salt,
+    is_own_salt, measure_segment, parse_file_name, read_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
@@ -162,7 +162,8 @@ impl Replay<'_> {
         let salt = read_salt(file, self.owner, segment_id)?
             .or(indexed_salt)
             .unwrap_or(file_salt);
-        if salt != file_salt || indexed_salt.is_some_and(|indexed| indexed != salt) {
+        let is_original = self.mark.has_lost_birth_times || is_own_salt(file, segment_id, salt)?;
+        if !is_original || indexed_salt.is_some_and(|indexed| indexed != salt) {
             self.report_lock_loss(segment_id, "was copied or restored from a backup");
         }
         if indexed_salt.is_none() {

@@ -1,5 +1,6 @@
 //! A directory of the real file system.
 
+use super::identity::RESERVED_BYTES;
 use super::lsm_index::LsmIndex;
 use super::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, to_usize};
 use crate::{StoreError, error::allow_missing};
@@ -17,6 +18,8 @@ const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 const MIN_SEGMENTS_PER_DISK: u64 = 32;
 /// Bounds the aligned copy of a write.
 const MAX_WRITE_BYTES: usize = 1 << 20;
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
 
 /// The directory `path`, created if missing, and locked against other processes.
 pub fn open_directory(path: &Path) -> Result<Arc<dyn Disk>, StoreError> {
@@ -260,6 +263,13 @@ impl DiskFile for DirectFile {
         Ok(metadata.map_err(describe_error("stat", &self.path))?.len())
     }
 
+    #[cfg(target_os = "linux")]
+    fn reserve_blocks(&self) {
+        let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+        // After a failure, `get_identity` reports no reservation.
+        let _ = rustix::fs::fallocate(&self.file, flags, 0, RESERVED_BYTES);
+    }
+
     fn get_identity(&self) -> io::Result<FileIdentity> {
         let metadata = self.file.metadata();
         let metadata = metadata.map_err(describe_error("stat", &self.path))?;
@@ -272,6 +282,8 @@ impl DiskFile for DirectFile {
                 .as_nanos(),
             change_time_ns: i128::from(metadata.ctime()) * 1_000_000_000
                 + i128::from(metadata.ctime_nsec()),
+            has_reserved_blocks: metadata.len() == 0
+                && metadata.blocks() >= RESERVED_BYTES / STAT_BLOCK_BYTES,
         })
     }
 

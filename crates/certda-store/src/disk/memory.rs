@@ -322,6 +322,7 @@ impl DiskFile for MemoryHandle {
             inode: self.inode,
             birth_time_ns: 0,
             change_time_ns: file.change_count,
+            has_reserved_blocks: false,
         })
     }
 

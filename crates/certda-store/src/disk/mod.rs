@@ -2,15 +2,16 @@
 
 mod compaction;
 mod directory;
+mod identity;
 mod lsm_index;
 mod memory;
 mod memory_faults;
 
 pub use directory::open_directory;
+pub use identity::FileIdentity;
 pub use memory::MemoryDisk;
 pub use memory_faults::DiskSnapshot;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -22,16 +23,6 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 /// New values by key; `None` deletes the key.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 pub type KeyValue = (Vec<u8>, Vec<u8>);
-
-/// Properties of a file that no copying tool can preserve.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FileIdentity {
-    pub inode: u64,
-    /// 0 if the file system does not record it.
-    pub birth_time_ns: u128,
-    /// When the content or metadata last changed.
-    pub change_time_ns: i128,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
@@ -67,6 +58,8 @@ pub trait DiskFile: Send + Sync {
     fn allocate_space(&self, length: u64) -> io::Result<()>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
+    /// Sets [`FileIdentity::has_reserved_blocks`] of an empty file, if the file system can.
+    fn reserve_blocks(&self) {}
     fn get_identity(&self) -> io::Result<FileIdentity>;
     /// Makes the content and length durable.
     fn sync_data(&self) -> io::Result<()>;

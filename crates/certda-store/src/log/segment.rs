@@ -78,11 +78,26 @@ pub(crate) fn round_up_to_block(length: u64) -> u64 {
 /// Unknown to apps, and different for a copy of the file.
 pub(crate) fn compute_salt(file: &dyn DiskFile, segment_id: SegmentId) -> io::Result<u64> {
     let identity = file.get_identity()?;
-    Ok(xxh3_64(&encode(&(
+    Ok(hash_identity(
         identity.inode,
         identity.birth_time_ns,
         segment_id,
-    ))))
+    ))
+}
+
+/// Whether `salt` was computed for `file`, possibly by a process that could not read birth times.
+pub(crate) fn is_own_salt(
+    file: &dyn DiskFile,
+    segment_id: SegmentId,
+    salt: u64,
+) -> io::Result<bool> {
+    let identity = file.get_identity()?;
+    let is_match = |birth_time_ns| salt == hash_identity(identity.inode, birth_time_ns, segment_id);
+    Ok(is_match(identity.birth_time_ns) || is_match(0))
+}
+
+fn hash_identity(inode: u64, birth_time_ns: u128, segment_id: SegmentId) -> u64 {
+    xxh3_64(&encode(&(inode, birth_time_ns, segment_id)))
 }
 
 /// The salt in the header, or `None` if the header is damaged or another segment's.

@@ -4,18 +4,7 @@ use crate::fixture::*;
 use crate::model::fold_apps;
 use certda_core::*;
 use certda_store::{MemoryDisk, Store, open_directory};
-use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
-
-fn run_shell(directory: &Path, script: &str) {
-    assert!(
-        Command::new("sh")
-            .args(["-ec", script])
-            .current_dir(directory)
-            .status()
-            .unwrap()
-            .success()
-    );
-}
+use std::{fs, sync::Arc, time::Duration};
 
 #[test]
 fn an_unmarked_disk_reports_a_loss_until_it_is_cleared() {
@@ -70,32 +59,6 @@ fn a_directory_cannot_be_opened_twice() {
             .to_string()
             .contains("in use")
     );
-}
-
-#[test]
-fn a_restored_copy_is_a_loss_and_a_moved_directory_is_not() {
-    let restores = [
-        ("cp -a data backup", "rm -r data; cp -a backup data"),
-        ("cp -a data backup", "rm -r data; mv backup data"),
-        ("cp -a data backup", "cp -a backup/. data"),
-        ("tar cf backup.tar data", "tar xf backup.tar"),
-    ];
-    for (backup, restore) in restores {
-        let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
-        let chain = create_chain(&fixture.network, 1, 2, 100);
-        let parent = path.parent().unwrap();
-        commit_blocks(&fixture.open_intact(), &chain[..1]);
-        run_shell(parent, "mv data moved; mv moved data");
-        run_shell(parent, backup);
-        commit_blocks(&fixture.open_intact(), &chain[1..]);
-        run_shell(parent, restore);
-        let opened = fixture.open_store();
-        assert!(opened.lock_loss.unwrap().contains("restored"), "{restore}");
-        assert!(read_fragment(&opened.store, &chain[0]).is_some());
-        opened.store.clear_lock_loss().unwrap();
-        drop(opened.store);
-        fixture.open_intact();
-    }
 }
 
 #[test]

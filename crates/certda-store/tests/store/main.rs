@@ -13,4 +13,5 @@ mod model;
 mod portable_disk;
 mod relocation;
 mod relocation_model;
+mod restores;
 mod stored_formats;

@@ -1,25 +1,44 @@
-//! A real directory whose file identities depend only on the names, so that a copy of it opens as
-//! the original would.
+//! A real directory with edited file identities.
 
 use bytes::Bytes;
 use certda_store::{Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, open_directory};
 use std::{io, path::Path, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Receives the file's name and its real identity.
+pub type IdentityEdit = fn(&str, FileIdentity) -> FileIdentity;
+
+/// Identities depend only on the names, so that a copy of `path` opens as the original would.
 pub fn open_portable_disk(path: &Path) -> Arc<dyn Disk> {
-    Arc::new(PortableDisk(open_directory(path).unwrap()))
+    open_edited_disk(path, create_portable_identity)
 }
 
-struct PortableDisk(Arc<dyn Disk>);
+pub fn create_portable_identity(name: &str, _: FileIdentity) -> FileIdentity {
+    FileIdentity {
+        inode: xxh3_64(name.as_bytes()),
+        birth_time_ns: 1,
+        change_time_ns: 2,
+        has_reserved_blocks: false,
+    }
+}
+
+pub fn open_edited_disk(path: &Path, edit: IdentityEdit) -> Arc<dyn Disk> {
+    Arc::new(PortableDisk(open_directory(path).unwrap(), edit))
+}
+
+struct PortableDisk(Arc<dyn Disk>, IdentityEdit);
 
 struct PortableFile {
     file: Box<dyn DiskFile>,
-    inode: u64,
+    name: String,
+    edit: IdentityEdit,
 }
 
-fn wrap_file(file: Box<dyn DiskFile>, name: &str) -> Box<dyn DiskFile> {
-    let inode = xxh3_64(name.as_bytes());
-    Box::new(PortableFile { file, inode })
+impl PortableDisk {
+    fn wrap_file(&self, file: Box<dyn DiskFile>, name: &str) -> Box<dyn DiskFile> {
+        let (name, edit) = (name.to_owned(), self.1);
+        Box::new(PortableFile { file, name, edit })
+    }
 }
 
 impl Disk for PortableDisk {
@@ -27,10 +46,10 @@ impl Disk for PortableDisk {
         self.0.list_files()
     }
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(wrap_file(self.0.create_file(name)?, name))
+        Ok(self.wrap_file(self.0.create_file(name)?, name))
     }
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(wrap_file(self.0.open_file(name)?, name))
+        Ok(self.wrap_file(self.0.open_file(name)?, name))
     }
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename_file(from, to)
@@ -57,11 +76,10 @@ impl Disk for PortableDisk {
 
 impl DiskFile for PortableFile {
     fn get_identity(&self) -> io::Result<FileIdentity> {
-        Ok(FileIdentity {
-            inode: self.inode,
-            birth_time_ns: 1,
-            change_time_ns: 2,
-        })
+        Ok((self.edit)(&self.name, self.file.get_identity()?))
+    }
+    fn reserve_blocks(&self) {
+        self.file.reserve_blocks();
     }
     fn read_range(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         self.file.read_range(offset, length)

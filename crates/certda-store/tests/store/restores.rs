@@ -1,0 +1,204 @@
+//! A restored backup is a lock loss, and a change of metadata is not (S10). Needs `rsync`.
+//!
+//! `TMPDIR` selects the file system.
+
+use crate::fixture::*;
+use crate::portable_disk::{IdentityEdit, open_edited_disk};
+use certda_store::{FileIdentity, OpenedStore, Store};
+use std::{fs, path::PathBuf, process::Command};
+
+const WITH_STATX: IdentityEdit = |_, identity| identity;
+const WITHOUT_STATX: IdentityEdit = |_, identity| FileIdentity {
+    birth_time_ns: 0,
+    ..identity
+};
+/// As on ZFS, and for a mark of release 0.1.0.
+const WITHOUT_RESERVATION: IdentityEdit = |_, identity| FileIdentity {
+    has_reserved_blocks: false,
+    ..identity
+};
+
+/// The commands that create the backup and restore it.
+const RESTORES: [(&str, &str); 10] = [
+    ("cp -a data backup", "rm -r data; cp -a backup data"),
+    ("cp -a data backup", "rm -r data; mv backup data"),
+    ("cp -a data backup", "cp -a backup/. data"),
+    ("cp -r data backup", "cp -r backup/. data"),
+    ("tar cf backup.tar data", "tar xf backup.tar"),
+    ("tar cf backup.tar data", "tar xf backup.tar --overwrite"),
+    ("rsync -a data/ backup", "rsync -ac --delete backup/ data"),
+    ("rsync -a data/ backup", "rsync -ac --inplace backup/ data"),
+    (
+        "cp -a data backup",
+        "rsync -ac --inplace --delete backup/ data",
+    ),
+    ("cp -al data backup", "rm -r data; mv backup data"),
+];
+
+struct Directory {
+    fixture: Fixture,
+    path: PathBuf,
+    chain: Vec<Block>,
+}
+
+impl Directory {
+    fn new() -> Self {
+        let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+        let chain = create_chain(&fixture.network, 1, 2, 100);
+        Self {
+            fixture,
+            path,
+            chain,
+        }
+    }
+
+    fn open_store(&self, edit: IdentityEdit) -> OpenedStore {
+        let disk = open_edited_disk(&self.path, edit);
+        Store::open(disk, self.fixture.network.clone(), VALIDATOR).unwrap()
+    }
+
+    /// Also commits the block at `block_index`.
+    fn open_intact(&self, edit: IdentityEdit, block_index: usize) -> Store {
+        let opened = self.open_store(edit);
+        assert_eq!(opened.lock_loss, None);
+        commit_blocks(&opened.store, &self.chain[block_index..=block_index]);
+        opened.store
+    }
+
+    /// First sleeps for more than the resolution of file timestamps.
+    fn run_shell(&self, script: &str) {
+        let status = Command::new("sh")
+            .args(["-ec", &format!("sleep 0.02; {script}")])
+            .current_dir(self.path.parent().unwrap())
+            .status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    fn assert_restore_detected(&self, edit: IdentityEdit, restore: &str) {
+        self.run_shell(restore);
+        let opened = self.open_store(edit);
+        let reason = opened.lock_loss.unwrap_or_default();
+        assert!(reason.contains("restored"), "{restore}: {reason:?}");
+        assert!(read_fragment(&opened.store, &self.chain[0]).is_some());
+        opened.store.clear_lock_loss().unwrap();
+        drop(opened.store);
+        assert_eq!(self.open_store(edit).lock_loss, None);
+    }
+}
+
+#[test]
+fn a_change_of_owner_mode_or_name_is_no_loss() {
+    for script in [
+        "chgrp -R $(id -g) data",
+        "chown -R $(id -u):$(id -g) data",
+        "chmod -R g+rwX data",
+        "cp -al data backup",
+        "mv data moved; mv moved data",
+    ] {
+        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
+            let directory = Directory::new();
+            drop(directory.open_intact(edit, 0));
+            directory.run_shell(script);
+            assert_eq!(directory.open_store(edit).lock_loss, None, "{script}");
+        }
+    }
+}
+
+/// The value is too long for the inode, so that ext4 allocates a block for it.
+fn set_labels(directory: &Directory) {
+    for entry in fs::read_dir(&directory.path).unwrap() {
+        let flags = rustix::fs::XattrFlags::empty();
+        rustix::fs::setxattr(entry.unwrap().path(), "user.label", &[1; 2000], flags).unwrap();
+    }
+}
+
+#[test]
+fn a_label_is_no_loss_and_hides_no_restore() {
+    let directory = Directory::new();
+    drop(directory.open_intact(WITH_STATX, 0));
+    set_labels(&directory);
+    let store = directory.open_intact(WITH_STATX, 1);
+    set_labels(&directory);
+    directory.run_shell("cp -a data backup");
+    drop(store);
+    directory.assert_restore_detected(WITH_STATX, "cp -a backup/. data");
+}
+
+#[test]
+fn losing_and_regaining_statx_is_no_loss() {
+    let directory = Directory::new();
+    for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_STATX, WITH_STATX] {
+        drop(directory.open_intact(edit, 0));
+        directory.run_shell("chgrp -R $(id -g) data");
+    }
+}
+
+#[test]
+fn a_backup_from_before_the_last_start_is_a_loss() {
+    for (backup, restore) in RESTORES {
+        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
+            let directory = Directory::new();
+            drop(directory.open_intact(edit, 0));
+            directory.run_shell(backup);
+            drop(directory.open_intact(edit, 1));
+            directory.assert_restore_detected(edit, restore);
+        }
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_clean_shutdown_is_a_loss() {
+    for (backup, restore) in RESTORES {
+        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
+            let directory = Directory::new();
+            let store = directory.open_intact(edit, 0);
+            directory.run_shell(backup);
+            commit_blocks(&store, &directory.chain[1..]);
+            store.flush().unwrap();
+            drop(store);
+            directory.assert_restore_detected(edit, restore);
+        }
+    }
+}
+
+/// The anchor is still the backup's. `rsync --inplace` leaves no evidence here, and hard links
+/// share the segment, so they lose nothing.
+#[test]
+fn a_backup_from_before_a_crash_is_a_loss() {
+    for (backup, restore) in RESTORES {
+        if restore.contains("--inplace") || backup.contains("-al") {
+            continue;
+        }
+        for edit in [WITH_STATX, WITHOUT_STATX] {
+            let directory = Directory::new();
+            let store = directory.open_intact(edit, 0);
+            directory.run_shell(backup);
+            commit_blocks(&store, &directory.chain[1..]);
+            drop(store);
+            directory.assert_restore_detected(edit, restore);
+        }
+    }
+}
+
+#[test]
+fn hard_links_from_before_a_rollover_are_a_loss() {
+    let directory = Directory::new();
+    let store = directory.open_intact(WITH_STATX, 0);
+    directory.run_shell("cp -al data backup");
+    // Damage to the active segment makes the next maintenance start another.
+    let count_segments = || store.get_statistics().segment_count;
+    let initial_count = count_segments();
+    directory
+        .fixture
+        .flip_bit(&directory.chain[0].to_fragment_record(), 100);
+    assert_eq!(read_fragment(&store, &directory.chain[0]), None);
+    store
+        .maintain_storage(START, std::time::Duration::ZERO)
+        .unwrap();
+    assert_eq!(count_segments(), initial_count + 1);
+    commit_blocks(&store, &directory.chain[1..]);
+    drop(store);
+    directory.run_shell("rm -r data; mv backup data");
+    let reason = directory.open_store(WITH_STATX).lock_loss.unwrap();
+    assert!(reason.contains("restored"), "{reason}");
+}

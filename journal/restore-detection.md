@@ -1,0 +1,43 @@
+# Telling a restore from a change of metadata
+
+## Problem
+
+Release 0.1.0 compared the anchor's inode, birth time and change time. `chgrp -R`, which Kubernetes runs at every
+pod start, moves the change time, and so do `chmod` and a relabel. Each read as a restored backup, and on more than
+`f` validators that halts the network. A process that lost `statx` read every birth time as 0, with the same result.
+
+The change time had three jobs, which any replacement has to take over:
+
+1. `cp -a backup/. data` of a running validator's backup overwrites the anchor, and keeps its inode and birth time.
+2. Without birth times, a recreated anchor can get its old inode number on ext4.
+3. `cp -al` changes the link count, and so the change time. Such a backup has the original anchor and lacks later segments.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Drop the change time | Loses all three |
+| Compare the modification time | `cp -a`, `tar` and `rsync -a` restore it |
+| Accept a new change time if the owner, mode or labels differ | `chgrp` to the same group moves it too |
+| The inode generation (`FS_IOC_GETVERSION`) | Covers only 2, and needs `unsafe` |
+| Replace the anchor every second | Four syncs a second, and still a window |
+| Blocks reserved past the end of the empty anchor | Covers 1 and 2: no tool copies them, and `O_TRUNC` frees them |
+
+The first five were rejected by reasoning, not built.
+
+## Choice
+
+The anchor gets 64 KiB by `fallocate(KEEP_SIZE)`. One block would not do, because ext4 counts a block of extended
+attributes in `st_blocks`. With a new change time, the anchor is the same file if it still has its reservation; if it
+never had one (ZFS, or a mark of 0.1.0), equal birth times decide; with neither, it counts as a restore.
+
+For 3, a replaced anchor is given a length of 1 before it is unlinked, which its hard links see. The anchor is now also
+replaced at a clean shutdown and with each new segment, which detects `rsync --inplace` of a running validator's
+backup unless the validator crashed within the same segment. The release never detected that case.
+
+A segment's salt hashes its birth time. The start that loses `statx` cannot check it, and relies on the anchor alone.
+
+The mark's payload gained one trailing byte. A payload without it decodes as "no reservation", so the first start after
+an upgrade cannot tell case 1 from `chgrp`, and assumes `chgrp`.
+
+`tests/store/restores.rs` passes with `TMPDIR` on ext4, XFS, btrfs and tmpfs. The reservation survives a remount of the first three.
