@@ -127,9 +127,10 @@ def check_read_availability(history: History) -> Iterator[Violation]:
 
 
 def check_replays(history: History) -> Iterator[Violation]:
-    """The replay of an honest app's chain has no finding and no gap."""
+    """The replay of an honest app's chain has no finding, and no gap but expired blocks."""
+    accepted_outcomes = ("ok", "unavailable", "expired")
     for call in history.get_calls("replay"):
-        if call.app_id in history.honest_apps and call.outcome not in ("ok", "unavailable"):
+        if call.app_id in history.honest_apps and call.outcome not in accepted_outcomes:
             yield Violation("the replay failed", call)
 
 

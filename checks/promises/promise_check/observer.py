@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+import tarfile
 import tempfile
 import time
 from dataclasses import dataclass, field, replace
@@ -115,6 +116,9 @@ class Observer:
             options = [f"--from={first_sequence}", f"--to={last_sequence}", f"--app-id={app_id}"]
             self.run_command(call, "audit", "replay", *options, f"--output-dir={directory}")
             self.log.append_call(call)
+            for part_path in Path(directory).glob("part-*.tar"):
+                with tarfile.open(part_path) as part:
+                    part.extractall(directory)
             for path in Path(directory, app_id).glob("*.blob"):
                 block = Call("replay_block", app_id=app_id, sequence=int(path.stem))
                 block.start_ms, block.end_ms = call.start_ms, call.end_ms

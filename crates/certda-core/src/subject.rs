@@ -21,6 +21,7 @@ const EPOCH: u64 = 0;
     BorshSerialize,
     BorshDeserialize,
     serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct StateHeader {
     pub app_id: AppId,

@@ -8,7 +8,7 @@ use std::io::{Read, stdin};
 use std::path::Path;
 
 /// Bounds public key files, host lists and benchmark results.
-const MAX_TEXT_BYTES: u64 = 64 << 20;
+pub const MAX_TEXT_BYTES: u64 = 64 << 20;
 
 /// Whether `path` is `-`, which stands for standard input or output.
 pub fn is_standard_stream(path: &Path) -> bool {
@@ -16,7 +16,7 @@ pub fn is_standard_stream(path: &Path) -> bool {
 }
 
 /// Returns `None` for input of more than `max_bytes`, having read at most one byte more.
-fn read_bounded(path: &Path, max_bytes: u64) -> Result<Option<Vec<u8>>> {
+pub fn read_bounded(path: &Path, max_bytes: u64) -> Result<Option<Vec<u8>>> {
     let read_all = || {
         let (source, known_size): (Box<dyn Read>, u64) = if is_standard_stream(path) {
             (Box::new(stdin().lock()), 0)
@@ -62,9 +62,13 @@ pub fn read_artifact(path: &Path, network: &Network) -> Result<VerifiedArtifact>
     (artifact.verify(network)).with_context(|| path.display().to_string())
 }
 
+/// The largest artifact is the hex text of a proof about a blob of the largest size.
+pub fn compute_max_artifact_bytes(network: &Network) -> u64 {
+    2 * network.codec().max_stored_blob_bytes() + MAX_METADATA_BYTES as u64
+}
+
 pub fn read_unverified_artifact(path: &Path, network: &Network) -> Result<Artifact> {
-    // The largest artifact is the hex text of a proof about a blob of the largest size.
-    let max_bytes = 2 * network.codec().max_stored_blob_bytes() + MAX_METADATA_BYTES as u64;
+    let max_bytes = compute_max_artifact_bytes(network);
     let bytes = read_bounded(path, max_bytes)?.ok_or_else(|| {
         ExitReason::Invalid.to_error(format!(
             "{} exceeds {max_bytes} bytes, the size limit of a certificate or proof",

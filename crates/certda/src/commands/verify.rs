@@ -1,18 +1,22 @@
 //! `certda verify`.
 
 use super::certificate_summary::CertificateSummary;
-use crate::input::read_artifact;
+use crate::exit::ExitReason;
+use crate::input::{is_standard_stream, read_artifact, read_bounded};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::Result;
 use certda_core::{Certificate, Network, Subject, VerifiedArtifact};
 use serde_json::{Value, json};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
     /// A certificate or proof, in binary or hex, or - for standard input
     file: PathBuf,
+    /// Also check that this file, or - for standard input, is the certified blob
+    #[arg(long, value_name = "FILE")]
+    blob: Option<PathBuf>,
 }
 
 #[derive(serde::Serialize)]
@@ -21,11 +25,21 @@ struct Verdict {
     statement: String,
     #[serde(flatten)]
     details: Value,
+    /// The size of the file of `--blob`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    blob_size: Option<u64>,
 }
 
 pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result<()> {
     let network = options.read_network()?;
-    let (statement, details) = match read_artifact(&arguments.file, &network)? {
+    let blob_path = arguments.blob.as_deref();
+    if is_standard_stream(&arguments.file) && blob_path.is_some_and(is_standard_stream) {
+        return Err(ExitReason::Usage.to_error("FILE and --blob cannot both be standard input"));
+    }
+    let artifact = read_artifact(&arguments.file, &network)?;
+    let blob_size = blob_path.map(|path| check_blob(&network, &artifact, path));
+    let blob_size = blob_size.transpose()?;
+    let (mut statement, details) = match artifact {
         VerifiedArtifact::Certificate(certificate) => (
             describe_certificate(&network, &certificate),
             serde_json::to_value(CertificateSummary::new(&network, &certificate))?,
@@ -58,12 +72,45 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
             )
         }
     };
+    if blob_size.is_some() {
+        statement += "; the file is that blob";
+    }
     let verdict = Verdict {
         valid: true,
         statement,
         details,
+        blob_size,
     };
     print_result(options.json, &verdict)
+}
+
+/// Encodes the file at `path` and compares its blob id with the certified one. Returns its size.
+fn check_blob(network: &Network, artifact: &VerifiedArtifact, path: &Path) -> Result<u64> {
+    let reject = |cause: &str| {
+        let message = format!("{} is not the certified blob: {cause}", path.display());
+        Err(ExitReason::Invalid.to_error(message))
+    };
+    let VerifiedArtifact::Certificate(certificate) = artifact else {
+        return reject("--blob needs a certificate, found a proof");
+    };
+    let subject = &certificate.subject;
+    if let Subject::InvalidEncoding { .. } = subject {
+        return reject("the certificate states that the blob is an invalid encoding");
+    }
+    let max_bytes = network.parameters().max_blob_bytes;
+    let Some(bytes) = read_bounded(path, max_bytes)? else {
+        return reject(&format!(
+            "it exceeds the network's limit of {max_bytes} bytes"
+        ));
+    };
+    let blob = network
+        .codec()
+        .encode_blob(subject.app_id(), bytes.into())?;
+    let (actual, expected) = (blob.blob_id(), subject.blob_id());
+    if actual != expected {
+        return reject(&format!("it has blob id {actual}, expected {expected}"));
+    }
+    Ok(blob.header().size)
 }
 
 fn describe_certificate(network: &Network, certificate: &Certificate) -> String {

@@ -1,4 +1,4 @@
-//! `certda audit`: replay, export, resume, offline verification and the count of holders.
+//! `certda audit`: ranges, findings and the count of holders. `certda verify --blob`.
 
 use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use certda_client::{Client, KeyRole, Reader, read_grant_file, read_key_file, read_network_file};
@@ -24,11 +24,6 @@ pub fn run_lines(workspace: &Workspace, arguments: &str, exit_code: i32) -> Vec<
     assert_exit_code(&output, exit_code);
     let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
     lines.map(Result::unwrap).collect()
-}
-
-fn read_manifest(workspace: &Workspace) -> Value {
-    let bytes = std::fs::read(workspace.resolve_path("export/manifest.json"));
-    bytes.map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
 }
 
 /// Certifies fragments that are not a codeword at the next sequence, after showing the validators
@@ -86,30 +81,10 @@ pub async fn post_invalid_block(workspace: &Workspace) {
 }
 
 #[test]
-fn export_resumes_after_a_kill_and_reveals_tampering_offline() {
+fn replay_lists_a_range_and_only_cuts_it_for_all_apps() {
     let workspace = Workspace::with_localnet("--apps 1");
-    let app_id = workspace.get_app_id();
-    post_blocks(&workspace, 0..3);
-    let replay = format!("audit replay --app-id {app_id}");
-    let export = format!("{replay} --output-dir export");
-
-    let mut follower = workspace
-        .build_command(&format!("{export} --follow"))
-        .spawn()
-        .unwrap();
-    post_blocks(&workspace, 3..4);
-    wait_until(|| read_manifest(&workspace)["apps"][&app_id]["next_sequence"] == 4);
-    workspace.assert_failure(&export, 1, "another replay");
-    follower.kill().unwrap();
-    follower.wait().unwrap();
-    post_blocks(&workspace, 4..6);
-    let get_path = |sequence: u64, kind: &str| format!("export/{app_id}/{sequence:012}.{kind}");
-    workspace.write_file(&get_path(4, "blob"), "a torn file that no manifest lists");
-    assert_eq!(workspace.run_json(&export)["block_count"], 2);
-    assert_eq!(workspace.run_json(&export)["block_count"], 0);
-    assert!(workspace.read_file(&get_path(4, "blob")) == workspace.read_file("block-4"));
-    workspace.assert_failure(&format!("{export} --from 8"), 2, "does not continue");
-
+    post_blocks(&workspace, 0..6);
+    let replay = format!("audit replay --app-id {}", workspace.get_app_id());
     let lines = run_lines(&workspace, &format!("{replay} --from 4 --to 9 --list"), 4);
     assert_eq!(lines[1]["state_root"], format_root(5));
     assert_eq!(lines[2]["block_count"], 2);
@@ -117,60 +92,46 @@ fn export_resumes_after_a_kill_and_reveals_tampering_offline() {
         workspace.run_json("audit replay --all --to 9")["block_count"],
         6
     );
+    workspace.assert_failure(&format!("{replay} --from old"), 2, "`oldest`");
+}
 
+#[test]
+fn verify_compares_a_file_with_the_certified_blob_offline() {
+    let workspace = Workspace::with_localnet("--apps 1 --max-blob-size 1MiB");
+    workspace.write_blob("blob", 5000);
+    workspace.write_file("padded", [workspace.read_file("blob"), vec![0]].concat());
+    workspace.write_blob("oversized", (1 << 20) + 1);
+    workspace.write_file("empty", []);
+    workspace.run_json("post blob --certificate blob.certificate");
+    let root = format_root(1);
+    workspace.run_json(&format!(
+        "post blob --state-root {root} --certificate state.certificate"
+    ));
     workspace.run_json("localnet kill --dir net");
-    let verify = "audit verify-export export";
-    assert_eq!(workspace.run_json(verify)[0]["last_sequence"], 5);
-    let mut falsely_expired = read_manifest(&workspace);
-    falsely_expired["apps"][&app_id]["expired_ranges"] =
-        json!([{"first_sequence": 1, "last_sequence": 2}]);
-    let mut falsely_invalid = read_manifest(&workspace);
-    falsely_invalid["apps"][&app_id]["invalid_sequences"] = json!([9]);
-    let mut forged_certificate = workspace.read_file(&get_path(3, "certificate"));
-    let signature_index = forged_certificate.len() - 48;
-    forged_certificate[signature_index] ^= 0x20;
-    for (path, replacement, message) in [
-        (
-            get_path(3, "certificate"),
-            Some(forged_certificate),
-            "sequence 3",
-        ),
-        (
-            "export/manifest.json".into(),
-            Some(falsely_invalid.to_string().into()),
-            "outside its range",
-        ),
-        (
-            get_path(2, "blob"),
-            Some(workspace.read_file("block-3")),
-            "has blob id",
-        ),
-        (get_path(5, "blob"), None, "sequence 5"),
-        (get_path(1, "certificate"), None, "sequence 1"),
-        (
-            get_path(1, "certificate"),
-            Some(workspace.read_file(&get_path(2, "certificate"))),
-            "another subject",
-        ),
-        (
-            "export/manifest.json".into(),
-            Some(falsely_expired.to_string().into()),
-            "has not ended",
-        ),
-        (
-            "export/manifest.json".into(),
-            Some(r#"{"format_version": 2}"#.into()),
-            "format_version 1",
-        ),
-    ] {
-        let original = workspace.read_file(&path);
-        match replacement {
-            Some(bytes) => workspace.write_file(&path, bytes),
-            None => std::fs::remove_file(workspace.resolve_path(&path)).unwrap(),
+    for verify in ["verify blob.certificate", "verify state.certificate"] {
+        assert_eq!(
+            workspace.run_json(&format!("{verify} --blob blob"))["blob_size"],
+            5000
+        );
+        let input = workspace.read_file("blob");
+        assert_exit_code(
+            &workspace.run_with_input(&format!("{verify} --blob -"), &input),
+            0,
+        );
+        for name in ["padded", "oversized", "empty"] {
+            workspace.assert_failure(
+                &format!("{verify} --blob {name}"),
+                5,
+                "not the certified blob",
+            );
         }
-        workspace.assert_failure(verify, 5, message);
-        workspace.write_file(&path, original);
+        workspace.assert_failure(
+            &format!("{verify} --blob missing"),
+            1,
+            "cannot read missing",
+        );
     }
+    workspace.assert_failure("verify - --blob -", 2, "standard input");
 }
 
 #[tokio::test]
@@ -188,6 +149,8 @@ async fn replay_saves_proofs_of_a_dishonest_app_and_goes_on() {
             assert_eq!(finding["sequence"], 1);
             let verdict = workspace.run_json(&format!("verify {}", get_text(finding, "proof")));
             assert_eq!(verdict["kind"], get_text(finding, "kind") + "_proof");
+            let verify = format!("verify {} --blob block-0", get_text(finding, "proof"));
+            workspace.assert_failure(&verify, 5, "needs a certificate");
         }
     }
     let summary = &run_lines(&workspace, "audit replay --all --from 9", 5)[0];

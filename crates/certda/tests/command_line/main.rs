@@ -3,6 +3,8 @@
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod audit;
+mod audit_expiry;
+mod audit_export;
 mod bad_input;
 mod bench;
 mod environment;

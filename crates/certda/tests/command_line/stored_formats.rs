@@ -1,11 +1,13 @@
 //! Opens `tests/vectors/files-v1`: the files of a local network, of its app and of an audit export.
+//! `tests/vectors/export-v2` is an export of format version 2, with its network file.
 //! A failure means that this build cannot open what users have stored. The keys protect nothing.
 //!
 //! Never replace the fixture of a released format. For a new version, keep these tests, give
-//! `write_fixture` a new path, and run `cargo test -p certda write_fixture -- --ignored`.
+//! its `write_*` test a new path, and run `cargo test -p certda NAME -- --ignored`.
 
 use crate::audit::{post_blocks, post_invalid_block, run_lines};
-use crate::harness::Workspace;
+use crate::audit_export::{extract_part, read_manifest};
+use crate::harness::{Workspace, wait_until};
 use certda_client::{KeyRole, LogRecord, read_grant_file, read_key_file, read_network_file};
 use certda_core::*;
 use certda_validator::ValidatorConfig;
@@ -14,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::Duration};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/files-v1");
+const EXPORT_V2_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/export-v2");
 const LOG_FILES: [&str; 2] = ["apps/app-0/wal.0", "apps/app-0/wal.1"];
 /// The rest of each log file is preallocated zeros.
 const LOG_FILE_BYTES: u64 = 8192;
@@ -189,4 +192,84 @@ fn the_export_verifies_with_its_blocks_certificates_and_proofs() {
     );
     workspace.write_blob("block-2", LAST_BLOCK_BYTES);
     assert!(read_exported_file("000000000002.blob") == workspace.read_file("block-2"));
+}
+
+/// No validator runs, so the replay ends after it has upgraded the manifest.
+#[test]
+fn the_export_of_version_1_is_upgraded_at_its_last_header() {
+    let workspace = Workspace::new();
+    dircpy::copy_dir(FIXTURE_PATH, workspace.resolve_path("")).unwrap();
+    let verify = "audit verify-export export --network network.toml";
+    let expected_lines = run_lines(&workspace, verify, 5);
+    // The fixture's addresses may belong to another process.
+    let network_file = String::from_utf8(workspace.read_file("network.toml")).unwrap();
+    let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let network = read_network();
+    let network_file = (network.validators().iter().zip(&listeners)).fold(
+        network_file,
+        |text, (validator, listener)| {
+            let address = listener.local_addr().unwrap().to_string();
+            text.replace(&validator.address, &address)
+        },
+    );
+    workspace.write_file("network.toml", network_file);
+    let app_id = read_app_id().to_string();
+    let replay = "audit replay --network network.toml --output-dir export --timeout 100ms";
+    run_lines(&workspace, &format!("{replay} --app-id {app_id}"), 3);
+    let last_header = &read_manifest(&workspace)["position"]["last_headers"][&app_id];
+    assert_eq!(
+        *last_header,
+        json!(read_exported_certificate(2).subject.state_header())
+    );
+    assert_eq!(run_lines(&workspace, verify, 5), expected_lines);
+}
+
+/// Part 1 has block 0, an invalid encoding and an equivocation. Part 2 is open, and has block 2.
+#[tokio::test]
+#[ignore = "writes the fixture"]
+async fn write_export_v2_fixture() {
+    fs::create_dir(EXPORT_V2_PATH).expect("EXPORT_V2_PATH must be new");
+    let workspace = Workspace::with_localnet("--apps 1 --max-blob-size 1MiB");
+    post_blocks(&workspace, 0..1);
+    post_invalid_block(&workspace).await;
+    let (export, app_id) = (
+        "audit replay --all --output-dir export",
+        workspace.get_app_id(),
+    );
+    run_lines(&workspace, export, 5);
+    post_blocks(&workspace, 2..3);
+    let mut follower = workspace.build_command(&format!("{export} --follow"));
+    let mut follower = follower.spawn().unwrap();
+    wait_until(|| read_manifest(&workspace)["apps"][&app_id]["next_sequence"] == 3);
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    let destination = Path::new(EXPORT_V2_PATH);
+    dircpy::copy_dir(workspace.resolve_path("export"), destination.join("export")).unwrap();
+    let network_file = workspace.read_file("net/network.toml");
+    fs::write(destination.join("network.toml"), network_file).unwrap();
+}
+
+#[test]
+fn the_export_of_version_2_verifies_with_its_sealed_and_open_parts() {
+    let workspace = Workspace::new();
+    dircpy::copy_dir(EXPORT_V2_PATH, workspace.resolve_path("")).unwrap();
+    let verify = "audit verify-export --network network.toml";
+    let app = &run_lines(&workspace, &format!("{verify} export"), 5)[0][0];
+    let expected_app = json!({
+        "app_id": app["app_id"],
+        "first_sequence": 0,
+        "last_sequence": 2,
+        "block_count": 2,
+        "bytes": LAST_BLOCK_BYTES,
+        "invalid_encoding_count": 1,
+        "expired_count": 0,
+        "has_equivocation": true,
+        "last_header_hash": app["last_header_hash"],
+    });
+    assert_eq!(*app, expected_app);
+    extract_part(&workspace, "export/part-0000000001.tar", "files");
+    for path in ["export/part-0000000001.tar", "files"] {
+        let app = &run_lines(&workspace, &format!("{verify} {path}"), 5)[0][0];
+        assert_eq!(app["last_sequence"], 1);
+    }
 }

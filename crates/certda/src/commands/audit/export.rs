@@ -1,63 +1,114 @@
-//! Writes a replay to a directory, from which a later run resumes.
+//! Writes a replay to a directory of parts, from which a later run resumes.
 //!
-//! Many files are written and synced at a time. A checkpoint waits for them and then replaces
-//! the manifest, so after a crash the manifest lists only durable files, and the rest is rewritten.
+//! Items are appended to the open part. A checkpoint syncs it and then replaces the manifest, so
+//! after a crash the manifest lists only durable bytes, and the rest is discarded. A part gets its
+//! sealed name only after a manifest has moved on to the next one, so it may be moved at any time.
 
-use super::manifest::{AppDirectory, AppExport, ExpiredRange, MANIFEST_FILE, Manifest};
+use super::manifest::{
+    AppExport, AppFileNames, ExportPosition, MANIFEST_FILE, Manifest, SequenceRange,
+    VERSION_1_MANIFEST_FILE,
+};
+use super::part::{
+    FIRST_PART_INDEX, MAX_PART_FILES, PartWriter, get_open_path, get_sealed_path, list_sealed_parts,
+};
 use crate::exit::ExitReason;
 use crate::input::read_certificate;
-use anyhow::{Context, Result};
-use bytes::Bytes;
-use certda_client::{ReplayItem, ReplayOptions, create_directory};
+use crate::units::{parse_positive_duration, parse_size};
+use anyhow::{Context, Result, ensure};
+use certda_client::{ReplayItem, ReplayOptions, create_directory, write_file_atomically};
 use certda_core::{AppId, Artifact, Certificate, Network};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
-use futures::stream::{FuturesUnordered, TryStreamExt};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-/// Concurrent syncs share the file system's journal commits.
-const MAX_CONCURRENT_SYNCS: usize = 128;
-/// The memory of the files that are being written, beyond one file.
-const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+/// One more item has two files, and the part's manifest is another.
+const SEAL_FILE_COUNT: usize = MAX_PART_FILES - 2;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct PartLimits {
+    /// Seal a part of the export at this size
+    #[arg(
+        long,
+        value_name = "SIZE",
+        default_value = "1GiB",
+        requires = "output_dir"
+    )]
+    #[arg(value_parser = parse_size)]
+    part_size: u64,
+    /// Seal a part of the export at this age
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "1h",
+        requires = "output_dir"
+    )]
+    #[arg(value_parser = parse_positive_duration)]
+    part_duration: Duration,
+}
 
 pub struct Export {
     directory: PathBuf,
     /// Holds the lock against a second replay.
     _directory_lock: File,
     network: Arc<Network>,
-    manifest: Manifest,
-    /// Running jobs that end with a sync. Each returns the bytes that it has written.
-    syncs: FuturesUnordered<BoxFuture<'static, Result<usize>>>,
-    unsynced_bytes: usize,
-    /// The directories that have changed since the last checkpoint. They exist.
-    unsynced_directories: BTreeSet<PathBuf>,
+    limits: PartLimits,
+    apps: BTreeMap<AppId, AppExport>,
+    position: ExportPosition,
+    /// Created by the first item after a seal.
+    open_part: Option<(PartWriter, Instant)>,
+    has_changed: bool,
+    /// Runs beside later appends. The next checkpoint waits for it.
+    running_checkpoint: Option<BoxFuture<'static, Result<()>>>,
 }
 
 impl Export {
-    pub fn open(directory: &Path, network: Arc<Network>) -> Result<Self> {
+    pub fn open(directory: &Path, network: Arc<Network>, limits: PartLimits) -> Result<Self> {
         create_directory(directory).context("cannot open --output-dir")?;
         let directory_handle = File::open(directory)
             .with_context(|| format!("cannot open --output-dir {}", directory.display()))?;
         directory_handle
             .try_lock()
             .with_context(|| format!("another replay is writing to {}", directory.display()))?;
-        let manifest = match directory.join(MANIFEST_FILE).try_exists()? {
-            true => Manifest::read(directory, &network)?,
-            false => Manifest::new(&network),
+        let manifest_path = directory.join(MANIFEST_FILE);
+        let manifest = match manifest_path.try_exists()? {
+            true => Manifest::read(&manifest_path, &network)?,
+            false => Manifest::new(&network, BTreeMap::new(), None),
         };
-        Ok(Self {
+        let open_index = (manifest.position.as_ref()).map_or(0, |part| part.open_part_index);
+        ensure!(
+            list_sealed_parts(directory)?.last() < Some(&open_index),
+            "{} has parts that its {MANIFEST_FILE} does not list; use another --output-dir",
+            directory.display()
+        );
+        let position = match manifest.position {
+            Some(position) => position,
+            None => upgrade_manifest(directory, &network, &manifest)?,
+        };
+        rename_sealed_part(directory, position.open_part_index.saturating_sub(1))?;
+        let mut export = Self {
             directory: directory.to_owned(),
             _directory_lock: directory_handle,
             network,
-            manifest,
-            syncs: FuturesUnordered::new(),
-            unsynced_bytes: 0,
-            unsynced_directories: BTreeSet::from([directory.to_owned()]),
-        })
+            limits,
+            apps: manifest.apps,
+            position,
+            open_part: None,
+            has_changed: false,
+            running_checkpoint: None,
+        };
+        if export.position.open_part_bytes > 0 {
+            export.open_part_writer()?;
+        }
+        Ok(export)
+    }
+
+    /// What all runs have exported of `app_id`.
+    pub fn get_app(&self, app_id: AppId) -> Option<&AppExport> {
+        self.apps.get(&app_id)
     }
 
     /// Moves the start of `options` to where the export of `app_id` ends. An export has no gaps, so
@@ -68,147 +119,227 @@ impl Export {
         from: Option<u64>,
         options: &mut ReplayOptions,
     ) -> Result<()> {
-        let app = self.manifest.apps.get(&app_id);
-        let Some(app) = app.filter(|app| app.first_sequence < app.next_sequence) else {
+        let Some(app) = self.get_app(app_id).filter(|app| app.next_sequence > 0) else {
             return Ok(());
         };
-        let (first_sequence, last_sequence) = (app.first_sequence, app.next_sequence - 1);
-        if let Some(from) = from.filter(|from| !(first_sequence..=app.next_sequence).contains(from))
-        {
+        let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
+        if let Some(from) = from.filter(|from| !(first_sequence..=next_sequence).contains(from)) {
             return Err(ExitReason::Usage.to_error(format!(
-                "--from {from} does not continue the sequences {first_sequence} to {last_sequence} \
-                 of app {app_id} in {}; use another --output-dir",
+                "--from {from} does not continue the export of app {app_id} in {}, which starts at \
+                 sequence {first_sequence} and resumes at {next_sequence}; use another --output-dir",
                 self.directory.display()
             )));
         }
-        let path = AppDirectory::new(&self.directory, app_id).get_certificate_path(last_sequence);
-        let certificate = read_certificate(&path, &self.network)?;
-        options.from = app.next_sequence;
-        options.previous = certificate.subject.state_header().copied();
+        options.from = next_sequence;
+        options.previous = self.position.last_headers.get(&app_id).copied();
         Ok(())
     }
 
-    /// The invalid encodings and equivocations of `app_id`, those of earlier runs included.
-    pub fn count_findings(&self, app_id: AppId) -> usize {
-        self.manifest
-            .apps
-            .get(&app_id)
-            .map_or(0, AppExport::count_findings)
+    /// Makes an app's export, which has no state yet, start after the state of `certificate`.
+    pub fn skip_states(&mut self, certificate: &Certificate) {
+        let app = self.apps.entry(certificate.subject.app_id()).or_default();
+        app.first_sequence = get_sequence(certificate).saturating_add(1);
+        app.next_sequence = app.first_sequence;
+        self.set_last_header(certificate);
     }
 
-    /// Adds `item`, whose proof file, if it has one, is already written and synced.
     pub async fn add_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
-        let directory = AppDirectory::new(&self.directory, app_id);
-        match item {
+        let names = AppFileNames(app_id);
+        let addition = match item {
             ReplayItem::Block { certificate, bytes } => {
-                let sequence = get_sequence(certificate);
-                self.write_file(directory.get_blob_path(sequence), bytes.clone())?;
-                self.append_state(sequence, certificate)?;
+                let name = names.format_blob_name(get_sequence(certificate));
+                self.open_part_writer()?.append_file(&name, bytes)?;
+                self.append_certificate(certificate)?
             }
-            ReplayItem::InvalidEncoding { certificate, .. } => {
+            ReplayItem::InvalidEncoding { certificate, proof } => {
                 let sequence = get_sequence(certificate);
-                let app = self.append_state(sequence, certificate)?;
-                app.invalid_sequences.insert(sequence);
+                let proof = Artifact::InvalidEncodingProof(proof.clone().into_inner());
+                self.append_artifact(&names.format_proof_name(sequence), &proof)?;
+                AppExport {
+                    invalid_sequences: [sequence].into(),
+                    ..self.append_certificate(certificate)?
+                }
             }
             ReplayItem::Expired {
                 first_sequence,
                 certificate,
-            } => {
-                let app = self.append_state(*first_sequence, certificate)?;
-                add_expired_range(app, *first_sequence, get_sequence(certificate));
+            } => AppExport {
+                first_sequence: *first_sequence,
+                expired_ranges: vec![SequenceRange {
+                    first_sequence: *first_sequence,
+                    last_sequence: get_sequence(certificate),
+                }],
+                ..self.append_certificate(certificate)?
+            },
+            ReplayItem::Equivocation(proof) => {
+                if self.get_app(app_id).is_some_and(|app| app.has_equivocation) {
+                    return Ok(());
+                }
+                let proof = Artifact::EquivocationProof(***proof);
+                self.append_artifact(&names.format_equivocation_name(), &proof)?;
+                AppExport {
+                    has_equivocation: true,
+                    ..AppExport::default()
+                }
             }
-            ReplayItem::Equivocation(_) => {
-                self.manifest
-                    .apps
-                    .entry(app_id)
-                    .or_default()
-                    .has_equivocation = true;
-                self.unsynced_directories.insert(self.directory.clone());
-            }
-            ReplayItem::EndSequence(_) => {}
-        }
-        self.wait_for_syncs(MAX_CONCURRENT_SYNCS).await
-    }
-
-    /// Extends the app's range from `first_sequence` to the sequence of `certificate`.
-    fn append_state(
-        &mut self,
-        first_sequence: u64,
-        certificate: &Certificate,
-    ) -> Result<&mut AppExport> {
-        let (app_id, sequence) = (certificate.subject.app_id(), get_sequence(certificate));
-        let path = AppDirectory::new(&self.directory, app_id).get_certificate_path(sequence);
-        let artifact = Artifact::Certificate(certificate.clone());
-        self.write_file(path, artifact.to_bytes(self.network.id()).into())?;
-        let app = self.manifest.apps.entry(app_id).or_default();
-        if app.first_sequence == app.next_sequence {
-            app.first_sequence = first_sequence;
-        }
-        app.next_sequence = sequence.saturating_add(1);
-        Ok(app)
-    }
-
-    /// Starts the write. Its failure ends the replay before the next manifest.
-    fn write_file(&mut self, path: PathBuf, bytes: Bytes) -> Result<()> {
-        let app_directory = path.parent().unwrap_or(&path);
-        if !self.unsynced_directories.contains(app_directory) {
-            std::fs::create_dir_all(app_directory)
-                .with_context(|| format!("cannot create {}", app_directory.display()))?;
-            self.unsynced_directories
-                .extend([app_directory.to_owned(), self.directory.clone()]);
-        }
-        self.unsynced_bytes += bytes.len();
-        self.start_sync(path, bytes.len(), move |path| {
-            let mut file = File::create(path)?;
-            file.write_all(&bytes)?;
-            Ok(file)
-        });
-        Ok(())
-    }
-
-    fn start_sync(
-        &mut self,
-        path: PathBuf,
-        byte_count: usize,
-        open_file: impl FnOnce(&Path) -> io::Result<File> + Send + 'static,
-    ) {
-        let job = get_system_environment().run_job(JobClass::Commit, move || {
-            let result = open_file(&path).and_then(|file| file.sync_all());
-            result.with_context(|| format!("cannot write {}", path.display()))?;
-            Ok(byte_count)
-        });
-        self.syncs.push(job.boxed());
-    }
-
-    async fn wait_for_syncs(&mut self, max_remaining_count: usize) -> Result<()> {
-        while self.syncs.len() > max_remaining_count || self.unsynced_bytes > MAX_UNSYNCED_BYTES {
-            self.unsynced_bytes -= self.syncs.try_next().await?.unwrap_or(0);
+            ReplayItem::EndSequence(_) => return Ok(()),
+        };
+        let part_app = self.position.open_part_apps.entry(app_id).or_default();
+        part_app.append_range(&addition);
+        let app = self.apps.entry(app_id).or_default();
+        app.append_range(&addition);
+        app.merge_expired_ranges();
+        self.has_changed = true;
+        if self.is_seal_due() {
+            self.commit_changes(true).await?;
         }
         Ok(())
     }
 
-    pub async fn write_checkpoint(&mut self) -> Result<()> {
-        if self.unsynced_directories.is_empty() {
+    /// Returns the range of that one state.
+    fn append_certificate(&mut self, certificate: &Certificate) -> Result<AppExport> {
+        let sequence = get_sequence(certificate);
+        let name = AppFileNames(certificate.subject.app_id()).format_certificate_name(sequence);
+        self.append_artifact(&name, &Artifact::Certificate(certificate.clone()))?;
+        self.set_last_header(certificate);
+        Ok(AppExport {
+            first_sequence: sequence,
+            next_sequence: sequence.saturating_add(1),
+            ..AppExport::default()
+        })
+    }
+
+    fn append_artifact(&mut self, name: &str, artifact: &Artifact) -> Result<()> {
+        let bytes = artifact.to_bytes(self.network.id());
+        self.open_part_writer()?.append_file(name, &bytes)
+    }
+
+    fn set_last_header(&mut self, certificate: &Certificate) {
+        if let Some(header) = certificate.subject.state_header() {
+            self.position.last_headers.insert(header.app_id, *header);
+            self.has_changed = true;
+        }
+    }
+
+    fn open_part_writer(&mut self) -> Result<&mut PartWriter> {
+        let open_part = match self.open_part.take() {
+            Some(open_part) => open_part,
+            None => {
+                let path = get_open_path(&self.directory, self.position.open_part_index);
+                let writer = PartWriter::open(path, self.position.open_part_bytes)?;
+                (writer, Instant::now())
+            }
+        };
+        Ok(&mut self.open_part.insert(open_part).0)
+    }
+
+    fn is_seal_due(&self) -> bool {
+        self.open_part.as_ref().is_some_and(|(writer, opened_at)| {
+            writer.length >= self.limits.part_size
+                || writer.file_count >= SEAL_FILE_COUNT
+                || opened_at.elapsed() >= self.limits.part_duration
+        })
+    }
+
+    /// Starts a checkpoint, and returns the error of the previous one.
+    pub async fn start_checkpoint(&mut self) -> Result<()> {
+        self.commit_changes(self.is_seal_due()).await
+    }
+
+    /// Seals the open part, and returns when everything is durable.
+    pub async fn close(&mut self) -> Result<()> {
+        self.commit_changes(self.open_part.is_some()).await?;
+        self.wait_for_checkpoint().await
+    }
+
+    async fn wait_for_checkpoint(&mut self) -> Result<()> {
+        match self.running_checkpoint.take() {
+            Some(checkpoint) => checkpoint.await,
+            None => Ok(()),
+        }
+    }
+
+    async fn commit_changes(&mut self, should_seal: bool) -> Result<()> {
+        self.wait_for_checkpoint().await?;
+        if !std::mem::take(&mut self.has_changed) && !should_seal {
             return Ok(());
         }
-        // A directory is synced once its files exist.
-        self.wait_for_syncs(0).await?;
-        for directory in std::mem::take(&mut self.unsynced_directories) {
-            self.start_sync(directory, 0, |path| File::open(path));
-            self.wait_for_syncs(MAX_CONCURRENT_SYNCS).await?;
+        let part_index = self.position.open_part_index;
+        let mut part_file = None;
+        if let Some((writer, _)) = &mut self.open_part {
+            if should_seal {
+                let apps = std::mem::take(&mut self.position.open_part_apps);
+                let manifest = Manifest::new(&self.network, apps, None);
+                writer.append_file(MANIFEST_FILE, &manifest.to_json()?)?;
+                writer.append_end_marker()?;
+            }
+            part_file = Some(writer.flush_buffer()?);
+            self.position.open_part_bytes = writer.length;
         }
-        self.wait_for_syncs(0).await?;
-        self.manifest.write(&self.directory)
+        if should_seal {
+            self.open_part = None;
+            self.position.open_part_bytes = 0;
+            self.position.open_part_index =
+                (part_index.checked_add(1)).context("open_part_index has reached its maximum")?;
+        }
+        let position = Some(self.position.clone());
+        let manifest = Manifest::new(&self.network, self.apps.clone(), position);
+        let directory = self.directory.clone();
+        let job = get_system_environment().run_job(JobClass::Commit, move || {
+            if let Some(file) = part_file {
+                let path = get_open_path(&directory, part_index);
+                (file.sync_data().and_then(|()| sync_directory(&directory)))
+                    .with_context(|| format!("cannot sync {}", path.display()))?;
+            }
+            write_file_atomically(&directory.join(MANIFEST_FILE), &manifest.to_json()?)?;
+            if should_seal {
+                rename_sealed_part(&directory, part_index)?;
+            }
+            Ok(())
+        });
+        self.running_checkpoint = Some(job.boxed());
+        Ok(())
     }
 }
 
-fn add_expired_range(app: &mut AppExport, first_sequence: u64, last_sequence: u64) {
-    let ranges = &mut app.expired_ranges;
-    let adjacent = ranges.pop_if(|range| range.last_sequence.saturating_add(1) == first_sequence);
-    ranges.push(ExpiredRange {
-        first_sequence: adjacent.map_or(first_sequence, |range| range.first_sequence),
-        last_sequence,
-    });
+/// Continues an export of version 1, or an empty directory, in version 2. No file moves.
+fn upgrade_manifest(
+    directory: &Path,
+    network: &Network,
+    manifest: &Manifest,
+) -> Result<ExportPosition> {
+    let mut position = ExportPosition {
+        open_part_index: FIRST_PART_INDEX,
+        ..ExportPosition::default()
+    };
+    for (&app_id, app) in manifest.apps.iter().filter(|(_, app)| !app.is_empty()) {
+        let name = AppFileNames(app_id).format_certificate_name(app.next_sequence - 1);
+        let certificate = read_certificate(&directory.join(name), network)?;
+        let header = certificate.subject.state_header();
+        (position.last_headers).extend(header.map(|header| (app_id, *header)));
+    }
+    if !manifest.apps.is_empty() {
+        let path = directory.join(VERSION_1_MANIFEST_FILE);
+        write_file_atomically(&path, &manifest.to_json()?)?;
+    }
+    let upgraded = Manifest::new(network, manifest.apps.clone(), Some(position.clone()));
+    write_file_atomically(&directory.join(MANIFEST_FILE), &upgraded.to_json()?)?;
+    Ok(position)
+}
+
+/// Gives a sealed part its final name, unless it already has it.
+fn rename_sealed_part(directory: &Path, part_index: u32) -> Result<()> {
+    let path = get_open_path(directory, part_index);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    std::fs::rename(&path, get_sealed_path(directory, part_index))
+        .and_then(|()| sync_directory(directory))
+        .with_context(|| format!("cannot rename {}", path.display()))
+}
+
+fn sync_directory(directory: &Path) -> std::io::Result<()> {
+    File::open(directory)?.sync_all()
 }
 
 /// The sequence of a state certificate.

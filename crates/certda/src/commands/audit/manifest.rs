@@ -1,23 +1,38 @@
-//! The layout of an export directory, which `docs/tutorial-auditor.md` specifies.
+//! The manifests and file names of an export, which `docs/formats.md` specifies.
 
 use crate::exit::ExitReason;
 use crate::input::read_text;
-use anyhow::Result;
-use certda_client::write_file_atomically;
-use certda_core::{AppId, Network, NetworkId};
+use anyhow::{Result, ensure};
+use certda_core::{AppId, Network, NetworkId, StateHeader};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-const FORMAT_VERSION: u32 = 1;
 pub const MANIFEST_FILE: &str = "manifest.json";
+/// Lists the files that an export had in format version 1, once it continues in version 2.
+pub const VERSION_1_MANIFEST_FILE: &str = "manifest-v1.json";
 
-/// Lists what is durably exported. Files that it does not list are not part of the export.
+/// In version 1, it lists the files beside it, in a directory or in a part. In version 2, it
+/// summarizes all parts of an export, the archived ones included.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     format_version: u32,
     network_id: NetworkId,
     pub apps: BTreeMap<AppId, AppExport>,
+    /// Present exactly in version 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<ExportPosition>,
+}
+
+/// Where an export resumes. A resume reads no sealed part.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ExportPosition {
+    pub open_part_index: u32,
+    /// The synced length of the open part. Later bytes do not belong to the export.
+    pub open_part_bytes: u64,
+    pub open_part_apps: BTreeMap<AppId, AppExport>,
+    /// The header before each app's `next_sequence`.
+    pub last_headers: BTreeMap<AppId, StateHeader>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,12 +44,12 @@ pub struct AppExport {
     pub invalid_sequences: BTreeSet<u64>,
     /// Ascending ranges without blob files. The last sequence of each has a certificate file,
     /// whose timestamp shows that the range has expired.
-    pub expired_ranges: Vec<ExpiredRange>,
+    pub expired_ranges: Vec<SequenceRange>,
     pub has_equivocation: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ExpiredRange {
+pub struct SequenceRange {
     pub first_sequence: u64,
     pub last_sequence: u64,
 }
@@ -45,72 +60,102 @@ struct VersionField {
 }
 
 impl Manifest {
-    pub fn new(network: &Network) -> Self {
+    pub fn new(
+        network: &Network,
+        apps: BTreeMap<AppId, AppExport>,
+        position: Option<ExportPosition>,
+    ) -> Self {
         Self {
-            format_version: FORMAT_VERSION,
+            format_version: if position.is_some() { 2 } else { 1 },
             network_id: network.id(),
-            apps: BTreeMap::new(),
+            apps,
+            position,
         }
     }
 
-    pub fn read(directory: &Path, network: &Network) -> Result<Self> {
-        let path = directory.join(MANIFEST_FILE);
-        let text = read_text(&path)?;
-        let reject =
-            |cause: String| ExitReason::Invalid.to_error(format!("{}: {cause}", path.display()));
-        let reject_json = |error: serde_json::Error| reject(error.to_string());
-        let VersionField { format_version } = serde_json::from_str(&text).map_err(reject_json)?;
-        if format_version != FORMAT_VERSION {
-            let cause = format!("expected format_version {FORMAT_VERSION}, found {format_version}");
-            return Err(reject(cause));
-        }
-        let manifest: Self = serde_json::from_str(&text).map_err(reject_json)?;
-        if manifest.network_id != network.id() {
-            let (actual, expected) = (manifest.network_id, network.id());
-            return Err(reject(format!(
-                "the export is of network {actual}, expected {expected}"
-            )));
-        }
+    pub fn read(path: &Path, network: &Network) -> Result<Self> {
+        Self::from_json(read_text(path)?.as_bytes(), network)
+            .map_err(|error| ExitReason::Invalid.to_error(format!("{}: {error}", path.display())))
+    }
+
+    pub fn from_json(json: &[u8], network: &Network) -> Result<Self> {
+        let VersionField { format_version } = serde_json::from_slice(json)?;
+        ensure!(
+            matches!(format_version, 1 | 2),
+            "expected format_version 1 or 2, found {format_version}"
+        );
+        let manifest: Self = serde_json::from_slice(json)?;
+        ensure!(
+            manifest.position.is_some() == (format_version == 2),
+            "the field `position` must be present exactly in format_version 2"
+        );
+        let (actual, expected) = (manifest.network_id, network.id());
+        ensure!(
+            actual == expected,
+            "the export is of network {actual}, expected {expected}"
+        );
         Ok(manifest)
     }
 
-    pub fn write(&self, directory: &Path) -> Result<()> {
-        let text = serde_json::to_string_pretty(self)? + "\n";
-        Ok(write_file_atomically(
-            &directory.join(MANIFEST_FILE),
-            text.as_bytes(),
-        )?)
+    pub fn to_json(&self) -> Result<Vec<u8>> {
+        Ok((serde_json::to_string_pretty(self)? + "\n").into())
     }
 }
 
 impl AppExport {
+    pub fn is_empty(&self) -> bool {
+        self.first_sequence >= self.next_sequence
+    }
+
     pub fn count_findings(&self) -> usize {
         self.invalid_sequences.len() + usize::from(self.has_equivocation)
     }
+
+    /// Appends `later`, which starts at `self.next_sequence` unless either range is empty.
+    pub fn append_range(&mut self, later: &Self) {
+        self.has_equivocation |= later.has_equivocation;
+        if later.is_empty() {
+            return;
+        }
+        if self.is_empty() {
+            self.first_sequence = later.first_sequence;
+        }
+        self.next_sequence = later.next_sequence;
+        self.invalid_sequences.extend(&later.invalid_sequences);
+        self.expired_ranges.extend(&later.expired_ranges);
+    }
+
+    /// Not for a part's manifest, which must list the certificate at the end of each range.
+    pub fn merge_expired_ranges(&mut self) {
+        self.expired_ranges.dedup_by(|later, earlier| {
+            let is_adjacent = earlier.last_sequence.checked_add(1) == Some(later.first_sequence);
+            if is_adjacent {
+                earlier.last_sequence = later.last_sequence;
+            }
+            is_adjacent
+        });
+    }
 }
 
-/// The files of one app. Sequences are padded, so that names sort in order.
-#[derive(Clone)]
-pub struct AppDirectory(pub PathBuf);
+/// The names of one app's files, relative to a directory or a part. Sequences are padded, so that
+/// names sort in order.
+#[derive(Clone, Copy)]
+pub struct AppFileNames(pub AppId);
 
-impl AppDirectory {
-    pub fn new(directory: &Path, app_id: AppId) -> Self {
-        Self(directory.join(app_id.to_string()))
+impl AppFileNames {
+    pub fn format_certificate_name(self, sequence: u64) -> String {
+        format!("{}/{sequence:012}.certificate", self.0)
     }
 
-    pub fn get_certificate_path(&self, sequence: u64) -> PathBuf {
-        self.0.join(format!("{sequence:012}.certificate"))
+    pub fn format_blob_name(self, sequence: u64) -> String {
+        format!("{}/{sequence:012}.blob", self.0)
     }
 
-    pub fn get_blob_path(&self, sequence: u64) -> PathBuf {
-        self.0.join(format!("{sequence:012}.blob"))
+    pub fn format_proof_name(self, sequence: u64) -> String {
+        format!("{}/{sequence:012}.proof", self.0)
     }
 
-    pub fn get_proof_path(&self, sequence: u64) -> PathBuf {
-        self.0.join(format!("{sequence:012}.proof"))
-    }
-
-    pub fn get_equivocation_path(&self) -> PathBuf {
-        self.0.join("equivocation.proof")
+    pub fn format_equivocation_name(self) -> String {
+        format!("{}/equivocation.proof", self.0)
     }
 }

@@ -1,9 +1,13 @@
 //! `certda audit`.
 
+mod app_checker;
 mod availability;
+mod expiry;
 mod export;
 mod manifest;
+mod part;
 mod replay;
+mod replay_arguments;
 mod verify_export;
 
 pub use verify_export::check_export;
@@ -14,13 +18,12 @@ use crate::resources::get_core_count;
 use anyhow::Result;
 use certda_client::{Auditor, Reader};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::path::Path;
 
 #[derive(clap::Subcommand)]
 pub enum AuditCommand {
     /// Verify an app's chain and every blob, in order
-    Replay(replay::ReplayArguments),
-    /// Check the output directory of a replay offline
+    Replay(replay_arguments::ReplayArguments),
+    /// Check the output directory of a replay, or its archived parts, offline
     VerifyExport(verify_export::VerifyExportArguments),
     /// Ask all validators for certified blobs, and report who holds them
     Availability(availability::AvailabilityArguments),
@@ -49,12 +52,11 @@ fn create_progress_bar(length: u64) -> Result<ProgressBar> {
 }
 
 /// Turns proven faults of apps into exit code 5.
-fn check_no_findings(finding_count: usize, proof_directory: &Path) -> Result<()> {
+fn check_no_findings(finding_count: usize, proof_location: &str) -> Result<()> {
     if finding_count == 0 {
         return Ok(());
     }
     Err(ExitReason::Invalid.to_error(format!(
-        "invalid encodings or equivocations: {finding_count}, with proofs in {}",
-        proof_directory.display()
+        "invalid encodings or equivocations: {finding_count}, with proofs in {proof_location}"
     )))
 }

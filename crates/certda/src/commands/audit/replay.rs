@@ -1,7 +1,9 @@
 //! `certda audit replay`.
 
+use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
-use super::manifest::AppDirectory;
+use super::manifest::{AppExport, AppFileNames, SequenceRange};
+use super::replay_arguments::ReplayArguments;
 use super::{create_auditor, create_progress_bar};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
@@ -19,7 +21,6 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, VecDeque};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,40 +35,6 @@ const APP_LIST_INTERVAL: Duration = Duration::from_secs(30);
 /// The summary lists this many findings; each one is also logged.
 const MAX_LISTED_FINDINGS: usize = 1000;
 
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("apps").required(true))]
-pub struct ReplayArguments {
-    /// Replay this app
-    #[arg(long, value_name = "ID", group = "apps")]
-    app_id: Option<AppId>,
-    /// Replay every app
-    #[arg(long, group = "apps")]
-    all: bool,
-    /// The first sequence [default: 0, or where --output-dir ends]
-    #[arg(long, value_name = "N")]
-    from: Option<u64>,
-    /// The last sequence [default: the head]
-    #[arg(long, value_name = "N")]
-    to: Option<u64>,
-    /// Wait for new blocks until --to or an interrupt; implies --list
-    #[arg(long)]
-    follow: bool,
-    /// Print a line for each block before the summary
-    #[arg(long)]
-    list: bool,
-    /// Export blocks, certificates and proofs here; an existing export is resumed
-    #[arg(long, value_name = "DIR")]
-    output_dir: Option<PathBuf>,
-    /// Where to save proofs without --output-dir; created at the first proof
-    #[arg(
-        long,
-        value_name = "DIR",
-        default_value = "certda-proofs",
-        conflicts_with = "output_dir"
-    )]
-    proof_dir: PathBuf,
-}
-
 #[derive(Default, Serialize)]
 struct ReplaySummary {
     app_count: usize,
@@ -76,6 +43,8 @@ struct ReplaySummary {
     invalid_encoding_count: usize,
     equivocation_count: usize,
     expired_count: u64,
+    /// The expired blocks in the requested range, those in the export's earlier runs included.
+    missed_count: u64,
     failed_app_count: usize,
     seconds: f64,
     megabytes_per_second: f64,
@@ -99,6 +68,9 @@ struct Replay {
     waiting_apps: VecDeque<(AppId, ReplayOptions)>,
     /// For each app, the sequence up to which the progress bar's length counts its blocks.
     end_sequences: BTreeMap<AppId, u64>,
+    /// The apps that `--from oldest` still advances, and the sequence where that must end: the
+    /// head at the start, or `--to`.
+    skip_limits: BTreeMap<AppId, Option<u64>>,
     progress_bar: ProgressBar,
     started_at: Instant,
     summary: ReplaySummary,
@@ -107,7 +79,7 @@ struct Replay {
 
 pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> Result<()> {
     if let Some((from, to)) = arguments
-        .from
+        .get_from_sequence()
         .zip(arguments.to)
         .filter(|(from, to)| from > to)
     {
@@ -116,7 +88,8 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     let reader = Reader::new(options.create_client()?);
     let network = reader.client().network.clone();
     let output_directory = arguments.output_dir.as_deref();
-    let export = output_directory.map(|directory| Export::open(directory, network.clone()));
+    let export = output_directory
+        .map(|directory| Export::open(directory, network.clone(), arguments.part_limits));
     let mut replay = Replay {
         is_json: options.json,
         network,
@@ -125,6 +98,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         events: SelectAll::new(),
         waiting_apps: VecDeque::new(),
         end_sequences: BTreeMap::new(),
+        skip_limits: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
         started_at: Instant::now(),
         summary: ReplaySummary::default(),
@@ -135,11 +109,16 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         Some(app_id) => replay.add_app(app_id, None)?,
         None => replay.add_apps(list_apps(&reader).await?)?,
     }
+    if replay.arguments.from == Some(Start::Oldest) {
+        replay.enable_skipping();
+    }
     if replay.arguments.all && replay.arguments.follow {
         replay.events.push(watch_apps(reader));
     }
     replay.handle_events().await?;
-    replay.write_checkpoint().await?;
+    if let Some(export) = &mut replay.export {
+        export.close().await?;
+    }
     replay.finish()
 }
 
@@ -176,7 +155,7 @@ impl Replay {
     fn add_app(&mut self, app_id: AppId, state_count: Option<u64>) -> Result<()> {
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
-            from: arguments.from.unwrap_or(0),
+            from: arguments.get_from_sequence().unwrap_or(0),
             to: arguments.to,
             // Chains differ in length.
             stop_at_head: arguments.all,
@@ -184,7 +163,10 @@ impl Replay {
             previous: None,
         };
         if let Some(export) = &self.export {
-            export.resume_app(app_id, arguments.from, &mut options)?;
+            export.resume_app(app_id, arguments.get_from_sequence(), &mut options)?;
+            if let Some(app) = export.get_app(app_id) {
+                self.add_missed_blocks(count_missed_blocks(app, arguments.from, arguments.to));
+            }
         }
         self.end_sequences.insert(app_id, options.from);
         let limit = options.to.map_or(u64::MAX, |to| to.saturating_add(1));
@@ -194,6 +176,41 @@ impl Replay {
             self.start_next_app();
         }
         Ok(())
+    }
+
+    /// A resumed export has its start already, and an app that is listed later must be complete.
+    fn enable_skipping(&mut self) {
+        for &app_id in self.end_sequences.keys() {
+            let app = self.get_exported_app(app_id);
+            if app.is_none_or(|app| app.next_sequence == 0) {
+                self.skip_limits.insert(app_id, None);
+            }
+        }
+    }
+
+    fn get_exported_app(&self, app_id: AppId) -> Option<&AppExport> {
+        self.export.as_ref()?.get_app(app_id)
+    }
+
+    fn add_missed_blocks(&mut self, block_count: u64) {
+        self.summary.missed_count = self.summary.missed_count.saturating_add(block_count);
+    }
+
+    /// Counts an expired range. Returns whether `--from oldest` skips it.
+    fn handle_expiry(&mut self, app_id: AppId, range: SequenceRange) -> bool {
+        let expired_count = range.count_overlap(0, None);
+        self.summary.expired_count += expired_count;
+        self.progress_bar.inc(expired_count);
+        let skip_limit = self.skip_limits.get(&app_id).copied().flatten();
+        if skip_limit.is_some_and(|limit| range.last_sequence < limit) {
+            return true;
+        }
+        self.skip_limits.remove(&app_id);
+        self.add_missed_blocks(range.count_overlap(0, self.arguments.to));
+        self.progress_bar.suspend(|| {
+            tracing::warn!(%app_id, range.first_sequence, range.last_sequence, "missed expired blocks");
+        });
+        false
     }
 
     fn start_next_app(&mut self) {
@@ -215,7 +232,7 @@ impl Replay {
             let event = tokio::select! {
                 event = self.events.next() => event,
                 _ = checkpoints.tick() => {
-                    self.write_checkpoint().await?;
+                    self.start_checkpoint().await?;
                     checkpoints.reset();
                     continue;
                 }
@@ -240,12 +257,11 @@ impl Replay {
     }
 
     async fn handle_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
-        let arguments = &self.arguments;
-        let proof_directory = arguments
-            .output_dir
-            .as_ref()
-            .unwrap_or(&arguments.proof_dir);
-        let directory = || AppDirectory::new(proof_directory, app_id);
+        let names = AppFileNames(app_id);
+        if let ReplayItem::Block { .. } | ReplayItem::InvalidEncoding { .. } = item {
+            self.skip_limits.remove(&app_id);
+        }
+        let mut skipped_state = None;
         let line = match item {
             ReplayItem::Block { certificate, bytes } => {
                 self.summary.block_count += 1;
@@ -263,29 +279,31 @@ impl Replay {
             }
             ReplayItem::InvalidEncoding { certificate, proof } => {
                 let sequence = get_sequence(certificate);
-                let path = directory().get_proof_path(sequence);
+                let name = names.format_proof_name(sequence);
                 self.summary.invalid_encoding_count += 1;
                 self.progress_bar.inc(1);
                 let artifact = Artifact::InvalidEncodingProof(proof.clone().into_inner());
-                self.report_finding("invalid_encoding", app_id, sequence, &artifact, &path)?
+                self.report_finding("invalid_encoding", app_id, sequence, &artifact, &name)?
             }
             ReplayItem::Equivocation(proof) => {
-                let path = directory().get_equivocation_path();
+                let name = names.format_equivocation_name();
                 self.summary.equivocation_count += 1;
                 let (sequence, artifact) = (
                     proof.first.header.sequence,
                     Artifact::EquivocationProof(***proof),
                 );
-                self.report_finding("equivocation", app_id, sequence, &artifact, &path)?
+                self.report_finding("equivocation", app_id, sequence, &artifact, &name)?
             }
             ReplayItem::Expired {
                 first_sequence,
                 certificate,
             } => {
                 let last_sequence = get_sequence(certificate);
-                let expired_count = last_sequence - first_sequence + 1;
-                self.summary.expired_count += expired_count;
-                self.progress_bar.inc(expired_count);
+                let range = SequenceRange {
+                    first_sequence: *first_sequence,
+                    last_sequence,
+                };
+                skipped_state = self.handle_expiry(app_id, range).then_some(certificate);
                 json!({
                     "kind": "expired",
                     "app_id": app_id,
@@ -295,11 +313,17 @@ impl Replay {
             }
             ReplayItem::EndSequence(end_sequence) => {
                 self.extend_progress(app_id, *end_sequence);
+                if let Some(limit) = self.skip_limits.get_mut(&app_id) {
+                    limit.get_or_insert(self.arguments.to.unwrap_or(u64::MAX).min(*end_sequence));
+                }
                 return Ok(());
             }
         };
         if let Some(export) = &mut self.export {
-            export.add_item(app_id, item).await?;
+            match skipped_state {
+                Some(certificate) => export.skip_states(certificate),
+                None => export.add_item(app_id, item).await?,
+            }
         }
         if self.arguments.list || self.arguments.follow {
             self.print_line(&line)?;
@@ -313,8 +337,9 @@ impl Replay {
         app_id: AppId,
         sequence: u64,
         proof: &Artifact,
-        path: &Path,
+        name: &str,
     ) -> Result<Value> {
+        let path = &self.arguments.get_proof_directory().join(name);
         create_directory(path.parent().unwrap_or(path))?;
         write_file_atomically(path, &proof.to_bytes(self.network.id()))?;
         let proof = path.display().to_string();
@@ -368,11 +393,11 @@ impl Replay {
         *counted = end_sequence.max(*counted);
     }
 
-    async fn write_checkpoint(&mut self) -> Result<()> {
+    async fn start_checkpoint(&mut self) -> Result<()> {
         let bytes = ByteSize(self.summary.bytes);
         self.progress_bar.set_message(format!("blocks, {bytes},"));
         match &mut self.export {
-            Some(export) => export.write_checkpoint().await,
+            Some(export) => export.start_checkpoint().await,
             None => Ok(()),
         }
     }
@@ -388,15 +413,15 @@ impl Replay {
         if let Some(error) = self.first_error {
             return Err(error);
         }
-        let app_ids = self.end_sequences.into_keys();
         let finding_count = match &self.export {
-            Some(export) => app_ids.map(|app_id| export.count_findings(app_id)).sum(),
+            Some(export) => (self.end_sequences.into_keys())
+                .filter_map(|app_id| export.get_app(app_id))
+                .map(AppExport::count_findings)
+                .sum(),
             None => summary.invalid_encoding_count + summary.equivocation_count,
         };
-        let proof_directory = self
-            .arguments
-            .output_dir
-            .unwrap_or(self.arguments.proof_dir);
-        super::check_no_findings(finding_count, &proof_directory)
+        let proof_directory = self.arguments.get_proof_directory();
+        super::check_no_findings(finding_count, &proof_directory.to_string_lossy())?;
+        check_no_missed_blocks(summary.missed_count)
     }
 }

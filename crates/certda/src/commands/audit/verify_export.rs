@@ -1,275 +1,268 @@
-//! `certda audit verify-export`: repeats a replay's checks on its files, with no validator.
+//! `certda audit verify-export`: repeats a replay's checks on its parts, with no validator.
 
-use super::manifest::{AppDirectory, AppExport, Manifest};
+use super::app_checker::{AppChecker, CheckedApp};
+use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
+use super::manifest::{AppExport, MANIFEST_FILE, Manifest, VERSION_1_MANIFEST_FILE};
+use super::part::{ExportFiles, get_open_path, get_sealed_path, list_sealed_parts};
 use super::{check_no_findings, create_progress_bar, get_core_count};
 use crate::exit::ExitReason;
-use crate::input::{read_artifact, read_blob, read_certificate, read_unverified_artifact};
+use crate::input::MAX_TEXT_BYTES;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use anyhow::{Context, Result, bail, ensure};
-use certda_client::check_link;
-use certda_core::{
-    AppId, Artifact, Certificate, Network, StateHeader, SubjectHash, Timestamp, Verified,
-    VerifiedArtifact, verify_all_certificates,
-};
-use certda_net::{JobClass, get_system_environment};
+use anyhow::{Context, Result, ensure};
+use certda_core::{AppId, Network, SubjectHash};
+use certda_net::get_system_environment;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// Certificates in one batch check.
-const BATCH_LENGTH: usize = 512;
-
 #[derive(clap::Args)]
 pub struct VerifyExportArguments {
-    /// The --output-dir of a replay
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
+    /// The --output-dir of a replay, a directory of its parts, or one part. Several are checked as
+    /// one chain, oldest first
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Accept expired or archived blocks before this sequence, or before the oldest one present
+    #[arg(long, value_name = "N|oldest")]
+    from: Option<Start>,
 }
 
 /// The last header is for comparison with `certda head`: no offline check can see a cut-off end.
-#[derive(Default, Serialize)]
+#[derive(Debug, PartialEq, Serialize)]
 pub struct AppSummary {
-    app_id: Option<AppId>,
+    app_id: AppId,
     first_sequence: u64,
     last_sequence: Option<u64>,
     block_count: u64,
     bytes: u64,
-    invalid_encoding_count: u64,
+    invalid_encoding_count: usize,
     expired_count: u64,
     has_equivocation: bool,
     last_header_hash: Option<SubjectHash>,
-}
-
-/// What the manifest says about the files at one sequence.
-#[derive(Clone, Copy)]
-enum Entry {
-    Block,
-    InvalidEncoding,
-    /// The end of an expired range of this length.
-    Expired(u64),
 }
 
 pub async fn run_verify_export(
     options: &GlobalOptions,
     arguments: VerifyExportArguments,
 ) -> Result<()> {
-    let network = options.read_network()?;
-    let (summaries, finding_count) = check_export(&arguments.directory, network).await?;
-    print_result(options.json, &summaries)?;
-    check_no_findings(finding_count, &arguments.directory)
+    let export = check_export(&arguments.paths, options.read_network()?).await?;
+    print_result(options.json, &export.summarize_apps())?;
+    let ranges = || export.apps.values().map(|app| &app.range);
+    let finding_count = ranges().map(AppExport::count_findings).sum();
+    let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
+    check_no_findings(finding_count, &Vec::from_iter(paths).join(", "))?;
+    export.check_no_absent_parts(arguments.from)?;
+    let missed_counts = ranges().map(|range| count_missed_blocks(range, arguments.from, None));
+    check_no_missed_blocks(missed_counts.fold(0, u64::saturating_add))
 }
 
-/// Returns a summary of each app, and the number of proven faults.
-pub async fn check_export(
-    directory: &Path,
-    network: Arc<Network>,
-) -> Result<(Vec<AppSummary>, usize)> {
-    let manifest = Manifest::read(directory, &network)?;
-    let progress_bar = create_progress_bar(0)?.with_message("blocks,");
-    for app in manifest.apps.values() {
-        progress_bar.inc_length(app.next_sequence.saturating_sub(app.first_sequence));
-    }
-    let check_app = async |(&app_id, app)| {
-        let checker = AppChecker {
-            network: network.clone(),
-            app_id,
-            directory: AppDirectory::new(directory, app_id),
-            now: get_system_environment().now(),
-        };
-        let summary = checker.check_app(app, &progress_bar).await;
-        summary.map_err(|error| ExitReason::Invalid.to_error(format!("app {app_id}: {error:#}")))
+/// Checks the exports, directories of parts and parts at `paths` as one chain.
+pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<CheckedExport> {
+    let mut export = CheckedExport {
+        network,
+        progress_bar: create_progress_bar(0)?.with_message("blocks,"),
+        apps: BTreeMap::new(),
+        listed_apps: BTreeMap::new(),
     };
-    let checks = stream::iter(&manifest.apps).map(check_app);
-    let summaries = checks.buffered(get_core_count()).try_collect().await?;
-    progress_bar.finish_and_clear();
-    let finding_count = manifest.apps.values().map(AppExport::count_findings).sum();
-    Ok((summaries, finding_count))
+    for path in paths {
+        let metadata = path.metadata();
+        let metadata = metadata.with_context(|| format!("cannot read {}", path.display()))?;
+        if metadata.is_dir() {
+            export.check_directory(path).await?;
+        } else {
+            export.check_sealed_part(path).await?;
+        }
+    }
+    export.progress_bar.finish_and_clear();
+    Ok(export)
 }
 
-/// Every sequence of `app` that has a certificate file, in order.
-fn list_entries(app: &AppExport) -> impl Iterator<Item = (u64, Entry)> {
-    let mut expired_ranges = app.expired_ranges.iter().peekable();
-    let mut next_sequence = app.first_sequence;
-    std::iter::from_fn(move || {
-        let sequence = Some(next_sequence).filter(|sequence| *sequence < app.next_sequence)?;
-        let expired = expired_ranges
-            .next_if(|range| range.first_sequence == sequence && range.last_sequence >= sequence);
-        let last_sequence = expired.map_or(sequence, |range| range.last_sequence);
-        next_sequence = last_sequence.saturating_add(1);
-        let entry = match expired {
-            Some(_) => Entry::Expired(next_sequence - sequence),
-            None if app.invalid_sequences.contains(&sequence) => Entry::InvalidEncoding,
-            None => Entry::Block,
-        };
-        Some((last_sequence, entry))
-    })
-}
-
-#[derive(Clone)]
-struct AppChecker {
+pub struct CheckedExport {
     network: Arc<Network>,
-    app_id: AppId,
-    directory: AppDirectory,
-    now: Timestamp,
+    progress_bar: ProgressBar,
+    /// What the parts so far have proven.
+    apps: BTreeMap<AppId, CheckedApp>,
+    /// What a manifest of version 2 lists, in archived parts too.
+    listed_apps: BTreeMap<AppId, AppExport>,
 }
 
-impl AppChecker {
-    async fn check_app(&self, app: &AppExport, progress_bar: &ProgressBar) -> Result<AppSummary> {
-        let mut summary = AppSummary {
-            app_id: Some(self.app_id),
-            first_sequence: app.first_sequence,
-            has_equivocation: app.has_equivocation,
-            ..AppSummary::default()
+impl CheckedExport {
+    pub fn summarize_apps(&self) -> Vec<AppSummary> {
+        let summarize_app = |(&app_id, app): (_, &CheckedApp)| AppSummary {
+            app_id,
+            first_sequence: app.range.first_sequence,
+            last_sequence: app.last_header.map(|header| header.sequence),
+            block_count: app.block_count,
+            bytes: app.bytes,
+            invalid_encoding_count: app.range.invalid_sequences.len(),
+            expired_count: count_missed_blocks(&app.range, None, None),
+            has_equivocation: app.range.has_equivocation,
+            last_header_hash: app.last_header.map(|header| header.compute_hash()),
         };
-        let environment = get_system_environment();
-        let start_batch = |entries: Vec<(u64, Entry)>| {
-            let checker = self.clone();
-            environment.run_job(JobClass::Compute, move || {
-                let mut certificates = checker
-                    .verify_batch(&entries)
-                    .unwrap_or_default()
-                    .into_iter();
-                let entries = entries.into_iter();
-                stream::iter(Vec::from_iter(
-                    entries.map(|entry| (entry, certificates.next())),
-                ))
-            })
+        self.apps.iter().map(summarize_app).collect()
+    }
+
+    /// A replay may write to `directory` meanwhile. What follows the manifest is ignored.
+    async fn check_directory(&mut self, directory: &Path) -> Result<()> {
+        let read_manifest = |name| {
+            let path = directory.join(name);
+            let manifest = (path.try_exists()?).then(|| Manifest::read(&path, &self.network));
+            manifest.transpose()
         };
-        let start_check = |((sequence, entry), certificate)| {
-            let checker = self.clone();
-            environment.run_job(JobClass::Compute, move || {
-                let result = checker.check_entry(sequence, entry, certificate);
-                (
-                    entry,
-                    result.with_context(|| format!("sequence {sequence}")),
-                )
-            })
-        };
-        let batches = stream::iter(list_entries(app))
-            .chunks(BATCH_LENGTH)
-            .map(start_batch);
-        let checks = batches
-            .buffered(get_core_count())
-            .flatten()
-            .map(start_check);
-        let mut results = checks.buffered(2 * get_core_count());
-        let mut previous = None;
-        while let Some((entry, result)) = results.next().await {
-            let (header, size) = result?;
-            let mut sequence_count = 1;
-            match entry {
-                Entry::Block => summary.block_count += 1,
-                Entry::InvalidEncoding => summary.invalid_encoding_count += 1,
-                Entry::Expired(length) => {
-                    sequence_count = length;
-                    summary.expired_count += length;
-                }
+        let (position, listed_apps) = match read_manifest(MANIFEST_FILE)? {
+            Some(manifest) if manifest.position.is_none() => {
+                return self.check_version_1_files(directory, &manifest).await;
             }
-            check_link(previous.as_ref().filter(|_| sequence_count == 1), &header)?;
-            previous = Some(header);
-            summary.bytes += size;
-            progress_bar.inc(sequence_count);
+            Some(manifest) => (manifest.position, manifest.apps),
+            None => (None, BTreeMap::new()),
+        };
+        let mut indexes = list_sealed_parts(directory)?;
+        if let Some(position) = &position {
+            indexes.retain(|index| *index < position.open_part_index);
+            let last_index = position.open_part_index.saturating_sub(1);
+            if find_part(directory, last_index).exists() {
+                indexes.insert(last_index);
+            }
         }
-        summary.last_sequence = previous.map(|header| header.sequence);
-        summary.last_header_hash = previous.map(|header| header.compute_hash());
+        let version_1_manifest = read_manifest(VERSION_1_MANIFEST_FILE)?;
+        let first_index = (version_1_manifest.as_ref().map(|_| 1)).or(indexes.first().copied());
         ensure!(
-            summary.invalid_encoding_count == app.invalid_sequences.len() as u64,
-            "the manifest lists invalid_sequences that are outside its range or expired"
+            first_index.is_some() || position.is_some(),
+            "{} has neither a {MANIFEST_FILE} nor a part",
+            directory.display()
         );
-        if app.has_equivocation {
-            self.check_equivocation()?;
+        if let Some(manifest) = &version_1_manifest {
+            self.check_version_1_files(directory, manifest).await?;
         }
-        Ok(summary)
-    }
-
-    /// Returns `None` if any certificate is missing or invalid. Single checks then name it.
-    fn verify_batch(&self, entries: &[(u64, Entry)]) -> Option<Vec<Verified<Certificate>>> {
-        let read = |(sequence, _): &(u64, Entry)| {
-            let path = self.directory.get_certificate_path(*sequence);
-            match read_unverified_artifact(&path, &self.network) {
-                Ok(Artifact::Certificate(certificate)) => Some(certificate),
-                _ => None,
-            }
+        let last_index = match &position {
+            Some(position) => position.open_part_index.saturating_sub(1),
+            None => indexes.last().copied().unwrap_or(0),
         };
-        let certificates = entries.iter().map(read).collect::<Option<_>>()?;
-        let seed = get_system_environment().generate_seed();
-        verify_all_certificates(&self.network, certificates, seed).ok()
-    }
-
-    /// Returns the certified header, and the size of its blob file.
-    fn check_entry(
-        &self,
-        sequence: u64,
-        entry: Entry,
-        certificate: Option<Verified<Certificate>>,
-    ) -> Result<(StateHeader, u64)> {
-        let path = self.directory.get_certificate_path(sequence);
-        let certificate = certificate.map_or_else(|| read_certificate(&path, &self.network), Ok)?;
-        let header = certificate.subject.state_header();
-        let header = *header
-            .filter(|header| (header.app_id, header.sequence) == (self.app_id, sequence))
-            .with_context(|| format!("{} certifies another subject", path.display()))?;
-        let mut size = 0;
-        match entry {
-            Entry::Block => size = self.check_blob(&header)?,
-            Entry::InvalidEncoding => self.check_proof(&header)?,
-            Entry::Expired(_) => ensure!(
-                self.network
-                    .parameters()
-                    .is_expired(certificate.timestamp, self.now),
-                "the manifest lists it as expired, but the retention from {} has not ended",
-                certificate.timestamp
-            ),
+        for index in first_index.into_iter().flat_map(|first| first..=last_index) {
+            self.check_sealed_part(&find_part(directory, index)).await?;
         }
-        Ok((header, size))
-    }
-
-    fn check_blob(&self, header: &StateHeader) -> Result<u64> {
-        let path = self.directory.get_blob_path(header.sequence);
-        let bytes = read_blob(&path, &self.network)?;
-        let blob = self
-            .network
-            .codec()
-            .encode_blob(self.app_id, bytes.into())?;
-        ensure!(
-            blob.blob_id() == header.blob_id,
-            "{} has blob id {}, and the certificate is for {}",
-            path.display(),
-            blob.blob_id(),
-            header.blob_id
-        );
-        Ok(blob.header().size)
-    }
-
-    fn check_proof(&self, header: &StateHeader) -> Result<()> {
-        let path = self.directory.get_proof_path(header.sequence);
-        match read_artifact(&path, &self.network)? {
-            VerifiedArtifact::InvalidEncodingProof(blob_id, _) if blob_id == header.blob_id => {
-                Ok(())
-            }
-            _ => bail!(
-                "{} is not a proof about blob {}",
-                path.display(),
-                header.blob_id
-            ),
+        let Some(position) = position else {
+            return Ok(());
+        };
+        if position.open_part_bytes > 0 || !position.open_part_apps.is_empty() {
+            let path = find_part(directory, position.open_part_index);
+            let check = async {
+                let files = ExportFiles::open_part(&path, Some(position.open_part_bytes))?;
+                self.check_files(files, &position.open_part_apps, 0).await
+            };
+            check.await.map_err(|error| reject_file(&path, &error))?;
         }
-    }
-
-    fn check_equivocation(&self) -> Result<()> {
-        let path = self.directory.get_equivocation_path();
-        match read_artifact(&path, &self.network)? {
-            VerifiedArtifact::EquivocationProof(proof)
-                if proof.first.header.app_id == self.app_id =>
+        let last_headers = self.apps.values().filter_map(|app| app.last_header);
+        for header in last_headers {
+            let listed_app = listed_apps.get(&header.app_id);
+            if position.last_headers.get(&header.app_id) != Some(&header)
+                || listed_app.map(|app| app.next_sequence) != header.sequence.checked_add(1)
             {
-                Ok(())
+                return Err(ExitReason::Invalid.to_error(format!(
+                    "app {}: the parts end at sequence {}, and {} lists another end",
+                    header.app_id,
+                    header.sequence,
+                    directory.join(MANIFEST_FILE).display()
+                )));
             }
-            _ => bail!(
-                "{} is not an equivocation proof about this app",
-                path.display()
-            ),
         }
+        self.listed_apps = listed_apps;
+        Ok(())
     }
+
+    async fn check_version_1_files(&mut self, directory: &Path, manifest: &Manifest) -> Result<()> {
+        let files = ExportFiles::Directory(directory.to_owned());
+        let result = self.check_files(files, &manifest.apps, 0).await;
+        result.map_err(|error| reject_file(directory, &error))
+    }
+
+    async fn check_sealed_part(&mut self, path: &Path) -> Result<()> {
+        let check = async {
+            let files = ExportFiles::open_part(path, None)?;
+            let json = files.read_file(MANIFEST_FILE, MAX_TEXT_BYTES)?;
+            let manifest = Manifest::from_json(&json, &self.network)?;
+            self.check_files(files, &manifest.apps, 1).await
+        };
+        check.await.map_err(|error| reject_file(path, &error))
+    }
+
+    /// Checks that `files` has exactly the files of `apps` and `manifest_count` others, and that
+    /// each app continues the earlier parts.
+    async fn check_files(
+        &mut self,
+        files: ExportFiles,
+        apps: &BTreeMap<AppId, AppExport>,
+        manifest_count: u64,
+    ) -> Result<()> {
+        let files = Arc::new(files);
+        for app in apps.values() {
+            let sequence_count = app.next_sequence.saturating_sub(app.first_sequence);
+            self.progress_bar.inc_length(sequence_count);
+        }
+        let check_app = async |(&app_id, app)| {
+            let checker = AppChecker {
+                network: self.network.clone(),
+                app_id,
+                files: files.clone(),
+                now: get_system_environment().now(),
+            };
+            let earlier = self.apps.get(&app_id).cloned().unwrap_or_default();
+            let checked = checker.check_app(earlier, app, &self.progress_bar).await;
+            anyhow::Ok((app_id, checked.with_context(|| format!("app {app_id}"))?))
+        };
+        let checks = stream::iter(apps).map(check_app);
+        let results: Vec<_> = checks.buffered(get_core_count()).try_collect().await?;
+        let mut listed_count = manifest_count;
+        for (app_id, (app, file_count)) in results {
+            listed_count += file_count;
+            self.apps.insert(app_id, app);
+        }
+        ensure!(
+            files.count_files().unwrap_or(listed_count) == listed_count,
+            "the part has files that its manifest does not list"
+        );
+        Ok(())
+    }
+
+    /// A lost part looks like an archived one, so only `start` can accept its absence.
+    fn check_no_absent_parts(&self, start: Option<Start>) -> Result<()> {
+        let Some(from) = start.map_or(Some(0), Start::get_sequence) else {
+            return Ok(());
+        };
+        for (app_id, listed) in &self.listed_apps {
+            let present = self.apps.get(app_id).map(|app| &app.range);
+            let first_present = (present.filter(|range| !range.is_empty()))
+                .map_or(listed.next_sequence, |range| range.first_sequence);
+            let first_required = listed.first_sequence.max(from);
+            let absent_content = if first_required < first_present {
+                format!("sequences {first_required} to {}", first_present - 1)
+            } else if start.is_none()
+                && listed.has_equivocation
+                && !present.is_some_and(|range| range.has_equivocation)
+            {
+                "the equivocation proof".to_owned()
+            } else {
+                continue;
+            };
+            return Err(ExitReason::NotFound.to_error(format!(
+                "no part has {absent_content} of app {app_id}. Name the archived parts before the \
+                 export, or accept their absence with `--from oldest`"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// A part keeps its open name until just after the manifest that seals it.
+fn find_part(directory: &Path, part_index: u32) -> PathBuf {
+    Some(get_open_path(directory, part_index))
+        .filter(|path| path.exists())
+        .unwrap_or_else(|| get_sealed_path(directory, part_index))
+}
+
+fn reject_file(path: &Path, error: &anyhow::Error) -> anyhow::Error {
+    ExitReason::Invalid.to_error(format!("{}: {error:#}", path.display()))
 }

@@ -1,0 +1,64 @@
+//! Which expired blocks make an audit fail: all, except those before the start that `--from` names.
+
+use super::manifest::{AppExport, SequenceRange};
+use crate::exit::ExitReason;
+use anyhow::Result;
+use std::str::FromStr;
+
+/// The value of `--from`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    Sequence(u64),
+    Oldest,
+}
+
+impl FromStr for Start {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text.eq_ignore_ascii_case("oldest") {
+            return Ok(Self::Oldest);
+        }
+        (text.parse().map(Self::Sequence))
+            .map_err(|error| format!("expected a sequence or `oldest`: {error}"))
+    }
+}
+
+impl Start {
+    pub fn get_sequence(self) -> Option<u64> {
+        match self {
+            Self::Sequence(sequence) => Some(sequence),
+            Self::Oldest => None,
+        }
+    }
+}
+
+impl SequenceRange {
+    /// The number of its sequences in `from..=to`.
+    pub fn count_overlap(self, from: u64, to: Option<u64>) -> u64 {
+        let last_sequence = self.last_sequence.min(to.unwrap_or(u64::MAX));
+        let difference = last_sequence.checked_sub(self.first_sequence.max(from));
+        difference.map_or(0, |difference| difference.saturating_add(1))
+    }
+}
+
+/// The number of expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
+/// those before the first block.
+pub fn count_missed_blocks(app: &AppExport, start: Option<Start>, to: Option<u64>) -> u64 {
+    let from = start.and_then(Start::get_sequence).unwrap_or(0);
+    (app.expired_ranges.iter())
+        .filter(|range| start != Some(Start::Oldest) || range.first_sequence != app.first_sequence)
+        .map(|range| range.count_overlap(from, to))
+        .fold(0, u64::saturating_add)
+}
+
+/// Turns missed blocks into exit code 4.
+pub fn check_no_missed_blocks(missed_count: u64) -> Result<()> {
+    if missed_count == 0 {
+        return Ok(());
+    }
+    Err(ExitReason::NotFound.to_error(format!(
+        "blocks that expired before the replay read them: {missed_count}. `--from oldest` accepts \
+         those before the first retained block, and `--from N` those before sequence N"
+    )))
+}

@@ -1,0 +1,87 @@
+//! An audit that missed blocks through expiry fails, unless `--from` excludes them.
+
+use crate::audit::{post_blocks, run_lines};
+use crate::audit_export::read_manifest;
+use crate::harness::{Workspace, assert_exit_code, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use std::process::Child;
+
+/// Long enough that a replay reads the blocks that were just posted, on a busy machine too.
+const NETWORK_FLAGS: &str = "--apps 1 --retention 20s --vote-window 5s";
+
+fn send_signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
+}
+
+fn wait_until_expired(workspace: &Workspace, sequence: u64) {
+    let app_id = workspace.get_app_id();
+    let get = format!("get --app-id {app_id} --sequence {sequence} --output - --timeout 2s");
+    wait_until(|| workspace.run_command(&get).status.code() == Some(4));
+}
+
+#[test]
+fn replays_and_exports_that_missed_blocks_exit_with_4() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    let app_id = workspace.get_app_id();
+    post_blocks(&workspace, 0..2);
+    let follow = "audit replay --all --follow --from oldest --output-dir export";
+    let follower = workspace.build_command(follow).spawn().unwrap();
+    let get_next_sequence = || read_manifest(&workspace)["apps"][&app_id]["next_sequence"].clone();
+    wait_until(|| get_next_sequence() == 2);
+    send_signal(&follower, Signal::STOP);
+    workspace.run_json("audit replay --all --output-dir resumed");
+    post_blocks(&workspace, 2..4);
+    wait_until_expired(&workspace, 2);
+    wait_until_expired(&workspace, 3);
+    post_blocks(&workspace, 4..6);
+    send_signal(&follower, Signal::CONT);
+
+    let replay_app = format!("audit replay --app-id {app_id}");
+    // The flags, the exit code, and the expected `block_count` and `missed_count`.
+    for (flags, exit_code, block_count, missed_count) in [
+        ("", 4, 2, 4),
+        ("--from 3", 4, 2, 1),
+        ("--to 1", 4, 0, 2),
+        ("--follow --to 5", 4, 2, 4),
+        ("--from 4", 0, 2, 0),
+        ("--from oldest", 0, 2, 0),
+        ("--from oldest --follow --to 5", 0, 2, 0),
+        ("--output-dir late", 4, 2, 4),
+        ("--output-dir late", 4, 0, 4),
+        ("--output-dir late --from oldest", 0, 0, 0),
+        ("--output-dir oldest --from oldest", 0, 2, 0),
+        ("--output-dir oldest", 0, 0, 0),
+        ("--output-dir resumed --from oldest", 4, 2, 2),
+        ("--output-dir resumed --from oldest", 4, 0, 2),
+        ("--output-dir resumed --from 4", 0, 0, 0),
+    ] {
+        let lines = run_lines(&workspace, &format!("{replay_app} {flags}"), exit_code);
+        let summary = lines.last().unwrap();
+        assert_eq!(summary["block_count"], block_count, "{flags}");
+        assert_eq!(summary["missed_count"], missed_count, "{flags}");
+    }
+    run_lines(&workspace, "audit replay --all", 4);
+    run_lines(&workspace, "audit replay --all --from oldest --to 3", 4);
+    run_lines(&workspace, "audit replay --all --from oldest", 0);
+
+    wait_until(|| get_next_sequence() == 6);
+    send_signal(&follower, Signal::TERM);
+    assert_exit_code(&follower.wait_with_output().unwrap(), 4);
+
+    for (arguments, exit_code) in [
+        ("late", 4),
+        ("late --from oldest", 0),
+        ("oldest", 0),
+        ("export", 4),
+        ("resumed", 4),
+        ("resumed --from oldest", 4),
+        ("resumed --from 3", 4),
+        ("resumed --from 4", 0),
+    ] {
+        run_lines(
+            &workspace,
+            &format!("audit verify-export {arguments}"),
+            exit_code,
+        );
+    }
+}
