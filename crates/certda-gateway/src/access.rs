@@ -3,7 +3,9 @@
 use crate::StartError;
 use crate::error::{ApiError, Reason};
 use axum::http::{HeaderMap, header};
-use axum_extra::headers::{Authorization, HeaderMapExt, Host, authorization::Bearer};
+use axum_extra::headers::authorization::{Basic, Bearer};
+use axum_extra::headers::{Authorization, HeaderMapExt, Host};
+use certda_client::FileError;
 use std::net::IpAddr;
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -11,6 +13,7 @@ const PROXY_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-ip"];
 
 /// The secret that authorizes writes. Only its hash is kept: `blake3::Hash` compares in constant
 /// time, and hashing hides the token's length.
+#[derive(Clone)]
 pub struct BearerToken(blake3::Hash);
 
 impl BearerToken {
@@ -26,20 +29,65 @@ impl BearerToken {
     }
 }
 
-/// Checks the headers of a write. A gateway with keys and no `token` listens on loopback.
-pub fn authorize_write(token: Option<&BearerToken>, headers: &HeaderMap) -> Result<(), ApiError> {
-    let Some(BearerToken(expected_hash)) = token else {
-        return check_local_program(headers);
-    };
-    headers
-        .typed_get::<Authorization<Bearer>>()
-        .filter(|bearer| blake3::hash(bearer.token().as_bytes()) == *expected_hash)
-        .map(drop)
-        .ok_or_else(|| {
-            Reason::Unauthorized.with_message(
-                "writes need the header `Authorization: Bearer TOKEN` with the gateway's token",
-            )
-        })
+/// The content of an app directory's token file.
+#[derive(Clone)]
+pub enum AppToken {
+    Absent,
+    Valid(BearerToken),
+    /// Requires a token like a valid one, and matches none.
+    Unusable(FileError),
+}
+
+pub struct WriteAccess {
+    /// Authorizes the writes of every app.
+    pub gateway_token: Option<BearerToken>,
+    pub is_loopback: bool,
+}
+
+impl WriteAccess {
+    /// Whether nobody can write for an app with `app_token`, because no token is configured.
+    pub fn lacks_token(&self, app_token: &AppToken) -> bool {
+        !self.is_loopback && !self.has_token(app_token)
+    }
+
+    fn has_token(&self, app_token: &AppToken) -> bool {
+        self.gateway_token.is_some() || !matches!(app_token, AppToken::Absent)
+    }
+
+    pub fn authorize_write(
+        &self,
+        app_token: &AppToken,
+        headers: &HeaderMap,
+    ) -> Result<(), ApiError> {
+        if self.is_loopback && !self.has_token(app_token) {
+            return check_local_program(headers);
+        }
+        let presented_hash = hash_presented_token(headers)?;
+        let is_presented = |token: &BearerToken| presented_hash == Some(token.0);
+        if self.gateway_token.as_ref().is_some_and(is_presented)
+            || matches!(app_token, AppToken::Valid(token) if is_presented(token))
+        {
+            return Ok(());
+        }
+        Err(Reason::Unauthorized.with_message(
+            "writes need the app's or the gateway's token, as `Authorization: Bearer TOKEN` or as \
+             the password of `Authorization: Basic`",
+        ))
+    }
+}
+
+fn hash_presented_token(headers: &HeaderMap) -> Result<Option<blake3::Hash>, ApiError> {
+    if let Some(bearer) = headers.typed_get::<Authorization<Bearer>>() {
+        return Ok(Some(blake3::hash(bearer.token().as_bytes())));
+    }
+    let basic = headers.typed_get::<Authorization<Basic>>();
+    // A browser remembers Basic credentials, and adds them to a form that any page submits.
+    if basic.is_some() && headers.contains_key(header::ORIGIN) {
+        return Err(Reason::ForbiddenOrigin.with_message(
+            "a write with an Origin header needs `Authorization: Bearer TOKEN`, not Basic",
+        ));
+    }
+    Ok(basic.map(|basic| blake3::hash(basic.password().as_bytes())))
 }
 
 /// Web pages and reverse proxies also connect from loopback, on behalf of remote parties.
@@ -63,4 +111,23 @@ fn is_loopback_host(host: Host) -> bool {
     let name = host.hostname();
     let address = name.trim_matches(['[', ']']).parse::<IpAddr>();
     name.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn off_loopback_an_app_without_a_token_is_closed_to_a_request_that_looks_local() {
+        let mut headers = HeaderMap::new();
+        headers.insert(header::HOST, "localhost".parse().unwrap());
+        for (is_loopback, expected) in [(true, Ok(())), (false, Err(Reason::Unauthorized))] {
+            let access = WriteAccess {
+                gateway_token: None,
+                is_loopback,
+            };
+            let result = access.authorize_write(&AppToken::Absent, &headers);
+            assert_eq!(result.map_err(|error| error.reason), expected);
+        }
+    }
 }

@@ -27,6 +27,10 @@ pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) 
     let is_cached = request
         .typed_get::<IfNoneMatch>()
         .is_some_and(|condition| !condition.precondition_passes(&entity_tag));
+    let blob_headers = (
+        [(header::ACCEPT_RANGES, "bytes")],
+        TypedHeader(entity_tag.clone()),
+    );
     let response = match select_range(request, &entity_tag, size) {
         _ if is_cached => StatusCode::NOT_MODIFIED.into_response(),
         None => create_download_response(bytes),
@@ -34,7 +38,7 @@ pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) 
             let message = format!("the range selects none of the blob's {size} bytes");
             let content_range = TypedHeader(ContentRange::unsatisfied_bytes(size as u64));
             let error = Reason::RangeNotSatisfiable.with_message(message);
-            return (content_range, error).into_response();
+            return (blob_headers, content_range, error).into_response();
         }
         Some(range) => {
             let content_range = format!("bytes {}-{}/{size}", range.start, range.end - 1);
@@ -43,18 +47,17 @@ pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) 
             (StatusCode::PARTIAL_CONTENT, headers, download).into_response()
         }
     };
-    let headers = [
-        (header::ACCEPT_RANGES, "bytes"),
-        (header::CACHE_CONTROL, "public, max-age=31536000, immutable"),
-    ];
-    (headers, TypedHeader(entity_tag), response).into_response()
+    let headers = [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+    (headers, blob_headers, response).into_response()
 }
 
 /// The requested range, clamped to `size`. `None` selects the whole blob: RFC 9110 lets a server
 /// ignore a `Range` header that is malformed or has several ranges.
 fn select_range(request: &HeaderMap, entity_tag: &ETag, size: usize) -> Option<Range<usize>> {
     let condition = request.typed_get::<IfRange>();
-    if condition.is_some_and(|condition| condition.is_modified(Some(entity_tag), None)) {
+    let is_match =
+        condition.is_some_and(|condition| !condition.is_modified(Some(entity_tag), None));
+    if request.contains_key(header::IF_RANGE) && !is_match {
         return None;
     }
     let parsed = parse_range_header(request.get(header::RANGE)?.to_str().ok()?).ok()?;

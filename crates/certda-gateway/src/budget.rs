@@ -35,14 +35,6 @@ impl ByteBudget {
         (u64::from(self.capacity_units) - self.units.available_permits() as u64) * UNIT_BYTES
     }
 
-    /// Reserves `size` bytes now, or refuses.
-    pub fn try_reserve(&self, size: u64) -> Result<Reservation, ApiError> {
-        let permit = self.units.clone().try_acquire_many_owned(count_units(size));
-        permit
-            .map(Reservation)
-            .map_err(|_| self.create_refusal(size))
-    }
-
     /// Waits up to `timeout` for `size` bytes, in arrival order.
     pub async fn reserve(&self, size: u64, timeout: Duration) -> Result<Reservation, ApiError> {
         let acquisition = self.units.clone().acquire_many_owned(count_units(size));
@@ -114,11 +106,11 @@ impl AsRef<[u8]> for ReservedBytes {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_reservation_shrinks_to_its_bytes_and_lasts_as_long_as_any_slice() {
+    #[tokio::test]
+    async fn a_reservation_shrinks_to_its_bytes_and_lasts_as_long_as_any_slice() {
         let budget = ByteBudget::new("test", 1 << 20);
-        let reservation = budget.try_reserve(1 << 20).unwrap();
-        assert!(budget.try_reserve(0).is_err());
+        let reservation = budget.reserve(1 << 20, Duration::ZERO).await.unwrap();
+        assert!(budget.reserve(0, Duration::ZERO).await.is_err());
         let slice = reservation.attach_to(vec![0; 128 << 10].into()).slice(..1);
         assert_eq!(budget.get_reserved_bytes(), 128 << 10);
         drop(slice);

@@ -1,6 +1,6 @@
 //! What an operator chooses, and why a gateway may refuse to start.
 
-use crate::BearerToken;
+use crate::{AppSources, BearerToken};
 use certda_client::WriteError;
 use certda_core::AppId;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -12,12 +12,14 @@ pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 3100);
 /// Self-assigned: ASCII `c`.
 pub const DEFAULT_ALT_DA_LAYER: u8 = 0x63;
+/// An optional file in an app directory, with a token that authorizes only that app's writes.
+pub const APP_TOKEN_FILE: &str = "gateway.token";
 
 pub struct GatewayConfig {
     pub listen: SocketAddr,
-    /// Without any, the gateway is read-only.
-    pub app_directories: Vec<PathBuf>,
-    /// If set, every write needs it. Required for a gateway that holds keys and is not on loopback.
+    /// Scanned repeatedly while the gateway serves.
+    pub apps: AppSources,
+    /// Authorizes the writes of every app. Off loopback, an app needs this or its own [`APP_TOKEN_FILE`].
     pub token: Option<BearerToken>,
     /// The app that posts Alt-DA payloads. A gateway that holds exactly one app defaults to it.
     pub alt_da_app: Option<AppId>,
@@ -30,7 +32,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen: DEFAULT_LISTEN_ADDRESS,
-            app_directories: Vec::new(),
+            apps: AppSources::default(),
             token: None,
             alt_da_app: None,
             alt_da_layer: DEFAULT_ALT_DA_LAYER,
@@ -46,6 +48,8 @@ pub struct GatewayLimits {
     pub max_buffered_bytes: u64,
     /// Further connections wait in the listen backlog.
     pub max_connections: usize,
+    /// The process's limit on open descriptors, which may lower `max_connections`.
+    pub max_descriptors: usize,
     /// How long a client may stall while it sends a request or receives a response.
     pub client_timeout: Duration,
 }
@@ -55,6 +59,7 @@ impl Default for GatewayLimits {
         Self {
             max_buffered_bytes: 1 << 30,
             max_connections: 4096,
+            max_descriptors: usize::MAX,
             client_timeout: Duration::from_secs(30),
         }
     }
@@ -72,6 +77,11 @@ pub enum StartError {
     BudgetTooSmall {
         max_buffered_bytes: u64,
         max_blob_bytes: u64,
+    },
+    #[error("cannot list the app directories in {}: {cause}", directory.display())]
+    ListApps {
+        directory: PathBuf,
+        cause: std::io::Error,
     },
     #[error("cannot open app directory {}: {cause}", directory.display())]
     OpenApp {

@@ -1,87 +1,59 @@
 //! The state that handlers share, and the steps that every write and every read goes through.
 
-use crate::access::authorize_write;
+use crate::access::{AppToken, WriteAccess};
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
+use crate::held_apps::HeldApps;
 use crate::metrics::Metrics;
-use crate::pacing::WritePacer;
 use crate::request_body::receive_body;
 use crate::status::StatusCache;
-use crate::{BearerToken, GatewayConfig, GatewayLimits, StartError};
+use crate::write_budget::WriteBudget;
+use crate::{GatewayConfig, GatewayLimits, StartError};
 use axum::extract::Request;
 use bytes::Bytes;
-use certda_client::{
-    APP_GRANT_FILE, Client, ReadError, Reader, WriteError, Writer, read_grant_file,
-};
+use certda_client::{Client, ReadError, Reader, Writer};
 use certda_core::{AppId, Certificate, CertificateError, Verified};
 use certda_net::{JobClass, sleep_unless_zero};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 /// How long a read waits for its budget before it is refused.
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write waits for its budget up to this multiple of the client's timeout: the writes ahead of it
+/// may each take that timeout.
+const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
+/// `max_connections` divided by this is the number of reads that may wait for a state.
+const CONNECTIONS_PER_STATE_WAIT: usize = 4;
 /// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
 const LOOKUP_BYTES: u64 = 256 << 10;
-
-pub struct HeldApp {
-    pub writer: Writer,
-    /// The app's share of the write budget, so that a stalled app cannot exhaust it.
-    budget: ByteBudget,
-    /// `None` for the only app, which can delay no other.
-    pacer: Option<WritePacer>,
-}
-
-impl HeldApp {
-    async fn open(
-        client: &Client,
-        directory: &Path,
-        config: &GatewayConfig,
-    ) -> Result<Self, WriteError> {
-        let writer = Writer::open(client.clone(), directory).await?;
-        let mut share_bytes = config.limits.max_buffered_bytes;
-        let mut pacer = None;
-        if config.app_directories.len() > 1 {
-            share_bytes = (share_bytes / 4).max(client.network.parameters().max_blob_bytes);
-            let grant = read_grant_file(&directory.join(APP_GRANT_FILE))?;
-            pacer = Some(WritePacer::new(grant.quota));
-        }
-        Ok(Self {
-            writer,
-            budget: ByteBudget::new("app's write", share_bytes),
-            pacer,
-        })
-    }
-}
 
 pub struct GatewayContext {
     pub client: Client,
     pub reader: Reader,
-    pub apps: BTreeMap<AppId, HeldApp>,
-    pub alt_da_app: Option<AppId>,
+    pub apps: HeldApps,
+    pub alt_da_app: Mutex<Option<AppId>>,
     pub alt_da_layer: u8,
     pub limits: GatewayLimits,
-    pub write_budget: ByteBudget,
+    pub write_budget: WriteBudget,
     pub read_budget: ByteBudget,
     /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
     lookup_budget: ByteBudget,
     pub write_tasks: TaskTracker,
     pub metrics: Metrics,
     pub status: StatusCache,
-    token: Option<BearerToken>,
+    pub access: WriteAccess,
+    state_waits: Semaphore,
+    /// Cancelled when the gateway stops listening.
+    pub shutdown: CancellationToken,
 }
 
 impl GatewayContext {
-    pub async fn open(client: Client, config: GatewayConfig) -> Result<Self, StartError> {
-        let listen = config.listen;
-        let has_keys = !config.app_directories.is_empty();
-        if has_keys && config.token.is_none() && !listen.ip().is_loopback() {
-            return Err(StartError::TokenRequired { listen });
-        }
+    /// Holds no app until the first scan.
+    pub fn new(client: Client, config: &GatewayConfig) -> Result<Self, StartError> {
         let max_buffered_bytes = config.limits.max_buffered_bytes;
         let max_blob_bytes = client.network.parameters().max_blob_bytes;
         if max_buffered_bytes < max_blob_bytes {
@@ -91,38 +63,32 @@ impl GatewayContext {
             });
         }
 
-        let mut apps = BTreeMap::new();
-        for directory in &config.app_directories {
-            let app = HeldApp::open(&client, directory, &config).await;
-            let app = app.map_err(|cause| StartError::OpenApp {
-                directory: directory.clone(),
-                cause: Box::new(cause),
-            })?;
-            let app_id = app.writer.app_id();
-            if apps.insert(app_id, app).is_some() {
-                let directory = directory.clone();
-                return Err(StartError::DuplicateApp { directory, app_id });
-            }
-        }
-        if let Some(app_id) = config.alt_da_app.filter(|id| !apps.contains_key(id)) {
-            return Err(StartError::UnknownAltDaApp { app_id });
-        }
-        let only_app = apps.keys().next().copied().filter(|_| apps.len() == 1);
-
+        let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
         Ok(Self {
             reader: Reader::new(client.clone()),
             client,
-            apps,
-            alt_da_app: config.alt_da_app.or(only_app),
+            apps: HeldApps::default(),
+            alt_da_app: Mutex::new(config.alt_da_app),
             alt_da_layer: config.alt_da_layer,
             limits: config.limits,
-            write_budget: ByteBudget::new("write", max_buffered_bytes),
+            write_budget: WriteBudget::new(max_buffered_bytes, max_blob_bytes, queue_timeout),
             read_budget: ByteBudget::new("read", max_buffered_bytes),
             lookup_budget: ByteBudget::new("lookup", LOOKUP_BYTES.max(max_buffered_bytes / 4)),
             write_tasks: TaskTracker::new(),
             metrics: Metrics::new(),
             status: StatusCache::default(),
-            token: config.token,
+            access: WriteAccess {
+                gateway_token: config.token.clone(),
+                is_loopback: config.listen.ip().is_loopback(),
+            },
+            state_waits: Semaphore::new(
+                (config
+                    .limits
+                    .max_connections
+                    .div_ceil(CONNECTIONS_PER_STATE_WAIT))
+                .min(Semaphore::MAX_PERMITS),
+            ),
+            shutdown: CancellationToken::new(),
         })
     }
 
@@ -144,21 +110,28 @@ impl GatewayContext {
     where
         F: Future<Output = Result<Verified<Certificate>, ApiError>> + Send + 'static,
     {
-        authorize_write(self.token.as_ref(), request.headers())?;
-        let app = self.apps.get(&app_id).ok_or_else(|| {
+        let app = self.apps.get_app(app_id);
+        let token = (app.as_ref()).map_or(AppToken::Absent, |app| app.token.lock().clone());
+        // Where no token could help, an app that is not held gets the more specific refusal.
+        if app.is_some() || !self.access.lacks_token(&token) {
+            self.access.authorize_write(&token, request.headers())?;
+        }
+        let app = app.ok_or_else(|| {
             Reason::AppNotHeld.with_message(format!(
                 "this gateway does not hold the key of app {app_id}"
             ))
         })?;
-        let budgets = [&app.budget, &self.write_budget];
+        let has_other_apps = self.apps.count_apps() > 1;
+        let (budget, share) = (&self.write_budget, has_other_apps.then_some(&app.share));
         let client_timeout = self.limits.client_timeout;
-        let body = request.into_body();
-        let body = receive_body(body, max_body_bytes, budgets, client_timeout).await?;
+        let body = receive_body(request, max_body_bytes, budget, share, client_timeout).await?;
 
         let start = Instant::now();
         let size = body.bytes.len() as u64;
-        let delay =
-            (app.pacer.as_ref()).map_or(Ok(Duration::ZERO), |pacer| pacer.reserve_write(size))?;
+        let delay = match has_other_apps {
+            true => app.pacer.reserve_write(size)?,
+            false => Duration::ZERO,
+        };
         let write = post(app.writer.clone(), body.bytes);
         let task = self.write_tasks.spawn(async move {
             let _reservations = body.reservations;
@@ -178,6 +151,36 @@ impl GatewayContext {
     ) -> Result<T, ApiError> {
         let _reservation = self.reserve_lookup().await?;
         Ok(lookup.await?)
+    }
+
+    /// Looks a state up, and waits up to `wait` for one that does not exist yet. A wait holds no
+    /// lookup budget, and ends early at a shutdown.
+    pub async fn find_state(
+        &self,
+        app_id: AppId,
+        sequence: u64,
+        wait: Duration,
+    ) -> Result<Verified<Certificate>, ApiError> {
+        let deadline = tokio::time::Instant::now() + wait;
+        let look_up = || self.run_lookup(self.reader.get_state(app_id, sequence));
+        match look_up().await {
+            Err(error)
+                if matches!(error.reason, Reason::NotFound | Reason::Pending)
+                    && tokio::time::Instant::now() < deadline => {}
+            result => return result,
+        }
+        let _permit = self.state_waits.try_acquire().map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "one in {CONNECTIONS_PER_STATE_WAIT} of the {} connections is already waiting for a state; retry later",
+                self.limits.max_connections
+            ))
+        })?;
+        let state = tokio::time::timeout_at(deadline, self.reader.wait_for_state(app_id, sequence));
+        match self.shutdown.run_until_cancelled(state).await {
+            Some(Ok(certificate)) => Ok(certificate),
+            // A wait asks single validators, and only a quorum can deny the state.
+            _ => look_up().await,
+        }
     }
 
     /// Verifies an anonymous client's certificate, at a lower priority than writes.

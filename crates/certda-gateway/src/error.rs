@@ -25,6 +25,7 @@ pub enum Reason {
     SequenceGap,
     SequenceBlocked,
     Expired,
+    PreconditionFailed,
     BodyTooLarge,
     RangeNotSatisfiable,
     InvalidEncoding,
@@ -56,6 +57,7 @@ impl Reason {
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::Conflict | Self::SequenceGap | Self::SequenceBlocked => StatusCode::CONFLICT,
             Self::Expired => StatusCode::GONE,
+            Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RangeNotSatisfiable => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::InvalidEncoding => StatusCode::UNPROCESSABLE_ENTITY,
@@ -91,15 +93,19 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = self.reason.get_status_code();
         let mut response = (status, Json(ErrorBody { error: self })).into_response();
-        let (name, value) = match status {
-            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+        let (name, values): (_, &[_]) = match status {
+            StatusCode::UNAUTHORIZED => (
+                header::WWW_AUTHENTICATE,
+                &["Bearer", "Basic realm=\"certda\""],
+            ),
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                (header::RETRY_AFTER, "1")
+                (header::RETRY_AFTER, &["1"])
             }
             _ => return response,
         };
-        let value = HeaderValue::from_static(value);
-        response.headers_mut().insert(name, value);
+        for value in values {
+            (response.headers_mut()).append(&name, HeaderValue::from_static(value));
+        }
         response
     }
 }

@@ -2,15 +2,18 @@
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
-//! a handler in `routes`, and for a write `access` (who may write), `request_body` and `budget`
-//! (memory), and `pacing` (the app's quota).
+//! a handler in `routes`, and for a write `access` (who may write), `request_body` and
+//! `write_budget` (memory), and `pacing` (the app's quota). `app_scanner` adds and removes the apps.
 
 mod access;
+mod app_directories;
+mod app_scanner;
 mod blob_response;
 mod budget;
 mod config;
 mod context;
 mod error;
+mod held_apps;
 mod metrics;
 mod pacing;
 mod request_body;
@@ -18,8 +21,10 @@ mod routes;
 mod server;
 mod status;
 mod transfer_deadline;
+mod write_budget;
 
 pub use access::BearerToken;
+pub use app_directories::AppSources;
 pub use config::*;
 pub use routes::generate_openapi;
 pub use server::Gateway;

@@ -1,15 +1,36 @@
-//! Receives a request body within its size limit, its deadline and the byte budgets.
+//! Receives a request body, if it is whole, within its size limit, its deadline and the write budget.
 
-use crate::budget::{ByteBudget, Reservation};
+use crate::budget::Reservation;
 use crate::error::{ApiError, Reason};
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
-use axum::body::{Body, HttpBody};
+use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteBudget};
+use axum::body::HttpBody;
+use axum::extract::Request;
+use axum::http::{Version, header};
 use bytes::Bytes;
 use futures::StreamExt;
 use std::time::Duration;
 
-/// A body of unknown length starts with this reservation, and doubles it as needed.
-const INITIAL_CHUNKED_BYTES: u64 = 64 << 10;
+/// Clients of the partial and resumable upload protocols describe their part with these headers.
+const PARTIAL_UPLOAD_HEADERS: [&str; 9] = [
+    "content-range",
+    "range",
+    "x-content-range",
+    "x-update-range",
+    "upload-offset",
+    "upload-length",
+    "upload-concat",
+    "x-goog-upload-command",
+    "x-amz-decoded-content-length",
+];
+
+/// With any other value of these headers, the body is a part or a transformation of the blob.
+const WHOLE_BODY_VALUES: [(&str, &str); 4] = [
+    ("content-encoding", "identity"),
+    ("transfer-encoding", "chunked"),
+    ("upload-complete", "?1"),
+    ("upload-incomplete", "?0"),
+];
 
 pub struct ReceivedBody {
     pub bytes: Bytes,
@@ -17,22 +38,53 @@ pub struct ReceivedBody {
     pub reservations: Vec<Reservation>,
 }
 
-/// Charges the body to each of `budgets` before its memory is allocated.
+/// A certified state cannot be withdrawn, so a body that may not be the whole blob is refused.
+fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
+    let refuse = |cause: String| {
+        Err(Reason::InvalidRequest.with_message(format!(
+            "{cause}, so its body may not be the whole blob; send all of the blob's bytes, unaltered, in one request"
+        )))
+    };
+    for (name, value) in request.headers() {
+        let text = String::from_utf8_lossy(value.as_bytes()).to_ascii_lowercase();
+        let is_other_value = |(other, expected): &(&str, &str)| name == other && text != *expected;
+        if PARTIAL_UPLOAD_HEADERS.contains(&name.as_str())
+            || WHOLE_BODY_VALUES.iter().any(is_other_value)
+            || (name == header::CONTENT_TYPE && text.starts_with("multipart/"))
+        {
+            return refuse(format!("the request has the header `{name}: {text:.100}`"));
+        }
+    }
+    // Such a client ends its body by closing the connection, which HTTP reads as an empty body.
+    let has_length = request.headers().contains_key(header::CONTENT_LENGTH);
+    if request.version() < Version::HTTP_11 && !has_length {
+        return refuse("the HTTP/1.0 request has no Content-Length".to_owned());
+    }
+    Ok(())
+}
+
+/// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
+/// largest size of its class, and returns the excess at its end.
 pub async fn receive_body(
-    body: Body,
+    request: Request,
     max_size: u64,
-    budgets: [&ByteBudget; 2],
+    budget: &WriteBudget,
+    share: Option<&AppShare>,
     client_timeout: Duration,
 ) -> Result<ReceivedBody, ApiError> {
-    let mut buffer = BodyBuffer {
-        bytes: Vec::new(),
-        reserved_size: 0,
-        max_size,
-        budgets,
-        reservations: Vec::new(),
+    check_body_is_whole(&request)?;
+    let check_size = |size: u64| match size <= max_size {
+        true => Ok(size),
+        false => Err(Reason::BodyTooLarge.with_message(format!(
+            "a body of at least {size} bytes exceeds the limit of {max_size} bytes"
+        ))),
     };
-    let declared_size = body.size_hint().exact();
-    buffer.grow(declared_size.unwrap_or(INITIAL_CHUNKED_BYTES.min(max_size)))?;
+    let body = request.into_body();
+    let declared_size = body.size_hint().exact().map(check_size).transpose()?;
+    let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
+    let mut reservations = budget.reserve_body(share, reserved_size).await?;
+    let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
+    let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
 
     let mut chunks = body.into_data_stream();
     let mut deadline = TransferDeadline::start(client_timeout);
@@ -47,47 +99,21 @@ pub async fn receive_body(
         let chunk = chunk.map_err(|error| {
             Reason::InvalidRequest.with_message(format!("incomplete body: {error}"))
         })?;
+        if check_size((bytes.len() + chunk.len()) as u64)? > reserved_size {
+            reserved_size = max_size;
+            reservations = budget.reserve_body(share, reserved_size).await?;
+            // The wait for the budget does not count against the client.
+            deadline = TransferDeadline::start(client_timeout);
+        }
         deadline.record_progress(chunk.len());
-        buffer.append(&chunk)?;
+        bytes.extend_from_slice(&chunk);
+    }
+    bytes.shrink_to_fit();
+    for reservation in &mut reservations {
+        reservation.try_resize(bytes.len() as u64);
     }
     Ok(ReceivedBody {
-        bytes: buffer.bytes.into(),
-        reservations: buffer.reservations,
+        bytes: bytes.into(),
+        reservations,
     })
-}
-
-struct BodyBuffer<'a> {
-    bytes: Vec<u8>,
-    reserved_size: u64,
-    max_size: u64,
-    budgets: [&'a ByteBudget; 2],
-    reservations: Vec<Reservation>,
-}
-
-impl BodyBuffer<'_> {
-    fn append(&mut self, chunk: &[u8]) -> Result<(), ApiError> {
-        let size = (self.bytes.len() + chunk.len()) as u64;
-        if size > self.reserved_size {
-            self.grow(size.next_power_of_two().min(self.max_size).max(size))?;
-        }
-        self.bytes.extend_from_slice(chunk);
-        Ok(())
-    }
-
-    fn grow(&mut self, size: u64) -> Result<(), ApiError> {
-        let capacity = usize::try_from(size).ok();
-        let Some(capacity) = capacity.filter(|_| size <= self.max_size) else {
-            return Err(Reason::BodyTooLarge.with_message(format!(
-                "a body of at least {size} bytes exceeds the limit of {} bytes",
-                self.max_size
-            )));
-        };
-        for budget in self.budgets {
-            let reservation = budget.try_reserve(size - self.reserved_size)?;
-            self.reservations.push(reservation);
-        }
-        self.bytes.reserve_exact(capacity - self.bytes.len());
-        self.reserved_size = size;
-        Ok(())
-    }
 }

@@ -1,5 +1,6 @@
 //! The listener, its connections, and the order of shutdown.
 
+use crate::app_scanner::AppScanner;
 use crate::context::GatewayContext;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
@@ -9,7 +10,6 @@ use axum::Router;
 use axum::serve::Listener;
 use certda_client::{Client, Writer};
 use certda_core::AppId;
-use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -26,13 +26,15 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Bounds a connection's read buffer, and with it the size of a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Each synchronization queries every validator, so hundreds at once would fill the queues.
-const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
-const SYNCHRONIZATION_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The locked directory and the two files of the write-ahead log.
+const DESCRIPTORS_PER_APP: usize = 3;
+/// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
+const SPARE_DESCRIPTORS: usize = 64;
 
 /// A gateway that has locked its app directories and bound its address.
 pub struct Gateway {
     context: Arc<GatewayContext>,
+    scanner: AppScanner,
     listener: TcpListener,
     address: SocketAddr,
 }
@@ -41,11 +43,21 @@ impl Gateway {
     /// Succeeds whether or not the validators are reachable.
     pub async fn bind(client: Client, config: GatewayConfig) -> Result<Self, StartError> {
         let listen = config.listen;
-        let context = Arc::new(GatewayContext::open(client, config).await?);
+        let context = Arc::new(GatewayContext::new(client, &config)?);
+        let scanner = AppScanner::start(context.clone(), &config).await?;
+        let max_connections = compute_connection_limit(&context);
+        if max_connections < config.limits.max_connections {
+            tracing::warn!(
+                descriptor_limit = config.limits.max_descriptors,
+                max_connections,
+                "the limit on open descriptors lowers --max-connections"
+            );
+        }
         let (listener, address) =
             bind_listener(listen).map_err(|cause| StartError::Listen { listen, cause })?;
         Ok(Self {
             context,
+            scanner,
             listener,
             address,
         })
@@ -58,7 +70,7 @@ impl Gateway {
 
     /// The apps whose keys the gateway holds, in ascending order.
     pub fn list_app_ids(&self) -> Vec<AppId> {
-        self.context.apps.keys().copied().collect()
+        self.context.apps.list_app_ids()
     }
 
     /// Serves until `shutdown` completes. Then answers the requests in progress, waits for the
@@ -67,15 +79,15 @@ impl Gateway {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
-        background_tasks.spawn(synchronize_writers(context.clone()));
+        background_tasks.spawn(self.scanner.run_scans());
 
         let router = create_router(context.clone());
         let client_timeout = context.limits.client_timeout;
-        let shutdown_token = CancellationToken::new();
+        let shutdown_token = context.shutdown.clone();
         let mut connections = JoinSet::new();
         let mut shutdown = pin!(shutdown);
         loop {
-            let has_room = connections.len() < context.limits.max_connections;
+            let has_room = connections.len() < compute_connection_limit(&context);
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
@@ -99,7 +111,8 @@ impl Gateway {
         context.write_tasks.close();
         context.write_tasks.wait().await;
         background_tasks.shutdown().await;
-        futures::future::join_all(context.apps.values().map(|app| app.writer.flush())).await;
+        let writers = context.apps.list_writers();
+        futures::future::join_all(writers.iter().map(Writer::flush)).await;
     }
 }
 
@@ -116,31 +129,13 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAdd
     Ok((socket.listen(LISTEN_BACKLOG)?, address))
 }
 
-/// Finishes the proposals that a crash left pending, without waiting for each app's next write.
-/// Repeats until the validators answer: after a power loss they may start later than the gateway.
-async fn synchronize_writers(context: Arc<GatewayContext>) {
-    let mut writers: Vec<Writer> = context
-        .apps
-        .values()
-        .map(|app| app.writer.clone())
-        .collect();
-    while !writers.is_empty() {
-        writers = futures::stream::iter(writers)
-            .map(synchronize_writer)
-            .buffer_unordered(MAX_CONCURRENT_SYNCHRONIZATIONS)
-            .filter_map(std::future::ready)
-            .collect()
-            .await;
-        tokio::time::sleep(SYNCHRONIZATION_RETRY_DELAY).await;
-    }
-}
-
-/// Returns `writer` if another attempt may succeed.
-async fn synchronize_writer(writer: Writer) -> Option<Writer> {
-    let error = writer.synchronize().await.err()?;
-    let (app_id, will_retry) = (writer.app_id(), error.is_retryable());
-    tracing::warn!(%app_id, %error, will_retry, "cannot synchronize the app with the validators");
-    will_retry.then_some(writer)
+/// Lowers `max_connections` so that HTTP clients cannot take the descriptors that a write needs.
+fn compute_connection_limit(context: &GatewayContext) -> usize {
+    let reserved_count = SPARE_DESCRIPTORS
+        + context.client.network.validators().len()
+        + DESCRIPTORS_PER_APP * context.apps.count_apps();
+    let free_count = (context.limits.max_descriptors).saturating_sub(reserved_count);
+    free_count.max(1).min(context.limits.max_connections)
 }
 
 async fn serve_connection(

@@ -145,7 +145,7 @@ fn describe_app(context: &GatewayContext, app_id: AppId, view: AppView) -> AppEn
     AppEntry {
         app_id: app_id.to_string(),
         label: view.grant.map(|grant| grant.label),
-        is_held: context.apps.contains_key(&app_id),
+        is_held: context.apps.get_app(app_id).is_some(),
         has_equivocated: view.equivocation.is_some(),
         head,
     }

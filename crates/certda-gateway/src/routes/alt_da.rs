@@ -62,12 +62,11 @@ impl CommitmentQuery {
     }
 }
 
-/// Go's HTTP client turns a redirected POST into a GET, so each spelling is a route of its own.
+/// The routes that the API description omits.
 pub fn create_alias_router() -> Router<Arc<GatewayContext>> {
     let refuse_keccak = async || Reason::InvalidRequest.with_message(KECCAK_REFUSAL);
     Router::new()
         .route("/put", axum::routing::put(put_payload))
-        .route("/put/", post(put_payload).put(put_payload))
         .route("/put/{commitment}", post(refuse_keccak).put(refuse_keccak))
 }
 
@@ -83,17 +82,18 @@ pub fn create_alias_router() -> Router<Arc<GatewayContext>> {
         (status = 503, body = ErrorBody, description = "No quorum. Retry, or fail over."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     ),
-    security((), ("token" = []))
+    security((), ("token" = []), ("token_as_password" = []))
 )]
 pub async fn put_payload(
     State(context): SharedContext,
     WithRejection(Query(query), _): ApiQuery<CommitmentQuery>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let app_id = context.alt_da_app.ok_or_else(|| {
+    let alt_da_app = *context.alt_da_app.lock();
+    let app_id = alt_da_app.ok_or_else(|| {
         Reason::AppNotHeld.with_message(format!(
             "this gateway holds {} apps; Alt-DA writes need exactly one, or --alt-da-app",
-            context.apps.len()
+            context.apps.count_apps()
         ))
     })?;
     let certificate = post_blob(&context, app_id, request).await?;
@@ -108,9 +108,9 @@ pub async fn put_payload(
     params(("commitment" = String, Path, description = "The commitment in hex."), CommitmentQuery),
     responses(
         (status = 200, body = Binary, content_type = "application/octet-stream", description = "The verified payload."),
-        (status = 404, body = ErrorBody, description = "The retention period has ended."),
+        (status = 404, body = ErrorBody, description = "The retention period has ended on the clocks of a quorum."),
         (status = 418, body = DropVerdict, description = "The commitment can never yield a payload."),
-        (status = 503, body = ErrorBody, description = "Too few fragments are reachable. Retry."),
+        (status = 503, body = ErrorBody, description = "Too few validators are reachable. Retry."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     )
 )]
@@ -122,18 +122,20 @@ pub async fn get_payload(
     let certificate_bytes = parse_commitment(&commitment, &query.build_prefix(&context))?;
     let certificate: Certificate = match decode(&certificate_bytes) {
         Ok(certificate) => certificate,
-        Err(error) => return Ok(create_drop_response(DROP_UNPARSABLE_CERTIFICATE, error)),
+        Err(error) => {
+            return create_drop_response(&context, DROP_UNPARSABLE_CERTIFICATE, error).await;
+        }
     };
     let certificate = match context.verify_certificate(certificate).await? {
         Ok(certificate) => certificate,
-        Err(error) => return Ok(create_drop_response(DROP_INVALID_CERTIFICATE, error)),
+        Err(error) => return create_drop_response(&context, DROP_INVALID_CERTIFICATE, error).await,
     };
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     match context.run_blob_read(read).await {
         Ok(bytes) => Ok(create_download_response(bytes)),
         Err(error) => match error.reason {
             Reason::InvalidEncoding => {
-                Ok(create_drop_response(DROP_INVALID_ENCODING, error.message))
+                create_drop_response(&context, DROP_INVALID_ENCODING, error.message).await
             }
             Reason::Expired => Ok((StatusCode::NOT_FOUND, error).into_response()),
             _ => Err(error),
@@ -157,11 +159,22 @@ pub fn parse_commitment(text: &str, prefix: &[u8]) -> Result<Vec<u8>, ApiError> 
     Ok(certificate_bytes.to_vec())
 }
 
-fn create_drop_response(status_code: u8, cause: impl ToString) -> Response {
+/// Under a wrong network file every valid certificate fails, so a verdict needs a quorum of
+/// validators that have accepted the network id.
+async fn create_drop_response(
+    context: &GatewayContext,
+    status_code: u8,
+    cause: impl ToString,
+) -> Result<Response, ApiError> {
     let msg = cause.to_string();
-    (
-        StatusCode::IM_A_TEAPOT,
-        Json(DropVerdict { status_code, msg }),
-    )
-        .into_response()
+    let confirmation = context.run_lookup(context.reader.get_validator_time());
+    confirmation.await.map_err(|error| {
+        error.reason.with_message(format!(
+            "{msg}, but no quorum has confirmed the network id {} of this gateway's network file: {}",
+            context.client.network.id(),
+            error.message
+        ))
+    })?;
+    let verdict = DropVerdict { status_code, msg };
+    Ok((StatusCode::IM_A_TEAPOT, Json(verdict)).into_response())
 }

@@ -1,26 +1,29 @@
 //! The route table. The OpenAPI description is generated from the same handlers.
 
 mod alt_da;
+mod alt_da_path;
+mod headers;
 mod monitoring;
+mod openapi;
 mod reads;
 mod schemas;
 mod writes;
 
 pub use alt_da::parse_commitment;
+pub use openapi::generate_openapi;
 
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
 use crate::metrics::RequestLabels;
 use axum::Router;
 use axum::extract::{MatchedPath, Path, Query, Request, State};
-use axum::http::{HeaderValue, Method, header};
+use axum::http::Method;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum_extra::extract::WithRejection;
 use std::sync::Arc;
 use std::time::Instant;
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 type SharedContext = State<Arc<GatewayContext>>;
@@ -52,18 +55,8 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(monitoring::get_metrics))
 }
 
-/// The OpenAPI description, as JSON.
-pub fn generate_openapi() -> String {
-    let mut description = create_api_router().into_openapi();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    let components = description.components.get_or_insert_default();
-    components.add_security_scheme("token", bearer);
-    let json = description.to_pretty_json();
-    json.expect("an OpenAPI description has only string keys") + "\n"
-}
-
 pub fn create_router(context: Arc<GatewayContext>) -> Router {
-    Router::from(create_api_router())
+    let routes = Router::from(create_api_router())
         .merge(alt_da::create_alias_router())
         .merge(monitoring::create_asset_router())
         .fallback(async || {
@@ -72,12 +65,17 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
         .method_not_allowed_fallback(async |method: Method| {
             Reason::MethodNotAllowed.with_message(format!("this route does not take {method}"))
         })
+        .layer(middleware::from_fn(headers::check_if_match))
         .layer(middleware::from_fn_with_state(
             context.clone(),
             observe_request,
         ))
-        .layer(middleware::map_response(add_default_headers))
-        .with_state(context)
+        .with_state(context);
+    // A layer runs after its own router has matched the path, so these wrap `routes` from outside.
+    Router::new()
+        .fallback_service(routes)
+        .layer(middleware::map_request(alt_da_path::normalize_alt_da_path))
+        .layer(middleware::from_fn(headers::add_response_headers))
 }
 
 async fn observe_request(State(context): SharedContext, request: Request, next: Next) -> Response {
@@ -92,21 +90,5 @@ async fn observe_request(State(context): SharedContext, request: Request, next: 
         status: response.status().as_u16(),
     };
     context.metrics.record_request(&labels, start.elapsed());
-    response
-}
-
-/// Unless its handler says otherwise, a response is not cached, and a browser runs nothing in it.
-async fn add_default_headers(mut response: Response) -> Response {
-    for (name, value) in [
-        (header::CACHE_CONTROL, "no-store"),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (
-            header::CONTENT_SECURITY_POLICY,
-            "default-src 'none'; sandbox",
-        ),
-    ] {
-        let entry = response.headers_mut().entry(name);
-        entry.or_insert(HeaderValue::from_static(value));
-    }
     response
 }

@@ -77,7 +77,12 @@ pub struct HealthBody {
 pub async fn get_health(State(context): SharedContext) -> Json<HealthBody> {
     Json(HealthBody {
         network_id: context.client.network.id().to_string(),
-        app_ids: context.apps.keys().map(ToString::to_string).collect(),
+        app_ids: context
+            .apps
+            .list_app_ids()
+            .iter()
+            .map(ToString::to_string)
+            .collect(),
         max_blob_bytes: context.get_max_blob_bytes(),
     })
 }
@@ -89,11 +94,17 @@ pub async fn get_health(State(context): SharedContext) -> Json<HealthBody> {
 )]
 pub async fn get_metrics(State(context): SharedContext) -> impl IntoResponse {
     let metrics = &context.metrics;
-    for (gauge, budget) in [
-        (&metrics.buffered_write_bytes, &context.write_budget),
-        (&metrics.buffered_read_bytes, &context.read_budget),
+    for (gauge, reserved_bytes) in [
+        (
+            &metrics.buffered_write_bytes,
+            context.write_budget.get_reserved_bytes(),
+        ),
+        (
+            &metrics.buffered_read_bytes,
+            context.read_budget.get_reserved_bytes(),
+        ),
     ] {
-        gauge.set(budget.get_reserved_bytes().cast_signed());
+        gauge.set(reserved_bytes.cast_signed());
     }
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     (

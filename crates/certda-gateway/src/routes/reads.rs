@@ -1,20 +1,24 @@
 //! Retrieving blobs, blocks, states and proofs.
 
 use super::schemas::{
-    AppPath, Binary, CertificateBody, StatePath, describe_certificate, encode_certificate_hex,
+    AppPath, Binary, StateCertificate, StatePath, describe_state_certificate,
+    encode_certificate_hex,
 };
-use super::{ApiPath, SharedContext};
+use super::{ApiPath, ApiQuery, SharedContext};
 use crate::blob_response::{create_blob_response, create_download_response};
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum_extra::extract::WithRejection;
 use certda_client::{ReadError, Reader};
 use certda_core::{Artifact, BlobId};
 use serde::Deserialize;
+use std::time::Duration;
 use utoipa::{IntoParams, IntoResponses};
+
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only describes responses")]
@@ -45,6 +49,9 @@ enum BlobResponses {
     /// `If-None-Match` has the blob id.
     #[response(status = 304)]
     NotModified,
+    /// `range_not_satisfiable`: `Range` starts after the last byte.
+    #[response(status = 416)]
+    RangeNotSatisfiable(ErrorBody),
     /// `invalid_encoding`: the app dispersed inconsistent fragments. `proof_url` names the proof.
     #[response(status = 422)]
     InvalidEncoding(ErrorBody),
@@ -56,6 +63,25 @@ pub struct BlobPath {
     /// 32 bytes of hex.
     #[param(value_type = String)]
     blob_id: BlobId,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// How long to wait for the state to exist, such as `10s` or `500ms`. At most `60s`.
+    #[serde(default, with = "humantime_serde")]
+    #[param(value_type = Option<String>)]
+    wait: Duration,
+}
+
+impl WaitQuery {
+    fn get_wait(&self) -> Result<Duration, ApiError> {
+        match self.wait {
+            wait if wait <= MAX_WAIT => Ok(wait),
+            wait => Err(Reason::InvalidRequest
+                .with_message(format!("wait is {wait:?}, and the limit is {MAX_WAIT:?}"))),
+        }
+    }
 }
 
 /// Retrieves a blob
@@ -83,17 +109,19 @@ pub async fn get_blob(
     get,
     path = "/v1/apps/{app_id}/blocks/{sequence}",
     tag = "reads",
-    params(StatePath),
+    params(StatePath, WaitQuery),
     responses(BlobResponses, ReadFailures)
 )]
 pub async fn get_block(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
+    WithRejection(Query(query), _): ApiQuery<WaitQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
-    let lookup = context.reader.get_state(app_id, sequence);
-    let certificate = context.run_lookup(lookup).await?;
+    let certificate = context
+        .find_state(app_id, sequence, query.get_wait()?)
+        .await?;
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     let bytes = context.run_blob_read(read).await?;
     let response = create_blob_response(&headers, certificate.subject.blob_id(), bytes);
@@ -133,27 +161,29 @@ pub async fn get_invalid_encoding_proof(
 
 /// Retrieves the certificate of a state
 #[utoipa::path(
-    get, path = "/v1/apps/{app_id}/states/{sequence}", tag = "reads", params(StatePath),
-    responses((status = 200, body = CertificateBody, description = "The verified certificate."), ReadFailures)
+    get, path = "/v1/apps/{app_id}/states/{sequence}", tag = "reads", params(StatePath, WaitQuery),
+    responses((status = 200, body = StateCertificate, description = "The verified certificate."), ReadFailures)
 )]
 pub async fn get_state(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
-) -> Result<Json<CertificateBody>, ApiError> {
-    let lookup = context.reader.get_state(app_id, sequence);
-    let certificate = context.run_lookup(lookup).await?;
-    Ok(describe_certificate(&context, &certificate))
+    WithRejection(Query(query), _): ApiQuery<WaitQuery>,
+) -> Result<Json<StateCertificate>, ApiError> {
+    let certificate = context
+        .find_state(app_id, sequence, query.get_wait()?)
+        .await?;
+    describe_state_certificate(&context, &certificate)
 }
 
 /// Retrieves the certificate of an app's latest state
 #[utoipa::path(
     get, path = "/v1/apps/{app_id}/head", tag = "reads", params(AppPath),
-    responses((status = 200, body = CertificateBody, description = "The verified certificate."), ReadFailures)
+    responses((status = 200, body = StateCertificate, description = "The verified certificate."), ReadFailures)
 )]
 pub async fn get_head(
     State(context): SharedContext,
     WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
-) -> Result<Json<CertificateBody>, ApiError> {
+) -> Result<Json<StateCertificate>, ApiError> {
     let certificate = context.run_lookup(context.reader.get_head(app_id)).await?;
-    Ok(describe_certificate(&context, &certificate))
+    describe_state_certificate(&context, &certificate)
 }

@@ -1,6 +1,7 @@
 //! The parameters and JSON bodies that several routes share.
 
 use crate::context::GatewayContext;
+use crate::error::{ApiError, Reason};
 use axum::Json;
 use certda_core::{AppId, Artifact, Certificate, Subject, Verified};
 use serde::{Deserialize, Serialize};
@@ -29,25 +30,26 @@ pub struct StatePath {
 #[schema(value_type = String, format = Binary)]
 pub struct Binary(#[expect(dead_code, reason = "only describes a body")] Vec<u8>);
 
-/// A certificate. The other fields repeat what `certificate` states.
+/// A blob's certificate. The other fields repeat what `certificate` states.
 #[derive(Serialize, ToSchema)]
-pub struct CertificateBody {
+pub struct BlobCertificate {
     app_id: String,
     blob_id: String,
-    /// Absent from a blob certificate.
-    #[serde(flatten)]
-    state: Option<StateFields>,
     /// When retention starts, in milliseconds since the Unix epoch.
     timestamp_ms: u64,
     /// When retention ends; null if it is unlimited.
+    #[schema(required = true)]
     retained_until_ms: Option<u64>,
     signer_count: usize,
     /// The certificate file in hex, as `certda verify` takes it.
     certificate: String,
 }
 
+/// A state's certificate. The other fields repeat what `certificate` states.
 #[derive(Serialize, ToSchema)]
-struct StateFields {
+pub struct StateCertificate {
+    #[serde(flatten)]
+    blob: BlobCertificate,
     sequence: u64,
     state_root: String,
     header_hash: String,
@@ -59,24 +61,33 @@ pub fn encode_certificate_hex(context: &GatewayContext, certificate: &Certificat
     hex::encode(artifact.to_bytes(context.client.network.id()))
 }
 
-pub fn describe_certificate(
+pub fn describe_blob_certificate(
     context: &GatewayContext,
     certificate: &Verified<Certificate>,
-) -> Json<CertificateBody> {
+) -> BlobCertificate {
     let subject: &Subject = &certificate.subject;
     let retention = context.client.network.parameters().retention;
-    Json(CertificateBody {
+    BlobCertificate {
         app_id: subject.app_id().to_string(),
         blob_id: subject.blob_id().to_string(),
-        state: subject.state_header().map(|header| StateFields {
-            sequence: header.sequence,
-            state_root: header.state_root.to_string(),
-            header_hash: header.compute_hash().to_string(),
-            previous_header_hash: header.previous_header_hash.to_string(),
-        }),
         timestamp_ms: certificate.timestamp.0,
         retained_until_ms: retention.map(|retention| (certificate.timestamp + retention).0),
         signer_count: certificate.signers.signer_count(),
         certificate: encode_certificate_hex(context, certificate),
-    })
+    }
+}
+
+pub fn describe_state_certificate(
+    context: &GatewayContext,
+    certificate: &Verified<Certificate>,
+) -> Result<Json<StateCertificate>, ApiError> {
+    let header = (certificate.subject.state_header())
+        .ok_or_else(|| Reason::Internal.with_message("the certificate is not about a state"))?;
+    Ok(Json(StateCertificate {
+        blob: describe_blob_certificate(context, certificate),
+        sequence: header.sequence,
+        state_root: header.state_root.to_string(),
+        header_hash: header.compute_hash().to_string(),
+        previous_header_hash: header.previous_header_hash.to_string(),
+    }))
 }

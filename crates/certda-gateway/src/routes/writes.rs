@@ -1,6 +1,9 @@
 //! Posting blobs, blocks and states.
 
-use super::schemas::{AppPath, Binary, CertificateBody, StatePath, describe_certificate};
+use super::schemas::{
+    AppPath, Binary, BlobCertificate, StateCertificate, StatePath, describe_blob_certificate,
+    describe_state_certificate,
+};
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
@@ -15,10 +18,7 @@ const MAX_STATE_BODY_BYTES: u64 = 16 << 10;
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only describes responses")]
-enum WriteResponses {
-    /// A quorum of validators has stored the write.
-    #[response(status = 200)]
-    Certified(CertificateBody),
+enum WriteFailures {
     /// `overloaded`. Retry the same request.
     #[response(status = 429)]
     Overloaded(ErrorBody),
@@ -34,15 +34,19 @@ enum WriteResponses {
 #[utoipa::path(
     put, path = "/v1/apps/{app_id}/blobs", tag = "writes", params(AppPath),
     request_body(content = Binary, content_type = "application/octet-stream"),
-    responses(WriteResponses), security((), ("token" = []))
+    responses(
+        (status = 200, body = BlobCertificate, description = "A quorum has stored the blob."),
+        WriteFailures
+    ),
+    security((), ("token" = []), ("token_as_password" = []))
 )]
 pub async fn put_blob(
     State(context): SharedContext,
     WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
     request: Request,
-) -> Result<Json<CertificateBody>, ApiError> {
+) -> Result<Json<BlobCertificate>, ApiError> {
     let certificate = post_blob(&context, app_id, request).await?;
-    Ok(describe_certificate(&context, &certificate))
+    Ok(Json(describe_blob_certificate(&context, &certificate)))
 }
 
 pub async fn post_blob(
@@ -72,22 +76,26 @@ pub struct BlockQuery {
 #[utoipa::path(
     put, path = "/v1/apps/{app_id}/blocks/{sequence}", tag = "writes", params(StatePath, BlockQuery),
     request_body(content = Binary, content_type = "application/octet-stream"),
-    responses(WriteResponses, (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`.")),
-    security((), ("token" = []))
+    responses(
+        (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
+        (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`."),
+        WriteFailures
+    ),
+    security((), ("token" = []), ("token_as_password" = []))
 )]
 pub async fn put_block(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(BlockQuery { state_root }), _): ApiQuery<BlockQuery>,
     request: Request,
-) -> Result<Json<CertificateBody>, ApiError> {
+) -> Result<Json<StateCertificate>, ApiError> {
     let max_size = context.get_max_blob_bytes();
     let certificate = context
         .run_write(app_id, request, max_size, |writer, bytes| async move {
             Ok(writer.post_block(bytes, state_root, Some(sequence)).await?)
         })
         .await?;
-    Ok(describe_certificate(&context, &certificate))
+    describe_state_certificate(&context, &certificate)
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -105,14 +113,18 @@ struct StateBody {
 #[utoipa::path(
     put, path = "/v1/apps/{app_id}/states/{sequence}", tag = "writes", params(StatePath),
     request_body = StateBody,
-    responses(WriteResponses, (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`.")),
-    security((), ("token" = []))
+    responses(
+        (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
+        (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`."),
+        WriteFailures
+    ),
+    security((), ("token" = []), ("token_as_password" = []))
 )]
 pub async fn put_state(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     request: Request,
-) -> Result<Json<CertificateBody>, ApiError> {
+) -> Result<Json<StateCertificate>, ApiError> {
     let network = context.client.network.clone();
     let post = |writer: certda_client::Writer, bytes: bytes::Bytes| async move {
         let parse = move || parse_state_body(&network, &bytes);
@@ -120,7 +132,7 @@ pub async fn put_state(
         Ok(writer.post_state(&blob, state_root, Some(sequence)).await?)
     };
     let write = context.run_write(app_id, request, MAX_STATE_BODY_BYTES, post);
-    Ok(describe_certificate(&context, &write.await?))
+    describe_state_certificate(&context, &write.await?)
 }
 
 fn parse_state_body(

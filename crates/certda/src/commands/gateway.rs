@@ -6,14 +6,12 @@ use crate::options::GlobalOptions;
 use crate::output::print_result;
 use crate::resources::get_descriptor_limit;
 use crate::units::{parse_positive_duration, parse_size};
-use anyhow::{Context, Result, ensure};
-use certda_client::APP_KEY_FILE;
+use anyhow::{Context, Result};
 use certda_core::AppId;
 use certda_gateway::{
-    BearerToken, DEFAULT_ALT_DA_LAYER, DEFAULT_LISTEN_ADDRESS, Gateway, GatewayConfig,
-    GatewayLimits, StartError,
+    APP_TOKEN_FILE, AppSources, BearerToken, DEFAULT_ALT_DA_LAYER, DEFAULT_LISTEN_ADDRESS, Gateway,
+    GatewayConfig, GatewayLimits, StartError,
 };
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -22,10 +20,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Not an option, because other users can read a process's arguments.
 const TOKEN_VARIABLE: &str = "CERTDA_GATEWAY_TOKEN";
-/// The locked directory and the two files of the write-ahead log.
-const DESCRIPTORS_PER_APP: usize = 3;
-/// For the standard streams, the runtime, the listener and name resolution.
-const SPARE_DESCRIPTORS: usize = 64;
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -36,10 +30,10 @@ pub struct GatewayArguments {
     // The field has the global option's name, so it replaces that option for this command.
     #[arg(long, env = "CERTDA_APP_DIR", value_name = "DIR")]
     app_dir: Vec<PathBuf>,
-    /// Hold every app whose directory is directly inside DIR
+    /// Hold every app whose directory is directly inside DIR, including those that are added later
     #[arg(long, value_name = "DIR")]
     apps_dir: Option<PathBuf>,
-    /// A file with the bearer token that writes need [default: the value of CERTDA_GATEWAY_TOKEN]
+    /// A file with a token that authorizes the writes of every app [default: the value of CERTDA_GATEWAY_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The app that posts Alt-DA payloads [default: the only app]
@@ -63,21 +57,20 @@ pub struct GatewayArguments {
 pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -> Result<()> {
     let client = options.create_client()?;
     let defaults = GatewayLimits::default();
-    let app_directories = collect_app_directories(&arguments)?;
-    let max_connections = limit_connections(
-        (arguments.max_connections).map_or(defaults.max_connections, NonZeroUsize::get),
-        client.network.validators().len(),
-        app_directories.len(),
-    );
     let config = GatewayConfig {
         listen: arguments.listen,
-        app_directories,
+        apps: AppSources {
+            directories: arguments.app_dir,
+            parent_directory: arguments.apps_dir,
+        },
         token: read_token(arguments.token_file.as_deref())?,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
         limits: GatewayLimits {
             max_buffered_bytes: (arguments.max_buffered).unwrap_or(defaults.max_buffered_bytes),
-            max_connections,
+            max_connections: (arguments.max_connections)
+                .map_or(defaults.max_connections, NonZeroUsize::get),
+            max_descriptors: usize::try_from(get_descriptor_limit()).unwrap_or(usize::MAX),
             client_timeout: arguments.client_timeout.unwrap_or(defaults.client_timeout),
         },
     };
@@ -87,7 +80,7 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         .await
         .map_err(|error| match error {
             StartError::TokenRequired { .. } => {
-                ExitReason::Usage.to_error(format!("{error}: set --token-file or {TOKEN_VARIABLE}"))
+                ExitReason::Usage.to_error(format!("{error}: set --token-file or {TOKEN_VARIABLE}, or give each app directory a {APP_TOKEN_FILE} file"))
             }
             // The exit code follows from the `WriteError`, as it does for `post`.
             StartError::OpenApp { directory, cause } => anyhow::Error::new(*cause)
@@ -109,42 +102,6 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         })
         .await;
     Ok(())
-}
-
-/// Lowers `requested_count` so that HTTP clients cannot take the descriptors that a write needs.
-fn limit_connections(requested_count: usize, validator_count: usize, app_count: usize) -> usize {
-    let descriptor_limit = usize::try_from(get_descriptor_limit()).unwrap_or(usize::MAX);
-    let reserved_count = SPARE_DESCRIPTORS + validator_count + DESCRIPTORS_PER_APP * app_count;
-    let max_connections = descriptor_limit.saturating_sub(reserved_count).max(1);
-    if max_connections < requested_count {
-        tracing::warn!(
-            descriptor_limit,
-            max_connections,
-            "the limit on open descriptors lowers --max-connections"
-        );
-    }
-    max_connections.min(requested_count)
-}
-
-/// A directory that is named twice, such as by CERTDA_APP_DIR and --apps-dir, counts once.
-fn collect_app_directories(arguments: &GatewayArguments) -> Result<Vec<PathBuf>> {
-    let mut directories = arguments.app_dir.clone();
-    if let Some(parent) = &arguments.apps_dir {
-        let describe_parent = || format!("--apps-dir {}", parent.display());
-        for entry in parent.read_dir().with_context(describe_parent)? {
-            let path = entry.with_context(describe_parent)?.path();
-            directories.extend(path.join(APP_KEY_FILE).exists().then_some(path));
-        }
-        ensure!(
-            directories.len() > arguments.app_dir.len(),
-            "{}: no subdirectory has the file {APP_KEY_FILE}",
-            describe_parent()
-        );
-    }
-    let unique_directories: BTreeSet<PathBuf> = (directories.into_iter())
-        .map(|path| path.canonicalize().unwrap_or(path))
-        .collect();
-    Ok(unique_directories.into_iter().collect())
 }
 
 fn read_token(token_file: Option<&Path>) -> Result<Option<BearerToken>> {

@@ -58,6 +58,23 @@ async fn with_a_token_every_write_needs_it_and_no_read_does() {
 }
 
 #[tokio::test]
+async fn the_token_is_also_accepted_as_a_basic_password() {
+    let network = TestNetwork::start();
+    std::fs::write(network.get_path("token"), TOKEN).unwrap();
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --token-file token")).await;
+    let put = |user, password| gateway.put("/put", "payload").basic_auth(user, password);
+    for user in ["batcher", ""] {
+        expect_bytes(put(user, Some(TOKEN))).await;
+    }
+    expect_error(put("batcher", Some(&TOKEN[1..])), 401, "unauthorized").await;
+    let refusal = expect_status(put(TOKEN, None), 401).await;
+    let challenges = Vec::from_iter(refusal.headers().get_all("www-authenticate"));
+    assert_eq!(challenges, ["Bearer", "Basic realm=\"certda\""]);
+    let from_page = put("batcher", Some(TOKEN)).header("origin", "https://page.example");
+    expect_error(from_page, 403, "forbidden_origin").await;
+}
+
+#[tokio::test]
 async fn refuses_to_start_with_unsafe_or_unusable_options() {
     let network = TestNetwork::start();
     let _holder = network.start_gateway("--app-dir apps/app-1").await;
@@ -70,7 +87,7 @@ async fn refuses_to_start_with_unsafe_or_unusable_options() {
         ("--app-dir apps/app-1 --listen 0.0.0.0:0", "needs a token"),
         ("--token-file token", "at least 16"),
         ("--app-dir apps/app-1", "app-1"),
-        ("--apps-dir validators", "no subdirectory"),
+        ("--apps-dir missing", "cannot list the app directories"),
         ("--max-buffered 1KiB", "below the network's blob limit"),
         (&unknown_app, "not in any of the app directories"),
     ] {

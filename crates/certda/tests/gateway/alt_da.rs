@@ -116,3 +116,45 @@ async fn a_payload_is_404_once_its_retention_has_ended() {
     let reader = network.start_gateway("--timeout 1s").await;
     expect_error(reader.get(&path), 503, "unavailable").await;
 }
+
+#[tokio::test]
+async fn no_server_url_turns_live_data_into_404() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let path = build_get_path(&expect_bytes(gateway.put("//put/", "payload")).await);
+    for prefix in ["/", "//", "/da", "/da/", "/v1", "/v1/blobs", "/get", "/put"] {
+        let request = gateway.get(&format!("{prefix}{path}?l1_inclusion_block_number=7"));
+        assert_eq!(expect_bytes(request).await, b"payload", "{prefix}");
+    }
+    assert_eq!(
+        expect_bytes(gateway.get(&format!("{path}/"))).await,
+        b"payload"
+    );
+    // The second would otherwise return the status page as the payload.
+    for path in [format!("{path}/x"), format!("/?a=b{path}"), "/get/".into()] {
+        expect_error(gateway.get(&path), 400, "invalid_request").await;
+    }
+    expect_error(gateway.put("/da/put", "payload"), 400, "invalid_request").await;
+}
+
+#[tokio::test]
+async fn a_gateway_with_a_wrong_network_file_gives_no_verdict() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    // The same validators, under another network id.
+    let text = std::fs::read_to_string(network.get_path("network.toml")).unwrap();
+    let mut file: toml::Table = text.parse().unwrap();
+    file["parameters"]["vote_window"] = "31s".into();
+    std::fs::write(network.get_path("other.toml"), file.to_string()).unwrap();
+
+    let reader = (network.start_gateway("--network other.toml --timeout 1s")).await;
+    for commitment in [&commitment, &commitment[..50]] {
+        let request = reader.get(&build_get_path(commitment));
+        let error = expect_error(request, 503, "unavailable").await;
+        assert!(
+            get_text(&error, "message").contains("network id"),
+            "{error}"
+        );
+    }
+}

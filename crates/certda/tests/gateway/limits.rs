@@ -7,6 +7,8 @@ use std::os::unix::process::CommandExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const BLOB_PATH: &str = "/v1/apps/{app}/blobs";
+/// The gateway answers `100 Continue` once it has reserved the body.
+const EXPECT_HEADERS: &str = "Content-Length: 1\r\nExpect: 100-continue\r\nConnection: close";
 const CHUNKED_HEADERS: &str = "Transfer-Encoding: chunked\r\nConnection: close";
 
 #[tokio::test]
@@ -40,7 +42,7 @@ async fn an_oversized_body_is_413_however_it_is_sent() {
 }
 
 #[tokio::test]
-async fn a_full_budget_is_429_for_that_app_only() {
+async fn a_full_budget_delays_the_writes_of_that_app_only() {
     let network = TestNetwork::start();
     let gateway =
         (network.start_gateway("--apps-dir apps --max-buffered 2MiB --client-timeout 10m")).await;
@@ -50,14 +52,71 @@ async fn a_full_budget_is_429_for_that_app_only() {
         .wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)
         .await;
 
-    let refusal = expect_status(gateway.put(BLOB_PATH, "x"), 429).await;
-    assert_eq!(refusal.headers()["retry-after"], "1");
+    let mut delayed = gateway
+        .begin_request("PUT", BLOB_PATH, EXPECT_HEADERS)
+        .await;
     let blob = expect_json(gateway.put("/v1/apps/{other_app}/blobs", "x")).await;
     expect_bytes(gateway.get(&format!("/v1/blobs/{}", get_text(&blob, "blob_id")))).await;
 
+    assert!(
+        delayed.try_read(&mut [0]).is_err(),
+        "the body was requested"
+    );
     drop(stalled);
+    delayed.write_all(b"x").await.unwrap();
+    let response = read_until_closed(delayed).await;
+    assert!(response.starts_with("HTTP/1.1 100") && response.contains("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn a_write_that_waits_too_long_for_the_budget_is_429() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-buffered 1MiB --timeout 500ms --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {MAX_BLOB_BYTES}");
+    let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+    let refusal = expect_status(gateway.put(BLOB_PATH, "x"), 429).await;
+    assert_eq!(refusal.headers()["retry-after"], "1");
+}
+
+#[tokio::test]
+async fn large_writes_queue_within_their_budget_and_do_not_delay_a_small_one() {
+    const LARGE_BYTES: usize = 2 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 2MiB --quota 1GiB/s");
+    let options = "--apps-dir apps --max-buffered 2MiB --client-timeout 10m --timeout 2m";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+    (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+
+    let other_path = "/v1/apps/{other_app}/blobs";
+    let large_writes = [BLOB_PATH, other_path].repeat(3).into_iter();
+    let large_writes =
+        large_writes.map(|path| expect_json(gateway.put(path, vec![1; LARGE_BYTES])));
+    let small_writes = async {
+        for path in [BLOB_PATH, other_path] {
+            expect_json(gateway.put(path, "small")).await;
+        }
+        (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+        drop(stalled);
+    };
+    // A body of unknown length moves to the large budget while it arrives.
+    let chunked_write = async {
+        let mut socket = (gateway.begin_request("PUT", other_path, CHUNKED_HEADERS)).await;
+        let body = format!(
+            "{LARGE_BYTES:x}\r\n{}\r\n0\r\n\r\n",
+            "x".repeat(LARGE_BYTES)
+        );
+        socket.write_all(body.as_bytes()).await.unwrap();
+        read_until_closed(socket).await
+    };
+    let (_, response) = tokio::join!(futures::future::join_all(large_writes), async {
+        small_writes.await;
+        chunked_write.await
+    });
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
-    expect_json(gateway.put(BLOB_PATH, "x")).await;
 }
 
 #[tokio::test]

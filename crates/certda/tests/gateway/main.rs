@@ -4,11 +4,15 @@
 mod access;
 mod alt_da;
 mod api;
+mod apps;
 mod cancellation;
 mod dishonest_app;
 #[expect(dead_code, reason = "shared with the tests of the other commands")]
 #[path = "../command_line/harness.rs"]
 mod harness;
+mod headers;
 mod lifecycle;
 mod limits;
+mod openapi;
 mod support;
+mod waits;

@@ -1,7 +1,8 @@
 //! A local network, gateway processes, and HTTP clients for them.
 
 use crate::harness::Workspace;
-use reqwest::{Method, RequestBuilder, Response};
+use crate::openapi::check_response;
+use reqwest::{Method, RequestBuilder, Response, ResponseBuilderExt};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
@@ -65,8 +66,12 @@ pub struct TestGateway {
 }
 
 impl TestGateway {
-    pub async fn start(mut command: Command) -> Self {
-        let mut process = command.stderr(Stdio::inherit()).spawn().unwrap();
+    pub async fn start(command: Command) -> Self {
+        Self::start_with_log(command, Stdio::inherit()).await
+    }
+
+    pub async fn start_with_log(mut command: Command, log: Stdio) -> Self {
+        let mut process = command.stderr(log).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap()).lines();
         let summary: Value = serde_json::from_str(&output.next().unwrap().unwrap()).unwrap();
         let client = reqwest::Client::builder()
@@ -157,15 +162,25 @@ pub fn get_text<'a>(json: &'a Value, field: &str) -> &'a str {
     json[field].as_str().unwrap()
 }
 
+/// Also checks the response against `openapi.json`.
 pub async fn expect_status(request: RequestBuilder, expected_status: u16) -> Response {
-    let response = request.send().await.unwrap();
-    let (status, url) = (response.status(), response.url().clone());
+    let (client, request) = request.build_split();
+    let request = request.unwrap();
+    let (method, url) = (request.method().clone(), request.url().clone());
+    let response = client.execute(request).await.unwrap();
+    let (status, headers) = (response.status().as_u16(), response.headers().clone());
+    let body = response.bytes().await.unwrap();
     assert!(
         status == expected_status,
         "{url}: expected status {expected_status}, found {status}: {:.300}",
-        response.text().await.unwrap()
+        String::from_utf8_lossy(&body)
     );
-    response
+    if let Err(cause) = check_response(&method, url.path(), (status, &headers, &body)) {
+        panic!("{method} {url}: status {status} violates openapi.json: {cause}");
+    }
+    let mut copy = http::Response::builder().status(status).url(url);
+    *copy.headers_mut().unwrap() = headers;
+    copy.body(body).unwrap().into()
 }
 
 pub async fn expect_bytes(request: RequestBuilder) -> Vec<u8> {

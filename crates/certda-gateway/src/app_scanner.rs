@@ -1,0 +1,250 @@
+//! Keeps the held apps equal to the app directories. A directory that cannot be opened gets a
+//! warning and is tried again at every scan; it does not affect the others.
+
+use crate::access::AppToken;
+use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity};
+use crate::context::GatewayContext;
+use crate::held_apps::HeldApp;
+use crate::pacing::WritePacer;
+use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
+use certda_client::{APP_GRANT_FILE, WriteError, Writer, read_grant_file};
+use certda_core::AppId;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// Opening a directory that another process has locked takes the writer's whole lock timeout.
+const MAX_CONCURRENT_OPENS: usize = 16;
+/// Each synchronization queries every validator, so hundreds at once would fill the queues.
+const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
+const SYNCHRONIZATION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+type Listing = BTreeMap<PathBuf, AppDirectory>;
+
+pub struct AppScanner {
+    context: Arc<GatewayContext>,
+    sources: AppSources,
+    /// Whether the Alt-DA app was named in the configuration.
+    is_alt_da_app_fixed: bool,
+    held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
+    /// The previous scan's, so that a lasting problem is logged once.
+    warnings: BTreeSet<String>,
+    synchronizations: JoinSet<()>,
+    synchronization_permits: Arc<Semaphore>,
+}
+
+impl AppScanner {
+    /// Runs the first scan. Fails if there are app directories and none can be written for, which
+    /// points to an option, such as the network file, and not to one app.
+    pub async fn start(
+        context: Arc<GatewayContext>,
+        config: &GatewayConfig,
+    ) -> Result<Self, StartError> {
+        let mut scanner = Self {
+            context,
+            sources: config.apps.clone(),
+            is_alt_da_app_fixed: config.alt_da_app.is_some(),
+            held_directories: BTreeMap::new(),
+            warnings: BTreeSet::new(),
+            synchronizations: JoinSet::new(),
+            synchronization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SYNCHRONIZATIONS)),
+        };
+        let listing = scanner.list_directories().await?;
+        let lacks_token = |app: &AppDirectory| scanner.context.access.lacks_token(&app.token);
+        if !listing.is_empty() && listing.values().all(lacks_token) {
+            let listen = config.listen;
+            return Err(StartError::TokenRequired { listen });
+        }
+        let mut errors = scanner.apply_listing(&listing).await;
+        if scanner.held_directories.is_empty() && !errors.is_empty() {
+            return Err(errors.swap_remove(0));
+        }
+        if let Some(app_id) = config.alt_da_app
+            && scanner.context.apps.get_app(app_id).is_none()
+            && errors.is_empty()
+            && config.apps.parent_directory.is_none()
+        {
+            return Err(StartError::UnknownAltDaApp { app_id });
+        }
+        scanner.log_warnings(&listing, &errors);
+        Ok(scanner)
+    }
+
+    pub async fn run_scans(mut self) {
+        loop {
+            tokio::time::sleep(SCAN_INTERVAL).await;
+            while self.synchronizations.try_join_next().is_some() {}
+            match self.list_directories().await {
+                Ok(listing) => {
+                    let errors = self.apply_listing(&listing).await;
+                    self.log_warnings(&listing, &errors);
+                }
+                Err(error) => self.log_new_warnings(BTreeSet::from([error.to_string()])),
+            }
+        }
+    }
+
+    async fn list_directories(&self) -> Result<Listing, StartError> {
+        let sources = self.sources.clone();
+        let result = tokio::task::spawn_blocking(move || sources.list_directories()).await;
+        result.expect("listing the app directories does not panic")
+    }
+
+    /// Returns an error for each directory that is not held.
+    async fn apply_listing(&mut self, listing: &Listing) -> Vec<StartError> {
+        self.update_held_apps(listing);
+        let mut opens = Vec::new();
+        for (path, directory) in listing {
+            if !self.held_directories.contains_key(path) {
+                let duplicate_app_id = self.find_duplicate_app_id(listing, directory);
+                opens.push(open_app(&self.context, path, directory, duplicate_app_id));
+            }
+        }
+        let opens = futures::stream::iter(opens).buffered(MAX_CONCURRENT_OPENS);
+        let mut errors = Vec::new();
+        for result in opens.collect::<Vec<_>>().await {
+            match result {
+                Ok((path, identity, app)) => self.add_app(path, identity, app),
+                Err(error) => errors.push(error),
+            }
+        }
+        // The default stays when a second app is added, so that its batcher is not interrupted.
+        if !self.is_alt_da_app_fixed
+            && listing.len() == 1
+            && let Some(identity) = self.held_directories.values().next()
+        {
+            *self.context.alt_da_app.lock() = Some(identity.app_id);
+        }
+        errors
+    }
+
+    /// Replaces the tokens of the held apps, and removes those whose directory or key is gone.
+    fn update_held_apps(&mut self, listing: &Listing) {
+        let context = &self.context;
+        self.held_directories.retain(|path, held| {
+            let directory = listing
+                .get(path)
+                .filter(|directory| match &directory.identity {
+                    Ok(identity) => identity == held,
+                    Err(_) => directory.has_key_file,
+                });
+            let app_id = held.app_id;
+            if let (Some(directory), Some(app)) = (directory, context.apps.get_app(app_id)) {
+                *app.token.lock() = directory.token.clone();
+                return true;
+            }
+            tracing::info!(%app_id, directory = %path.display(), "removed the app");
+            if let Some(app) = context.apps.remove_app(app_id) {
+                (context.write_tasks).spawn(async move { app.writer.flush().await });
+            }
+            false
+        });
+    }
+
+    /// Only the operator knows which of two copies has the current write-ahead log.
+    fn find_duplicate_app_id(&self, listing: &Listing, directory: &AppDirectory) -> Option<AppId> {
+        let get_app_id = |other: &AppDirectory| Some(other.identity.as_ref().ok()?.app_id);
+        let app_id = get_app_id(directory)?;
+        let copies = (listing.values()).filter(|other| get_app_id(other) == Some(app_id));
+        (copies.count() > 1 || self.context.apps.get_app(app_id).is_some()).then_some(app_id)
+    }
+
+    fn add_app(&mut self, path: PathBuf, identity: DirectoryIdentity, app: HeldApp) {
+        tracing::debug!(app_id = %identity.app_id, directory = %path.display(), "added the app");
+        let (app, permits) = (Arc::new(app), self.synchronization_permits.clone());
+        (self.synchronizations).spawn(synchronize_app(Arc::downgrade(&app), permits));
+        self.context.apps.insert_app(app);
+        self.held_directories.insert(path, identity);
+    }
+
+    fn log_warnings(&mut self, listing: &Listing, errors: &[StartError]) {
+        let describe_error = |error| format!("{error}; that app is not served");
+        let mut warnings: BTreeSet<_> = errors.iter().map(describe_error).collect();
+        for (path, directory) in listing {
+            if let AppToken::Unusable(error) = &directory.token {
+                warnings.insert(format!("{error}; the app's token is not accepted"));
+            } else if self.context.access.lacks_token(&directory.token) {
+                let path = path.join(APP_TOKEN_FILE);
+                warnings.insert(format!(
+                    "{} does not exist, so the app's writes are refused",
+                    path.display()
+                ));
+            }
+        }
+        if let Some(parent) = &self.sources.parent_directory
+            && listing.is_empty()
+        {
+            warnings.insert(format!("{} has no app directory", parent.display()));
+        }
+        if let Some(app_id) = *self.context.alt_da_app.lock()
+            && self.context.apps.get_app(app_id).is_none()
+        {
+            warnings.insert(format!("the Alt-DA app {app_id} is not served"));
+        }
+        self.log_new_warnings(warnings);
+    }
+
+    fn log_new_warnings(&mut self, warnings: BTreeSet<String>) {
+        for warning in warnings.difference(&self.warnings) {
+            tracing::warn!("{warning}");
+        }
+        self.warnings = warnings;
+    }
+}
+
+async fn open_app(
+    context: &GatewayContext,
+    path: &Path,
+    directory: &AppDirectory,
+    duplicate_app_id: Option<AppId>,
+) -> Result<(PathBuf, DirectoryIdentity, HeldApp), StartError> {
+    if let Some(app_id) = duplicate_app_id {
+        let directory = path.to_owned();
+        return Err(StartError::DuplicateApp { directory, app_id });
+    }
+    let open = async {
+        let mut identity = directory.identity.clone()?;
+        let grant = read_grant_file(&path.join(APP_GRANT_FILE))?;
+        let writer = Writer::open(context.client.clone(), path).await?;
+        // The key may have been replaced since the listing.
+        identity.app_id = writer.app_id();
+        let app = HeldApp {
+            writer,
+            token: Mutex::new(directory.token.clone()),
+            share: context.write_budget.create_app_share(),
+            pacer: WritePacer::new(grant.quota),
+        };
+        Ok((path.to_owned(), identity, app))
+    };
+    open.await.map_err(|cause: WriteError| StartError::OpenApp {
+        directory: path.to_owned(),
+        cause: Box::new(cause),
+    })
+}
+
+/// Finishes the proposal that a crash left pending, without waiting for the app's next write.
+/// Repeats until the validators answer: after a power loss they may start later than the gateway.
+async fn synchronize_app(app: Weak<HeldApp>, permits: Arc<Semaphore>) {
+    loop {
+        let permit = permits.acquire().await;
+        let Some(writer) = app.upgrade().map(|app| app.writer.clone()) else {
+            return;
+        };
+        let Err(error) = writer.synchronize().await else {
+            return;
+        };
+        let (app_id, will_retry) = (writer.app_id(), error.is_retryable());
+        tracing::warn!(%app_id, %error, will_retry, "cannot synchronize the app with the validators");
+        if !will_retry {
+            return;
+        }
+        drop((permit, writer));
+        tokio::time::sleep(SYNCHRONIZATION_RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,50 @@
+//! The apps whose keys the gateway holds at present.
+
+use crate::access::AppToken;
+use crate::pacing::WritePacer;
+use crate::write_budget::AppShare;
+use certda_client::Writer;
+use certda_core::AppId;
+use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub struct HeldApp {
+    pub writer: Writer,
+    pub token: Mutex<AppToken>,
+    /// `share` and `pacer` protect the other apps, so neither limits the only app.
+    pub share: AppShare,
+    pub pacer: WritePacer,
+}
+
+#[derive(Default)]
+pub struct HeldApps(RwLock<BTreeMap<AppId, Arc<HeldApp>>>);
+
+impl HeldApps {
+    pub fn get_app(&self, app_id: AppId) -> Option<Arc<HeldApp>> {
+        self.0.read().get(&app_id).cloned()
+    }
+
+    pub fn count_apps(&self) -> usize {
+        self.0.read().len()
+    }
+
+    /// In ascending order.
+    pub fn list_app_ids(&self) -> Vec<AppId> {
+        self.0.read().keys().copied().collect()
+    }
+
+    pub fn list_writers(&self) -> Vec<Writer> {
+        let apps = self.0.read();
+        apps.values().map(|app| app.writer.clone()).collect()
+    }
+
+    pub fn insert_app(&self, app: Arc<HeldApp>) {
+        self.0.write().insert(app.writer.app_id(), app);
+    }
+
+    /// Writes in progress keep the app, and the lock on its directory, until they end.
+    pub fn remove_app(&self, app_id: AppId) -> Option<Arc<HeldApp>> {
+        self.0.write().remove(&app_id)
+    }
+}

@@ -1,0 +1,120 @@
+//! The memory for request bodies. A write waits for it before its body is read, so TCP pushes back.
+//!
+//! Small and large bodies have separate budgets, so a small write never waits for a large one. Of
+//! each, an app has a share, so a stalled app cannot exhaust it. A request acquires in one order
+//! (small before large, share before total), which rules out a deadlock.
+
+use crate::budget::{ByteBudget, Reservation};
+use crate::error::{ApiError, Reason};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
+/// A waiting write occupies a connection, and one app must not occupy all of them.
+const MAX_WAITING_WRITES_PER_APP: usize = 256;
+
+struct SizeClasses {
+    small: ByteBudget,
+    large: ByteBudget,
+}
+
+impl SizeClasses {
+    /// Each class holds at least its largest body.
+    fn new(names: [&'static str; 2], capacities: [u64; 2], max_blob_bytes: u64) -> Self {
+        let max_small_bytes = MAX_SMALL_BODY_BYTES.min(max_blob_bytes);
+        Self {
+            small: ByteBudget::new(names[0], capacities[0].max(max_small_bytes)),
+            large: ByteBudget::new(names[1], capacities[1].max(max_blob_bytes)),
+        }
+    }
+
+    fn select_budget(&self, size: u64) -> &ByteBudget {
+        match size <= MAX_SMALL_BODY_BYTES {
+            true => &self.small,
+            false => &self.large,
+        }
+    }
+}
+
+pub struct WriteBudget {
+    total: SizeClasses,
+    share_capacities: [u64; 2],
+    max_blob_bytes: u64,
+    queue_timeout: Duration,
+}
+
+pub struct AppShare {
+    classes: SizeClasses,
+    waiting_writes: Semaphore,
+}
+
+impl WriteBudget {
+    pub fn new(capacity_bytes: u64, max_blob_bytes: u64, queue_timeout: Duration) -> Self {
+        let large_bytes = capacity_bytes / 4;
+        let small_bytes = capacity_bytes - large_bytes;
+        let names = ["small write", "large write"];
+        Self {
+            total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
+            share_capacities: [small_bytes / 4, large_bytes / 2],
+            max_blob_bytes,
+            queue_timeout,
+        }
+    }
+
+    pub fn create_app_share(&self) -> AppShare {
+        let names = ["app's small write", "app's large write"];
+        AppShare {
+            classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
+            waiting_writes: Semaphore::new(MAX_WAITING_WRITES_PER_APP),
+        }
+    }
+
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.total.small.get_reserved_bytes() + self.total.large.get_reserved_bytes()
+    }
+
+    /// Waits for `size` bytes in arrival order. `share` is `None` for the gateway's only app.
+    pub async fn reserve_body(
+        &self,
+        share: Option<&AppShare>,
+        size: u64,
+    ) -> Result<Vec<Reservation>, ApiError> {
+        let permit = share.map(|share| share.waiting_writes.try_acquire());
+        let _permit = permit.transpose().map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "{MAX_WAITING_WRITES_PER_APP} writes of this app are waiting for memory; retry later"
+            ))
+        })?;
+        let start = Instant::now();
+        let mut reservations = Vec::new();
+        for classes in (share.map(|share| &share.classes).into_iter()).chain([&self.total]) {
+            let timeout = self.queue_timeout.saturating_sub(start.elapsed());
+            reservations.push(classes.select_budget(size).reserve(size, timeout).await?);
+        }
+        Ok(reservations)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[tokio::test(start_paused = true)]
+    async fn refuses_beyond_the_waiting_limit_at_once_and_the_others_at_the_timeout() {
+        let queue_timeout = Duration::from_secs(90);
+        let budget = WriteBudget::new(1 << 20, 1 << 20, queue_timeout);
+        let share = budget.create_app_share();
+        let reserve = || budget.reserve_body(Some(&share), 1 << 20);
+        let _held = reserve().await.unwrap();
+        let start = Instant::now();
+        let writes = (0..=MAX_WAITING_WRITES_PER_APP)
+            .map(|_| reserve().map(|result| (result.err().unwrap().reason, start.elapsed())));
+        let mut expected = vec![(Reason::Overloaded, queue_timeout); MAX_WAITING_WRITES_PER_APP];
+        expected.push((Reason::Overloaded, Duration::ZERO));
+        let mut refusals = futures::future::join_all(writes).await;
+        refusals.sort_by_key(|(_, elapsed)| std::cmp::Reverse(*elapsed));
+        assert_eq!(refusals, expected);
+    }
+}

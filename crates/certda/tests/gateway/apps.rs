@@ -1,0 +1,132 @@
+//! App directories that are unusable, added or removed, and their tokens.
+
+use crate::support::*;
+use certda_client::read_grant_file;
+use reqwest::RequestBuilder;
+use std::fs::{copy, create_dir, remove_file, rename, write};
+
+const TOKENS: [&str; 3] = [
+    "token-of-the-first-app",
+    "token-of-the-second-app",
+    "token-of-the-gateway",
+];
+
+fn read_app_ids(network: &TestNetwork) -> [String; 2] {
+    [0, 1].map(|index| {
+        let path = network.get_path(&format!("apps/app-{index}/grant.toml"));
+        read_grant_file(&path).unwrap().app_id.to_string()
+    })
+}
+
+fn put_blob(gateway: &TestGateway, app_id: &str) -> RequestBuilder {
+    gateway.put(&format!("/v1/apps/{app_id}/blobs"), "blob")
+}
+
+async fn wait_for_status(create_request: impl Fn() -> RequestBuilder, expected_status: u16) {
+    wait_until(&format!("status {expected_status}"), async || {
+        create_request().send().await.unwrap().status() == expected_status
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_unusable_app_directory_gets_a_warning_and_is_served_once_it_is_repaired() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let get_path = |path| network.get_path(path);
+    rename(get_path("apps/app-0/grant.toml"), get_path("grant.toml")).unwrap();
+    create_dir(get_path("apps/truncated")).unwrap();
+    write(get_path("apps/truncated/app.key"), "version = ").unwrap();
+    write(get_path("apps/notes.txt"), "not a directory").unwrap();
+
+    let log = std::fs::File::create(get_path("gateway.log")).unwrap();
+    let command = network.create_gateway_command("--apps-dir apps");
+    let gateway = TestGateway::start_with_log(command, log.into()).await;
+    expect_json(put_blob(&gateway, &second)).await;
+    expect_error(put_blob(&gateway, &first), 403, "app_not_held").await;
+    // The directory that happens to be usable is not "the only app".
+    expect_error(gateway.put("/put", "payload"), 403, "app_not_held").await;
+
+    rename(get_path("grant.toml"), get_path("apps/app-0/grant.toml")).unwrap();
+    wait_for_status(|| put_blob(&gateway, &first), 200).await;
+    let log = std::fs::read_to_string(get_path("gateway.log")).unwrap();
+    for (name, expected_count) in [("grant.toml", 1), ("app.key", 1), ("notes.txt", 0)] {
+        assert_eq!(log.matches(name).count(), expected_count, "{log}");
+    }
+}
+
+#[tokio::test]
+async fn neither_of_two_copies_of_an_app_directory_is_served() {
+    let network = TestNetwork::start();
+    let [_, second] = read_app_ids(&network);
+    create_dir(network.get_path("apps/a-backup")).unwrap();
+    for name in ["app.key", "grant.toml"] {
+        let get_path = |directory| network.get_path(directory).join(name);
+        copy(get_path("apps/app-0"), get_path("apps/a-backup")).unwrap();
+    }
+    assert_eq!(
+        network.start_gateway("--apps-dir apps").await.app_ids,
+        [second]
+    );
+}
+
+#[tokio::test]
+async fn apps_are_added_and_removed_without_a_restart() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let move_app = |from, to| rename(network.get_path(from), network.get_path(to)).unwrap();
+    create_dir(network.get_path("served")).unwrap();
+    let gateway = network.start_gateway("--apps-dir served").await;
+    let put_block = |gateway: &TestGateway, sequence| {
+        gateway.put(&build_block_path(sequence).replace("{app}", &first), "x")
+    };
+    move_app("apps/app-0", "served/a");
+    wait_for_status(|| put_block(&gateway, 0), 200).await;
+    move_app("apps/app-1", "served/b");
+    wait_for_status(|| put_blob(&gateway, &second), 200).await;
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    assert!(hex::encode(commitment).contains(&first));
+
+    // The removal releases the directory's lock, so another gateway can continue the chain.
+    let other_gateway = network.start_gateway("--apps-dir apps").await;
+    move_app("served/a", "apps/app-0");
+    wait_for_status(|| put_block(&gateway, 0), 403).await;
+    wait_for_status(|| put_block(&other_gateway, 1), 200).await;
+    expect_json(put_blob(&gateway, &second)).await;
+
+    // Another app takes the same path.
+    move_app("served/b", "retired");
+    move_app("apps/app-0", "served/b");
+    wait_for_status(|| put_block(&gateway, 2), 200).await;
+    expect_error(put_blob(&gateway, &second), 403, "app_not_held").await;
+}
+
+#[tokio::test]
+async fn an_apps_token_authorizes_only_that_app_and_changes_without_a_restart() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let token_path = network.get_path("apps/app-0/gateway.token");
+    write(&token_path, format!("{}\r\n", TOKENS[0])).unwrap();
+    write(network.get_path("apps/app-1/gateway.token"), TOKENS[1]).unwrap();
+    write(network.get_path("token"), TOKENS[2]).unwrap();
+    let gateway = (network.start_gateway("--apps-dir apps --token-file token")).await;
+    for (app_id, statuses) in [(&first, [200, 401, 200]), (&second, [401, 200, 200])] {
+        for (token, status) in TOKENS.into_iter().zip(statuses) {
+            expect_status(put_blob(&gateway, app_id).bearer_auth(token), status).await;
+        }
+    }
+    drop(gateway);
+
+    // On loopback, an app without any token is open to local programs.
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    let put_first = || put_blob(&gateway, &first);
+    expect_error(put_first(), 401, "unauthorized").await;
+    write(&token_path, "short").unwrap();
+    wait_for_status(|| put_first().bearer_auth(TOKENS[0]), 401).await;
+    expect_error(put_first(), 401, "unauthorized").await;
+    expect_error(put_first().bearer_auth("short"), 401, "unauthorized").await;
+    write(&token_path, TOKENS[2]).unwrap();
+    wait_for_status(|| put_first().bearer_auth(TOKENS[2]), 200).await;
+    remove_file(&token_path).unwrap();
+    wait_for_status(put_first, 200).await;
+}

@@ -1,0 +1,104 @@
+//! Partial bodies, conditional requests and cross-origin reads.
+
+use crate::support::*;
+use reqwest::Method;
+use tokio::io::AsyncWriteExt;
+
+#[tokio::test]
+async fn a_body_that_may_not_be_the_whole_blob_is_400_on_every_write_route() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    for path in ["/put", "/v1/apps/{app}/blobs", &build_block_path(0)] {
+        for (name, value) in [
+            ("content-range", "bytes 6-9/10"),
+            ("content-range", "malformed"),
+            ("range", "bytes=6-"),
+            ("upload-offset", "6"),
+            ("upload-complete", "?0"),
+            ("x-amz-decoded-content-length", "4"),
+            ("content-encoding", "gzip"),
+            ("content-type", "Multipart/form-data; boundary=x"),
+        ] {
+            let request = gateway.put(path, "tail").header(name, value);
+            let error = expect_error(request, 400, "invalid_request").await;
+            assert!(get_text(&error, "message").contains(name), "{error}");
+        }
+    }
+    let path = build_block_path(0).replace("{app}", &gateway.app_ids[0]);
+    for rest in [
+        "HTTP/1.0\r\nHost: localhost\r\n\r\nbody",
+        "HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Transfer-Encoding: gzip, chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n",
+    ] {
+        let mut socket = gateway.connect().await;
+        let request = format!("PUT {path} {rest}");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let response = read_until_closed(socket).await;
+        assert!(response.contains(" 400 Bad Request"), "{response}");
+    }
+
+    // The first header is the default of `curl --data-binary`.
+    let whole = (gateway.put_block(0, "whole"))
+        .header("content-type", "application/x-www-form-urlencoded")
+        .header("content-encoding", "Identity")
+        .header("upload-complete", "?1");
+    expect_json(whole).await;
+}
+
+#[tokio::test]
+async fn if_match_and_if_range_hold_only_for_the_entity_tag() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let write = gateway.put_block(0, "other").header("if-match", "\"a\"");
+    expect_error(write, 412, "precondition_failed").await;
+    let state = expect_json(gateway.put_block(0, "0123456789")).await;
+    let blob_id = get_text(&state, "blob_id");
+    let (tag, weak_tag) = (format!("\"{blob_id}\""), format!("W/\"{blob_id}\""));
+
+    for path in [&format!("/v1/blobs/{blob_id}"), "/v1/apps/{app}/blocks/0"] {
+        let get_range = |range: &str| gateway.get(path).header("range", format!("bytes={range}"));
+        for condition in ["*", &tag, &format!("\"a\", {tag}")] {
+            expect_status(gateway.get(path).header("if-match", condition), 200).await;
+        }
+        expect_status(get_range("1-2").header("if-range", &tag), 206).await;
+        expect_status(get_range("10-").header("if-match", &tag), 416).await;
+        for condition in ["\"a\"", &weak_tag, blob_id, ""] {
+            let cached = gateway.get(path).header("if-none-match", &tag);
+            for request in [gateway.get(path), get_range("10-"), cached] {
+                let request = request.header("if-match", condition);
+                expect_error(request, 412, "precondition_failed").await;
+            }
+            let request = get_range("1-2").header("if-range", condition);
+            assert_eq!(expect_bytes(request).await, b"0123456789");
+        }
+    }
+    let get_state = |sequence| gateway.get(&format!("/v1/apps/{{app}}/states/{sequence}"));
+    expect_status(get_state(0).header("if-match", "*"), 200).await;
+    expect_status(get_state(0).header("if-match", "\"a\""), 412).await;
+    expect_status(get_state(1).header("if-match", "\"a\""), 404).await;
+}
+
+#[tokio::test]
+async fn any_page_may_read_and_none_may_write() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    expect_json(gateway.put_block(0, "block")).await;
+    let create_request = |method, path| {
+        (gateway.create_request(method, path)).header("origin", "https://page.example")
+    };
+    let path = "/v1/apps/{app}/blocks/0";
+    for (path, status) in [(path, 200), ("/v1/apps/{app}/blocks/1", 404)] {
+        let response = expect_status(create_request(Method::GET, path), status).await;
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+        assert_eq!(response.headers()["access-control-expose-headers"], "*");
+    }
+    let create_preflight = |method| {
+        create_request(Method::OPTIONS, path).header("access-control-request-method", method)
+    };
+    let response = expect_status(create_preflight("GET"), 204).await;
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    assert_eq!(response.headers()["access-control-allow-headers"], "*");
+    expect_status(create_preflight("PUT"), 405).await;
+    let response = expect_status(create_request(Method::POST, "/put"), 403).await;
+    assert_eq!(response.headers().get("access-control-allow-origin"), None);
+}
