@@ -40,8 +40,17 @@ pub struct ValidatorStatus {
     pub state: ValidatorState,
     pub boot_id: BootId,
     pub time: Timestamp,
-    /// Why the validator needs its operator: a full disk, failed storage, or a skewed clock.
+    /// Why the validator needs its operator: a full, failed or stalled disk, or a skewed clock.
     pub problem: Option<String>,
+    /// Whether a current proposal would get a vote: it has caught up, its disk completes writes, and
+    /// the writers' timestamps are in its vote window. Writes succeed while a quorum reports this.
+    pub accepts_writes: bool,
+    /// What delays votes without preventing them: a slow disk.
+    pub warning: Option<String>,
+    /// Set unless `state` is `Ready`.
+    pub recovery: Option<RecoveryProgress>,
+    /// The version of the validator's build.
+    pub version: String,
     pub app_count: u64,
     pub stored_bytes: u64,
     /// Blobs whose fragment is missing, without uncertified ones that repair has given up.
@@ -56,4 +65,23 @@ pub struct ValidatorStatus {
     /// User and kernel time.
     pub cpu_time_us: u64,
     pub resident_bytes: u64,
+}
+
+/// The current step of a validator that is not ready.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct RecoveryProgress {
+    /// What the validator waits for, with the counts and their unit.
+    pub reason: String,
+    pub completed_count: u64,
+    /// 0 if the size of the step is unknown.
+    pub total_count: u64,
 }

@@ -34,6 +34,10 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_socket_reuseaddr(&socket, true)?;
+    if address.is_ipv6() {
+        // `[::]` accepts IPv4 too, whatever `net.ipv6.bindv6only` says.
+        sockopt::set_ipv6_v6only(&socket, false)?;
+    }
     configure_socket(&socket)?;
     set_tcp_option(&socket, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     rustix::net::bind(&socket, &address)?;

@@ -13,6 +13,7 @@ mod log;
 mod maintenance;
 mod mark;
 mod phase;
+mod probe;
 mod reads;
 mod recovery;
 mod relocation;

@@ -124,6 +124,7 @@ impl Validator {
         let mut next_round_at = started_at;
         let mut round_pause = RESTART_ROUND_INTERVAL;
         while !rules.is_full_pass_complete() {
+            self.health.record_catch_up(&rules, started_at);
             tokio::select! {
                 biased;
                 Some((round, peer, result)) = queries.next() => {

@@ -18,7 +18,8 @@ pub struct ValidatorConfig {
     pub network: PathBuf,
     pub key: PathBuf,
     pub data_directory: PathBuf,
-    /// By default, all IPv4 interfaces at the port that the network file gives.
+    /// By default, all interfaces at the port that the network file gives: only those of IPv4 if
+    /// it gives an IPv4 address, or if the host has no IPv6.
     pub listen: Option<SocketAddr>,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_listen: Option<SocketAddr>,

@@ -28,6 +28,7 @@ struct State {
     waiters: Vec<(LogPosition, oneshot::Sender<Result<(), Refusal>>)>,
     /// Whether a task is in [`GroupCommit::commit_until_idle`].
     is_running: bool,
+    pending_commit_start: Option<Instant>,
 }
 
 impl GroupCommit {
@@ -61,7 +62,12 @@ impl GroupCommit {
         async { receiver.await.unwrap_or(Err(Refusal::ShuttingDown)) }
     }
 
+    pub fn get_pending_commit_start(&self) -> Option<Instant> {
+        self.state.lock().pending_commit_start
+    }
+
     fn start_commit(&self) -> impl Future<Output = CommitResult> + use<> {
+        self.state.lock().pending_commit_start = Some(Instant::now());
         let store = self.store.clone();
         self.environment
             .run_job(JobClass::Commit, move || store.commit().map_err(to_refusal))
@@ -94,6 +100,7 @@ impl GroupCommit {
     /// Returns the number of waiters, those that need a later commit included.
     fn release_waiters(&self, result: CommitResult) -> usize {
         let mut state = self.state.lock();
+        state.pending_commit_start = None;
         if let Ok(position) = result {
             state.synced = state.synced.max(position);
         }

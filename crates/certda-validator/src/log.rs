@@ -89,6 +89,10 @@ impl Log {
         self.sync(position).await
     }
 
+    pub fn get_pending_commit_start(&self) -> Option<tokio::time::Instant> {
+        self.group_commit.get_pending_commit_start()
+    }
+
     /// Completes when `position` is durable. The commit is scheduled before this returns.
     pub fn sync(&self, position: LogPosition) -> impl Future<Output = Result<(), Refusal>> + use<> {
         self.group_commit.sync(position)

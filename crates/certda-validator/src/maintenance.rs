@@ -1,11 +1,9 @@
-//! Periodic tasks: checkpoints and expiry, relocation, the scrubber, and the comparison of clocks.
+//! Periodic tasks: checkpoints and expiry, relocation, and the scrubber.
 
 use crate::validator::Validator;
-use certda_core::{Refusal, Request, Response, ValidatorIndex};
+use certda_core::Refusal;
 use certda_net::JobClass;
 use certda_store::{Phase, Store};
-use parking_lot::Mutex;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,15 +18,6 @@ const MAX_SCRUB_SLOWDOWN: u64 = 16;
 /// The pause between passes over the log. It is short for a small log, whose pass is cheap.
 const MIN_SCRUB_PASS_PAUSE: Duration = Duration::from_secs(5);
 const SCRUB_PASS_PAUSE_FACTOR: u32 = 4;
-/// The time in which the clock is compared with every peer's.
-const CLOCK_ROUND_DURATION: Duration = Duration::from_secs(60);
-const MAX_CLOCK_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(crate) struct ClockMonitor {
-    /// The peers whose clocks, when last asked, differed by more than the allowance.
-    disagreeing_peers: Mutex<BTreeSet<ValidatorIndex>>,
-}
 
 /// The bytes to scrub in one interval. The scrubber yields the disk to writes, as far as a pass over
 /// `stored_bytes` allows.
@@ -41,7 +30,7 @@ fn compute_scrub_step(max_bytes: u64, written_bytes: u64, stored_bytes: u64) -> 
 }
 
 impl Validator {
-    fn compute_phase_offset(&self, period: Duration) -> Duration {
+    pub(crate) fn compute_phase_offset(&self, period: Duration) -> Duration {
         Phase::new(self.network.thresholds(), self.index).compute_offset(period)
     }
 
@@ -126,38 +115,6 @@ impl Validator {
                 Err(error) => tracing::debug!(%error, "scrub step failed"),
             }
         }
-    }
-
-    pub(crate) async fn run_clock_monitor(self: Arc<Self>) {
-        let allowance = self.network.parameters().clock_allowance;
-        loop {
-            let peers = self.shuffle_peers();
-            let interval = CLOCK_ROUND_DURATION / u32::try_from(peers.len()).unwrap_or(u32::MAX);
-            for peer in peers {
-                sleep(interval.min(MAX_CLOCK_QUERY_INTERVAL)).await;
-                let sent_at = self.environment.now();
-                let Ok(Response::Status(status)) = self.call_peer(peer, &Request::GetStatus).await
-                else {
-                    continue;
-                };
-                let agreeing_times = sent_at - allowance..=self.environment.now() + allowance;
-                let mut disagreeing_peers = self.clock.disagreeing_peers.lock();
-                if agreeing_times.contains(&status.time) {
-                    disagreeing_peers.remove(&peer);
-                } else {
-                    disagreeing_peers.insert(peer);
-                }
-            }
-        }
-    }
-
-    /// More than `f` disagreeing peers include a correct one.
-    pub(crate) fn find_clock_problem(&self) -> Option<String> {
-        let peer_count = self.clock.disagreeing_peers.lock().len();
-        let allowance = self.network.parameters().clock_allowance;
-        (peer_count > self.network.thresholds().max_faulty()).then(|| {
-            format!("the clock differs from {peer_count} peers' by more than {allowance:?}")
-        })
     }
 }
 

@@ -1,7 +1,9 @@
 //! A validator's Prometheus metrics.
 
+use crate::disk_monitor::DiskProblem;
 use crate::validator::Validator;
 use certda_core::{Refusal, ValidatorState};
+use certda_store::StoreError;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -109,6 +111,11 @@ impl Validator {
             "From a proposal's arrival to its synced vote",
             metrics.vote_seconds.clone(),
         );
+        let build_info = Family::<[(&str, String); 1], Gauge>::default();
+        build_info
+            .get_or_create(&[("version", status.version.clone())])
+            .set(1);
+        registry.register("build_info", "1, with the version as a label", build_info);
         registry.register("refusals", "Refused requests", metrics.refusals.clone());
         registry.register(
             "connections",
@@ -225,6 +232,7 @@ impl Validator {
         ] {
             registry.register(name, help, ConstCounter::new(count));
         }
+        let disk_problem = self.find_disk_problem();
         let repair_rate = metrics.update_repair_rate();
         let remaining_seconds = if status.repair_backlog == 0 {
             0.0
@@ -236,6 +244,26 @@ impl Validator {
                 "voting",
                 "1 if the validator has caught up",
                 f64::from(status.state != ValidatorState::CatchingUp),
+            ),
+            (
+                "accepting_writes",
+                "1 if a current proposal would get a vote",
+                f64::from(status.accepts_writes),
+            ),
+            (
+                "disk_stalled",
+                "1 while writes and syncs do not complete",
+                f64::from(disk_problem == Some(DiskProblem::Stalled)),
+            ),
+            (
+                "disk_slow",
+                "1 while syncs are slow",
+                f64::from(status.warning.is_some()),
+            ),
+            (
+                "sync_duration_seconds",
+                "The duration of the latest disk probe, or the age of a pending sync",
+                self.get_sync_duration().as_secs_f64(),
             ),
             (
                 "ready",
@@ -255,20 +283,20 @@ impl Validator {
             (
                 "disk_full",
                 "1 if the disk is full",
-                f64::from(statistics.write_error == Some(certda_store::StoreError::DiskFull)),
+                f64::from(disk_problem == Some(DiskProblem::Refusing(StoreError::DiskFull))),
             ),
             (
                 "storage_failed",
                 "1 if a write or sync has failed",
                 f64::from(matches!(
-                    statistics.write_error,
-                    Some(certda_store::StoreError::Failed(_))
+                    disk_problem,
+                    Some(DiskProblem::Refusing(StoreError::Failed(_)))
                 )),
             ),
             (
                 "clock_skewed",
                 "1 if the clock is outside the allowance",
-                f64::from(self.find_clock_problem().is_some()),
+                f64::from(self.assess_clock().problem.is_some()),
             ),
             ("apps", "Known apps", status.app_count as f64),
             (

@@ -11,7 +11,7 @@ use certda_net::{
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
@@ -44,14 +44,19 @@ pub fn run_wrapped_validator(
     wrap: impl FnOnce(Arc<Validator>) -> Arc<dyn Service>,
 ) -> Result<(), StartError> {
     let (network, keys, index) = read_identity(config)?;
-    let address = config
-        .listen
-        .map_or_else(|| get_default_address(&network, index), Ok)?;
+    let address = config.listen.map_or_else(
+        || get_default_address(&network.validators()[index.to_usize()].address),
+        Ok,
+    )?;
     let disk = open_directory(&config.data_directory)?;
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
     let _context = runtime.enter();
     let mut terminate = signal(SignalKind::terminate()).map_err(StartError::Runtime)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(StartError::Runtime)?;
+
+    // With a handler, a write past `RLIMIT_FSIZE` fails instead of ending the process.
+    let file_size_signal = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
+    let _file_size_handler = signal(file_size_signal).map_err(StartError::Runtime)?;
 
     let server = Server::bind(address, network.id(), &keys.identity_key)
         .map_err(|cause| StartError::Listen { address, cause })?;
@@ -129,15 +134,22 @@ fn read_identity(
     Ok((network, keys, index))
 }
 
-fn get_default_address(network: &Network, index: ValidatorIndex) -> Result<SocketAddr, StartError> {
-    let address = &network.validators()[index.to_usize()].address;
-    let port = address
+/// A name may resolve to either family, now or later, and an IPv6 listener accepts both.
+fn get_default_address(advertised_address: &str) -> Result<SocketAddr, StartError> {
+    let port = advertised_address
         .rsplit_once(':')
         .and_then(|(_, port)| port.parse().ok());
     let port = port.ok_or_else(|| StartError::MissingPort {
-        address: address.clone(),
+        address: advertised_address.to_owned(),
     })?;
-    Ok(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)))
+    let is_ipv6 = match advertised_address.parse::<SocketAddr>() {
+        Ok(address) => address.is_ipv6(),
+        Err(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok(),
+    };
+    Ok(match is_ipv6 {
+        true => (Ipv6Addr::UNSPECIFIED, port).into(),
+        false => (Ipv4Addr::UNSPECIFIED, port).into(),
+    })
 }
 
 fn build_runtime(worker_threads: Option<usize>) -> std::io::Result<Runtime> {

@@ -1,8 +1,30 @@
 //! The validator's report about itself.
 
 use crate::Validator;
-use certda_core::{ValidatorState, ValidatorStatus};
-use certda_store::StoreError;
+use crate::clock_monitor::ClockMonitor;
+use crate::disk_monitor::DiskMonitor;
+use certda_core::{CatchUp, RecoveryProgress, ValidatorState, ValidatorStatus};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The measurements behind the report.
+#[derive(Default)]
+pub(crate) struct Health {
+    pub disk: DiskMonitor,
+    pub clock: ClockMonitor,
+    /// The rules of the current catch-up, and its start.
+    catch_up: Mutex<Option<(CatchUp, Instant)>>,
+}
+
+impl Health {
+    pub fn record_catch_up(&self, rules: &CatchUp, started_at: Instant) {
+        *self.catch_up.lock() = Some((rules.clone(), started_at));
+    }
+}
 
 impl Validator {
     pub fn get_status(&self) -> ValidatorStatus {
@@ -17,16 +39,24 @@ impl Validator {
             ValidatorState::Repairing
         };
         let (cpu_time, resident_bytes) = self.environment.get_process_usage();
-        let storage_problem = statistics
-            .write_error
-            .filter(|error| *error != StoreError::BacklogFull);
+        let (disk_problem, clock) = (self.find_disk_problem(), self.assess_clock());
         ValidatorStatus {
             state,
             boot_id: self.boot_id,
             time: self.environment.now(),
-            problem: storage_problem
-                .map(|error| error.to_string())
-                .or_else(|| self.find_clock_problem()),
+            accepts_writes: state != ValidatorState::CatchingUp
+                && disk_problem.is_none()
+                && !clock.refuses_proposals,
+            warning: self.find_disk_warning(),
+            recovery: match state {
+                ValidatorState::CatchingUp => self.describe_catch_up(),
+                ValidatorState::Repairing => Some(self.describe_repair(repair_backlog)),
+                ValidatorState::Ready => None,
+            },
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            problem: disk_problem
+                .map(|problem| problem.to_string())
+                .or(clock.problem),
             app_count: self.log.lock_apps().len() as u64,
             stored_bytes: statistics.stored_bytes,
             repair_backlog,
@@ -38,6 +68,79 @@ impl Validator {
             client_bytes_received: self.metrics.client_request_bytes.get(),
             cpu_time_us: u64::try_from(cpu_time.as_micros()).unwrap_or(u64::MAX),
             resident_bytes,
+        }
+    }
+
+    fn describe_catch_up(&self) -> Option<RecoveryProgress> {
+        let (rules, started_at) = self.health.catch_up.lock().clone()?;
+        let has_lost_locks = self.catch_up.borrow().has_lost_locks;
+        let (elapsed, delay) = (started_at.elapsed(), rules.full_pass_delay());
+        if has_lost_locks && elapsed < delay {
+            let (completed_count, total_count) = (elapsed.as_secs(), delay.as_secs());
+            return Some(RecoveryProgress {
+                reason: format!(
+                    "locks may be lost; waiting for its earlier votes to expire: {completed_count} of {total_count} s"
+                ),
+                completed_count,
+                total_count,
+            });
+        }
+        let thresholds = self.network.thresholds();
+        let (has_answered, total_count): (fn(&CatchUp, _) -> bool, _) = match has_lost_locks {
+            true => (
+                CatchUp::has_answered_full_pass,
+                thresholds.full_pass_peer_count(),
+            ),
+            false => (CatchUp::has_answered, thresholds.restart_peer_count()),
+        };
+        let answering_peers =
+            (thresholds.validator_indexes()).filter(|peer| has_answered(&rules, *peer));
+        let completed_count = answering_peers.take(total_count).count();
+        Some(RecoveryProgress {
+            reason: format!(
+                "waiting for peers that have their locks: {completed_count} of {total_count} answered"
+            ),
+            completed_count: completed_count as u64,
+            total_count: total_count as u64,
+        })
+    }
+
+    fn describe_repair(&self, repair_backlog: u64) -> RecoveryProgress {
+        if repair_backlog == 0 {
+            return RecoveryProgress {
+                reason: "comparing its inventory with its peers'".to_owned(),
+                completed_count: 0,
+                total_count: 0,
+            };
+        }
+        let completed_count = self.metrics.repaired_fragments.get();
+        let total_count = completed_count + repair_backlog;
+        RecoveryProgress {
+            reason: format!("restoring fragments: {completed_count} of {total_count}"),
+            completed_count,
+            total_count,
+        }
+    }
+
+    /// Logs when a problem or warning begins or ends. It never waits for the disk.
+    pub(crate) async fn run_health_log(self: Arc<Self>) {
+        let mut logged = (None, false, false);
+        loop {
+            sleep(LOG_CHECK_INTERVAL).await;
+            let disk_problem = self.find_disk_problem();
+            let (clock_problem, warning) = (self.assess_clock().problem, self.find_disk_warning());
+            let current = (disk_problem, clock_problem.is_some(), warning.is_some());
+            if current != logged {
+                let disk_problem = current.0.as_ref().map(ToString::to_string);
+                if disk_problem.is_some() || clock_problem.is_some() {
+                    tracing::error!(disk_problem, clock_problem, "the validator is unhealthy");
+                } else if let Some(warning) = warning {
+                    tracing::warn!(warning, "votes are delayed");
+                } else {
+                    tracing::info!("the disk and the clock are healthy again");
+                }
+            }
+            logged = current;
         }
     }
 }

@@ -6,9 +6,9 @@ use crate::certificates::CertificateQueue;
 use crate::config::Limits;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::log::Log;
-use crate::maintenance::ClockMonitor;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
+use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
     BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys,
@@ -74,7 +74,7 @@ pub struct Validator {
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) repair: Repair,
-    pub(crate) clock: ClockMonitor,
+    pub(crate) health: Health,
     pub(crate) metrics: Metrics,
 }
 
@@ -155,7 +155,7 @@ impl Validator {
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             repair: Repair::new(network.thresholds(), &limits),
-            clock: ClockMonitor::default(),
+            health: Health::default(),
             metrics: Metrics::default(),
             network,
             index,
@@ -174,6 +174,8 @@ impl Validator {
         environment.spawn(validator.clone().run_relocation());
         environment.spawn(validator.clone().run_scrubber());
         environment.spawn(validator.clone().run_clock_monitor());
+        environment.spawn(validator.clone().run_disk_probes());
+        environment.spawn(validator.clone().run_health_log());
         environment.spawn(validator.clone().run_anti_entropy());
         environment.spawn(validator.clone().run_recovery());
         let controlled = validator.clone();

@@ -94,12 +94,9 @@ fn flipped_bits_are_repaired_without_a_restart() {
 }
 
 #[test]
+#[ignore = "needs permission to mount; .ci/privileged runs it"]
 fn full_disks_refuse_writes_serve_reads_and_resume() {
     let (_directory, output) = start_scenario("full-disk", 4, "--apps 2 --timeout 10s");
-    if String::from_utf8_lossy(&output.stderr).contains("cannot mount a tmpfs") {
-        eprintln!("skipped: this test needs permission to mount a tmpfs");
-        return;
-    }
     let report = parse_success(&output);
     assert!(
         report["first_failures"][0]

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 pub const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-const START: Timestamp = Timestamp(1_800_000_000_000);
+pub const START: Timestamp = Timestamp(1_800_000_000_000);
 const BINDING: ChannelBinding = [0; 32];
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -30,6 +30,8 @@ pub struct Host {
     /// The number of apps in each answer so far.
     pub answer_lengths: Mutex<Vec<usize>>,
     pub proof: Mutex<ServedProof>,
+    /// The answer to `GetStatus`, whose `time` is that at the start of the fixture.
+    pub peer_status: Mutex<Option<ValidatorStatus>>,
     pub peer_fragments: Mutex<BTreeMap<(ValidatorIndex, BlobId), Fragment>>,
     /// The invalid blob of each proposal that the validator has sent.
     pub proposed_headers: Mutex<Vec<BlobHeader>>,
@@ -110,6 +112,10 @@ impl Transport for Host {
             let response = Ok(Response::Fragments(List(vec![answer])));
             return sleep(proof.delay).map(|()| response).boxed();
         }
+        if let (Request::GetStatus, Some(mut status)) = (request, self.peer_status.lock().clone()) {
+            status.time = status.time + self.started_at.elapsed();
+            return ready(Ok(Response::Status(Box::new(status)))).boxed();
+        }
         let Request::CatchUp { after } = request else {
             return pending().boxed();
         };
@@ -131,7 +137,7 @@ pub struct Fixture {
     pub network: Arc<Network>,
     pub host: Arc<Host>,
     pub validator: Arc<Validator>,
-    disk: MemoryDisk,
+    pub disk: MemoryDisk,
 }
 
 impl Fixture {
@@ -146,6 +152,7 @@ impl Fixture {
             peer_apps: Mutex::default(),
             answer_lengths: Mutex::default(),
             proof: Mutex::default(),
+            peer_status: Mutex::default(),
             peer_fragments: Mutex::default(),
             proposed_headers: Mutex::default(),
         });

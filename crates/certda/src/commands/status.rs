@@ -6,14 +6,14 @@ use crate::output::print_result;
 use anyhow::Result;
 use bytesize::ByteSize;
 use certda_client::Reader;
-use certda_core::{ValidatorState, ValidatorStatus};
+use certda_core::ValidatorStatus;
 use serde_json::{Value, json};
 use std::time::Duration;
 
 /// The command waits for every validator, so a paused one costs the whole timeout.
 const DEFAULT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Fails with "unavailable" if fewer than a quorum report that they vote.
+/// Fails with "unavailable" if fewer than a quorum report that they accept writes.
 pub async fn run_status(options: &GlobalOptions) -> Result<()> {
     let timeout = options.timeout.unwrap_or(DEFAULT_STATUS_TIMEOUT);
     let client = options.create_client()?.with_timeout(timeout);
@@ -33,12 +33,12 @@ pub async fn run_status(options: &GlobalOptions) -> Result<()> {
     print_result(options.json, &rows)?;
 
     let voting_count = (statuses.iter().flatten())
-        .filter(|status| status.state != ValidatorState::CatchingUp)
+        .filter(|status| status.accepts_writes)
         .count();
     let quorum = network.thresholds().quorum();
     if voting_count < quorum {
         return Err(ExitReason::Unavailable.to_error(format!(
-            "{voting_count} validators vote, and the quorum is {quorum}"
+            "{voting_count} validators accept writes, and the quorum is {quorum}"
         )));
     }
     Ok(())
@@ -50,15 +50,22 @@ fn describe_status(status: &Result<ValidatorStatus, String>, is_json: bool) -> V
         Ok(status) if is_json => json!(status),
         Ok(status) => json!({
             "state": status.state,
+            "accepts_writes": status.accepts_writes,
+            "version": status.version,
             "votes": status.vote_count,
             "stored": ByteSize(status.stored_bytes).to_string(),
             "repair_backlog": status.repair_backlog,
             "memory": ByteSize(status.resident_bytes).to_string(),
-            "problem": status.problem,
+            "problem": (status.problem.as_ref().or(status.warning.as_ref()))
+                .or(status.recovery.as_ref().map(|recovery| &recovery.reason)),
         }),
-        Err(cause) if is_json => json!({"state": "unreachable", "problem": cause}),
+        Err(cause) if is_json => {
+            json!({"state": "unreachable", "accepts_writes": false, "problem": cause})
+        }
         Err(cause) => json!({
             "state": "unreachable",
+            "accepts_writes": false,
+            "version": null,
             "votes": null,
             "stored": null,
             "repair_backlog": null,

@@ -11,6 +11,7 @@ mod environment;
 mod faults;
 mod forced_recovery;
 mod harness;
+mod health;
 mod localnet;
 mod setup;
 mod states;

@@ -5,7 +5,7 @@ use certda::localnet::find_free_ports;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
-struct ValidatorProcess(Child);
+pub struct ValidatorProcess(pub Child);
 
 impl Drop for ValidatorProcess {
     fn drop(&mut self) {

@@ -1,0 +1,170 @@
+//! Compares this validator's clock with the committee's. See journal/health-reporting.md.
+
+use crate::validator::Validator;
+use certda_core::{
+    Parameters, Request, Response, Thresholds, Timestamp, ValidatorIndex, check_vote_window,
+};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The time in which the clock is compared with every peer's.
+const ROUND_DURATION: Duration = Duration::from_secs(60);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// For the first round, and while the clock appears skewed, which new samples may disprove.
+const URGENT_QUERY_INTERVAL: Duration = Duration::from_millis(200);
+/// A smaller difference may come from rounding and from the age of a sample.
+const MEASUREMENT_ERROR: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct ClockMonitor {
+    /// Each peer's time at a monotonic instant, so that a step of the own clock shows at once.
+    samples: Mutex<BTreeMap<ValidatorIndex, (Timestamp, Instant)>>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct ClockAssessment {
+    /// Set if the clock differs from the committee's median by more than the allowance.
+    pub problem: Option<String>,
+    /// The timestamps that writers use are outside this validator's vote window.
+    pub refuses_proposals: bool,
+}
+
+/// `times` includes `own_time`. The median of more than `2f` times lies between two correct ones.
+fn assess_times(
+    parameters: &Parameters,
+    thresholds: Thresholds,
+    own_time: Timestamp,
+    mut times: Vec<Timestamp>,
+) -> ClockAssessment {
+    if times.len() <= 2 * thresholds.max_faulty() {
+        return ClockAssessment::default();
+    }
+    times.sort_unstable();
+    let median = times[times.len() / 2];
+    let is_accepted = |timestamp, time| check_vote_window(parameters, timestamp, time).is_ok();
+    // A writer that `f + 1` validators refuse adopts their time, which the others may accept too.
+    let writer_time = std::cmp::max_by_key(times[thresholds.max_faulty()], median, |timestamp| {
+        let accepting_times = times.iter().filter(|time| is_accepted(*timestamp, **time));
+        accepting_times.count()
+    });
+    let (difference, direction) = match own_time < median {
+        true => (median.duration_since(own_time), "behind"),
+        false => (own_time.duration_since(median), "ahead of"),
+    };
+    let allowance = parameters.clock_allowance;
+    ClockAssessment {
+        problem: (difference > allowance).then(|| {
+            let seconds = difference.as_secs_f64();
+            format!(
+                "the clock is {seconds:.0} s {direction} the committee's median, and clock_allowance is {allowance:?}"
+            )
+        }),
+        refuses_proposals: !is_accepted(writer_time, own_time),
+    }
+}
+
+impl Validator {
+    pub(crate) async fn run_clock_monitor(self: Arc<Self>) {
+        let mut is_first_round = true;
+        loop {
+            let peers = self.shuffle_peers();
+            let peer_count = u32::try_from(peers.len()).unwrap_or(u32::MAX);
+            let interval = (ROUND_DURATION / peer_count).min(MAX_QUERY_INTERVAL);
+            for peer in peers {
+                let is_urgent = is_first_round || self.assess_clock().problem.is_some();
+                sleep(if is_urgent {
+                    URGENT_QUERY_INTERVAL
+                } else {
+                    interval
+                })
+                .await;
+                self.sample_peer_clock(peer).await;
+            }
+            is_first_round = false;
+        }
+    }
+
+    async fn sample_peer_clock(&self, peer: ValidatorIndex) {
+        let sent_at = Instant::now();
+        let response = self.call_peer(peer, &Request::GetStatus).await;
+        let mut samples = self.health.clock.samples.lock();
+        if let Ok(Response::Status(status)) = response {
+            // Of the times that the peer can have now, the nearest to the own.
+            let latest_time = status.time + sent_at.elapsed();
+            let time = self.environment.now().min(latest_time).max(status.time);
+            samples.insert(peer, (time, Instant::now()));
+        } else {
+            samples.remove(&peer);
+        }
+    }
+
+    pub(crate) fn assess_clock(&self) -> ClockAssessment {
+        let own_time = self.environment.now();
+        let equal_times = own_time - MEASUREMENT_ERROR..=own_time + MEASUREMENT_ERROR;
+        let times = (self.health.clock.samples.lock().values())
+            .map(|(time, sampled_at)| *time + sampled_at.elapsed())
+            .map(|time| {
+                if equal_times.contains(&time) {
+                    own_time
+                } else {
+                    time
+                }
+            })
+            .chain([own_time])
+            .collect();
+        let network = &self.network;
+        assess_times(network.parameters(), network.thresholds(), own_time, times)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::testing::create_network;
+
+    /// The numbers of validators that report a problem and that refuse, of a committee of 7.
+    fn count_assessments(offsets_s: &[i64]) -> (usize, usize) {
+        let network = create_network(7, Parameters::default());
+        let to_time = |offset_s: &i64| Timestamp((1u64 << 40).strict_add_signed(offset_s * 1000));
+        let times = Vec::from_iter(offsets_s.iter().map(to_time));
+        let assessments = Vec::from_iter(times.iter().map(|time| {
+            assess_times(
+                network.parameters(),
+                network.thresholds(),
+                *time,
+                times.clone(),
+            )
+        }));
+        (
+            assessments
+                .iter()
+                .filter(|found| found.problem.is_some())
+                .count(),
+            assessments
+                .iter()
+                .filter(|found| found.refuses_proposals)
+                .count(),
+        )
+    }
+
+    #[test]
+    fn only_clocks_outside_the_writers_window_refuse() {
+        for (offsets_s, expected) in [
+            (&[0, 0, 0, 0, 0, 4, -1][..], (0, 0)),
+            (&[0, 0, 0, 0, 3600, 3600, 3600], (3, 3)),
+            (&[0, 0, 0, 0, -3600, -3600, -3600], (3, 3)),
+            // Timestamps may be 30 s old, and 5 s ahead.
+            (&[0, 0, 0, 0, 20, 20, 20], (3, 0)),
+            (&[0, 0, 0, 0, 0, -20, -20], (2, 2)),
+            // Writers follow three refusals.
+            (&[0, 0, 0, 0, -20, -20, -20], (3, 0)),
+            // Two of these four may be faulty.
+            (&[0, 0, 3600, 3600], (0, 0)),
+        ] {
+            assert_eq!(count_assessments(offsets_s), expected, "{offsets_s:?}");
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! `certda status`, the probes and the log agree with a real write.
+
+use crate::harness::*;
+use certda::localnet::find_free_ports;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::Value;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const UNAVAILABLE: i32 = 3;
+
+fn get_validator(workspace: &Workspace, index: usize) -> Value {
+    workspace.run_json("localnet status --dir net")[index].take()
+}
+
+fn get_status_code(validator: &Value, path: &str) -> String {
+    let mut stream = TcpStream::connect(get_text(validator, "metrics_address")).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response.split(' ').nth(1).unwrap().to_owned()
+}
+
+fn wait_for_probes(workspace: &Workspace, index: usize, expected_code: &str) {
+    let validator = get_validator(workspace, index);
+    for path in ["/health", "/ready"] {
+        wait_until(|| get_status_code(&validator, path) == expected_code);
+    }
+}
+
+fn wait_for_log_entry(workspace: &Workspace, index: usize, text: &str) {
+    let name = format!("net/validators/{index}/validator.log");
+    wait_until(|| String::from_utf8_lossy(&workspace.read_file(&name)).contains(text));
+}
+
+#[track_caller]
+fn assert_status_and_write(workspace: &Workspace, exit_code: i32) {
+    assert_exit_code(&workspace.run_command("status"), exit_code);
+    let timeout = if exit_code == 0 { "60s" } else { "3s" };
+    let output = workspace.run_with_input(&format!("post - --timeout {timeout}"), b"blob");
+    assert_exit_code(&output, exit_code);
+}
+
+fn run_program(program: &str, flags: &str, paths: &[&Path]) {
+    let status = Command::new(program)
+        .args(flags.split_whitespace())
+        .args(paths)
+        .status();
+    assert!(status.unwrap().success(), "{program} {flags} {paths:?}");
+}
+
+#[test]
+fn failed_storage_counts_against_the_quorum() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    for (index, exit_code) in [(0, 0), (1, UNAVAILABLE)] {
+        let pid = get_validator(&workspace, index)["pid"].as_i64().unwrap();
+        let pid = Pid::from_raw(pid.try_into().unwrap());
+        let limit = Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        };
+        prlimit(pid, Resource::Fsize, limit).unwrap();
+        wait_for_probes(&workspace, index, "503");
+        assert_status_and_write(&workspace, exit_code);
+    }
+}
+
+/// An ext4 image that is mounted until the drop.
+struct LoopMount(PathBuf);
+
+impl LoopMount {
+    fn new(workspace: &Workspace) -> Self {
+        let [image, path] = ["disk.img", "disk"].map(|name| workspace.resolve_path(name));
+        std::fs::create_dir(&path).unwrap();
+        run_program("truncate", "--size 256M", &[&image]);
+        run_program("mkfs.ext4", "-q", &[&image]);
+        run_program("mount", "-o loop", &[&image, &path]);
+        Self(path)
+    }
+}
+
+impl Drop for LoopMount {
+    fn drop(&mut self) {
+        // Fails if the file system is not frozen.
+        let _ = Command::new("fsfreeze")
+            .arg("--unfreeze")
+            .arg(&self.0)
+            .output();
+        run_program("umount", "--lazy", &[&self.0]);
+    }
+}
+
+#[test]
+#[ignore = "needs permission to mount; .ci/privileged runs it"]
+fn a_frozen_disk_counts_against_the_quorum_until_it_is_thawed() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    let mount = LoopMount::new(&workspace);
+    workspace.run_json("localnet kill --dir net 0-1");
+    // Nothing has been certified, so the validator can be initialized again on the image.
+    let data_directory = workspace.resolve_path("net/validators/0/data");
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::os::unix::fs::symlink(&mount.0, data_directory).unwrap();
+    workspace.run_json("validator --config net/validators/0/validator.toml --init");
+    workspace.run_json("localnet start --dir net 0");
+    wait_until(|| workspace.run_command("status").status.success());
+
+    run_program("fsfreeze", "--freeze", &[&mount.0]);
+    wait_for_log_entry(&workspace, 0, "the disk is stalled");
+    wait_for_probes(&workspace, 0, "503");
+    assert_status_and_write(&workspace, UNAVAILABLE);
+    // The pending commit does not block the report.
+    assert!(get_text(&get_validator(&workspace, 0), "problem").contains("stalled"));
+
+    run_program("fsfreeze", "--unfreeze", &[&mount.0]);
+    wait_for_log_entry(&workspace, 0, "healthy again");
+    assert_status_and_write(&workspace, 0);
+}
+
+#[test]
+fn a_change_of_group_and_mode_on_every_validator_halts_nothing() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    assert_status_and_write(&workspace, 0);
+    workspace.run_json("localnet kill --dir net");
+    for index in 0..4 {
+        let path = workspace.resolve_path(&format!("net/validators/{index}/data"));
+        run_program("chgrp", "--recursive --reference", &[&path, &path]);
+        run_program("chmod", "--recursive g+rwX", &[&path]);
+    }
+    workspace.run_json("localnet start --dir net");
+    workspace.wait_until_ready();
+    assert_status_and_write(&workspace, 0);
+}
+
+#[test]
+fn the_default_listener_accepts_the_advertised_address() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    let address = get_text(&get_validator(&workspace, 0), "address");
+    workspace.run_json("localnet kill --dir net 0");
+    let config_name = "net/validators/0/validator.toml";
+    let config = String::from_utf8(workspace.read_file(config_name)).unwrap();
+    let lines = config.lines().filter(|line| !line.contains("listen"));
+    workspace.write_file(config_name, Vec::from_iter(lines).join("\n"));
+    let network = String::from_utf8(workspace.read_file("net/network.toml")).unwrap();
+
+    for (advertised_host, reachable_hosts) in [
+        ("[::1]", &["[::1]"][..]),
+        ("127.0.0.1", &["127.0.0.1"]),
+        ("localhost", &["[::1]", "127.0.0.1"]),
+    ] {
+        let port = find_free_ports(1).unwrap()[0].port();
+        let advertised_address = format!("{advertised_host}:{port}");
+        workspace.write_file(
+            "net/network.toml",
+            network.replace(&address, &advertised_address),
+        );
+        let mut command = workspace.build_command(&format!("validator --config {config_name}"));
+        let _process = crate::setup::ValidatorProcess(command.spawn().unwrap());
+        wait_until(|| {
+            let output = workspace.run_command("status --json");
+            serde_json::from_slice::<Value>(&output.stdout).unwrap()[0]["accepts_writes"] == true
+        });
+        for host in reachable_hosts {
+            TcpStream::connect(format!("{host}:{port}")).unwrap();
+        }
+    }
+}
