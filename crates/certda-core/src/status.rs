@@ -40,7 +40,8 @@ pub struct ValidatorStatus {
     pub state: ValidatorState,
     pub boot_id: BootId,
     pub time: Timestamp,
-    /// Why the validator needs its operator: a full, failed or stalled disk, or a skewed clock.
+    /// Why the validator needs its operator: a full, failed or stalled disk, a skewed clock, or too
+    /// few descriptors.
     pub problem: Option<String>,
     /// Whether a current proposal would get a vote: it has caught up, its disk completes writes, and
     /// the writers' timestamps are in its vote window. Writes succeed while a quorum reports this.

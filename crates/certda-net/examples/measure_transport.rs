@@ -47,8 +47,8 @@ impl Session for Responder {
         ready(Response::Needs(List(vec![false; 95]))).boxed()
     }
 
-    fn is_authenticated(&self) -> bool {
-        true
+    fn get_owner(&self) -> certda_net::ConnectionOwner {
+        certda_net::ConnectionOwner::from_source([127, 0, 0, 1].into())
     }
 }
 

@@ -1,15 +1,57 @@
 //! The server's open connections, and which of them to evict.
+//!
+//! Handshakes, readers, apps and peers each have a reserved share of the connection limit. A class
+//! may use what the others leave free. At the limit, the class that is furthest above its share
+//! loses a connection of its owner with the most, so no class or owner can lock another out.
 
-use crate::Session;
+use crate::ConnectionOwner;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 /// Bounds the search for an idle connection.
 const MAX_EVICTION_CANDIDATES: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Peer,
+    App,
+    Reader,
+    Handshake,
+}
+
+impl Class {
+    fn from_owner(owner: ConnectionOwner) -> Self {
+        match owner {
+            ConnectionOwner::Anonymous(_) => Self::Reader,
+            ConnectionOwner::App(_) => Self::App,
+            ConnectionOwner::Peer(_) => Self::Peer,
+        }
+    }
+
+    fn compute_share(self, max_connections: usize) -> usize {
+        let divisor = match self {
+            Self::App => 2,
+            Self::Peer => 4,
+            Self::Reader | Self::Handshake => 8,
+        };
+        (max_connections / divisor).max(1)
+    }
+}
+
+/// A connection that was closed to admit another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Eviction {
+    pub owner: ConnectionOwner,
+    /// Whether `owner` had no other connection.
+    pub was_only_connection: bool,
+    /// The connections that were open.
+    pub connection_count: usize,
+}
 
 /// The flags that the server and one connection's task share.
 #[derive(Default)]
@@ -20,77 +62,116 @@ struct Control {
     is_busy: AtomicBool,
 }
 
-/// Connection ids ascend, so the first entry of each collection is the oldest.
+struct Entry {
+    control: Arc<Control>,
+    class: Class,
+    owner: ConnectionOwner,
+}
+
+/// The connections of one class. Ids ascend, so the lowest is the oldest.
+#[derive(Default)]
+struct Members {
+    connection_count: usize,
+    ids: BTreeMap<ConnectionOwner, BTreeSet<u64>>,
+    /// The owners by their connection count and their oldest connection.
+    ranking: BTreeMap<(Reverse<usize>, u64), ConnectionOwner>,
+}
+
+impl Members {
+    fn update_ids(&mut self, owner: ConnectionOwner, update: impl FnOnce(&mut BTreeSet<u64>)) {
+        let get_rank = |ids: &BTreeSet<u64>| Some((Reverse(ids.len()), *ids.first()?));
+        let mut ids = self.ids.remove(&owner).unwrap_or_default();
+        if let Some(rank) = get_rank(&ids) {
+            self.ranking.remove(&rank);
+        }
+        self.connection_count -= ids.len();
+        update(&mut ids);
+        self.connection_count += ids.len();
+        if let Some(rank) = get_rank(&ids) {
+            self.ranking.insert(rank, owner);
+            self.ids.insert(owner, ids);
+        }
+    }
+
+    /// The oldest connections of the owners that have the most.
+    fn list_candidates(&self) -> impl Iterator<Item = u64> {
+        let max_count = self.ranking.keys().next().map(|(count, _)| *count);
+        (self.ranking.iter())
+            .take_while(move |((count, _), _)| Some(*count) == max_count)
+            .flat_map(|(_, owner)| self.ids[owner].iter().copied())
+            .take(MAX_EVICTION_CANDIDATES)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ConnectionTable {
     next_id: u64,
-    controls: BTreeMap<u64, Arc<Control>>,
-    handshakes: BTreeSet<u64>,
-    /// Sessions that were unauthenticated when last examined.
-    candidates: BTreeMap<u64, Weak<dyn Session>>,
+    entries: BTreeMap<u64, Entry>,
+    classes: BTreeMap<Class, Members>,
 }
 
 impl ConnectionTable {
     pub fn connection_count(&self) -> usize {
-        self.controls.len()
+        self.entries.len()
     }
 
     pub fn handshake_count(&self) -> usize {
-        self.handshakes.len()
+        (self.classes.get(&Class::Handshake)).map_or(0, |members| members.connection_count)
     }
 
-    /// Evicts the oldest idle unauthenticated session, or else the oldest busy one, or else the
-    /// oldest handshake. Returns false if every connection is authenticated.
-    pub fn evict_unauthenticated(&mut self) -> bool {
-        let mut busy_sessions = Vec::new();
-        let mut idle_id = None;
-        while busy_sessions.len() < MAX_EVICTION_CANDIDATES
-            && let Some((id, session)) = self.candidates.pop_first()
-        {
-            if session
-                .upgrade()
-                .is_none_or(|session| session.is_authenticated())
-            {
-                continue;
-            }
-            let control = self.controls.get(&id);
-            if !control.is_some_and(|control| control.is_busy.load(Ordering::Relaxed)) {
-                idle_id = Some(id);
-                break;
-            }
-            busy_sessions.push((id, session));
-        }
-        let victim_id = idle_id.or(busy_sessions.first().map(|(id, _)| *id));
-        self.candidates.extend(busy_sessions);
-        victim_id.map(|id| self.evict_connection(id)).is_some() || self.evict_handshake()
+    /// Evicts from the class that is furthest above its share of `max_connections`.
+    pub fn evict_excess(&mut self, max_connections: usize) -> Option<Eviction> {
+        let (class, _) = (self.classes.iter())
+            .filter(|(_, members)| members.connection_count > 0)
+            .max_by_key(|(class, members)| {
+                members.connection_count + max_connections - class.compute_share(max_connections)
+            })?;
+        self.evict_member(*class)
     }
 
-    /// Evicts the oldest handshake. Returns false if there is none.
-    pub fn evict_handshake(&mut self) -> bool {
-        let oldest_id = self.handshakes.first().copied();
-        oldest_id.map(|id| self.evict_connection(id)).is_some()
+    pub fn evict_handshake(&mut self) -> Option<Eviction> {
+        self.evict_member(Class::Handshake)
     }
 
     /// Tells every session to read no more requests, and ends the handshakes.
     pub fn drain_connections(&mut self) {
-        while self.evict_handshake() {}
-        for control in self.controls.values() {
+        while self.evict_handshake().is_some() {}
+        for Entry { control, .. } in self.entries.values() {
             control.is_draining.store(true, Ordering::Release);
             control.waker.wake();
         }
     }
 
-    fn evict_connection(&mut self, id: u64) {
-        if let Some(control) = self.remove_connection(id) {
-            control.is_evicted.store(true, Ordering::Release);
-            control.waker.wake();
-        }
+    /// Prefers an idle connection.
+    fn evict_member(&mut self, class: Class) -> Option<Eviction> {
+        let members = self.classes.get(&class)?;
+        let is_busy = |id: &u64| self.entries[id].control.is_busy.load(Ordering::Relaxed);
+        let id = members.list_candidates().min_by_key(is_busy)?;
+        let owner = self.entries[&id].owner;
+        let eviction = Eviction {
+            owner,
+            was_only_connection: members.ids[&owner].len() == 1,
+            connection_count: self.entries.len(),
+        };
+        let Entry { control, .. } = self.remove_entry(id)?;
+        control.is_evicted.store(true, Ordering::Release);
+        control.waker.wake();
+        Some(eviction)
     }
 
-    fn remove_connection(&mut self, id: u64) -> Option<Arc<Control>> {
-        self.handshakes.remove(&id);
-        self.candidates.remove(&id);
-        self.controls.remove(&id)
+    fn insert_entry(&mut self, id: u64, entry: Entry) {
+        let members = self.classes.entry(entry.class).or_default();
+        members.update_ids(entry.owner, |ids| ids.extend([id]));
+        self.entries.insert(id, entry);
+    }
+
+    fn remove_entry(&mut self, id: u64) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        let members = self.classes.get_mut(&entry.class)?;
+        members.update_ids(entry.owner, |ids| {
+            ids.remove(&id);
+        });
+        Some(entry)
     }
 }
 
@@ -99,27 +180,45 @@ pub(crate) struct Registration {
     table: Arc<Mutex<ConnectionTable>>,
     id: u64,
     control: Arc<Control>,
+    /// `None` during the handshake.
+    owner: Option<ConnectionOwner>,
 }
 
 impl Registration {
-    pub fn new(shared_table: &Arc<Mutex<ConnectionTable>>) -> Self {
+    /// Registers a handshake of `owner`.
+    pub fn new(shared_table: &Arc<Mutex<ConnectionTable>>, owner: ConnectionOwner) -> Self {
         let control = Arc::<Control>::default();
         let mut table = shared_table.lock();
         let id = table.next_id;
         table.next_id += 1;
-        table.controls.insert(id, control.clone());
-        table.handshakes.insert(id);
+        let entry = Entry {
+            control: control.clone(),
+            class: Class::Handshake,
+            owner,
+        };
+        table.insert_entry(id, entry);
         Self {
             table: shared_table.clone(),
             id,
             control,
+            owner: None,
         }
     }
 
-    pub fn finish_handshake(&self, session: &Arc<dyn Session>) {
+    /// Moves the connection to the class of `owner`, which also ends its handshake.
+    pub fn set_owner(&mut self, owner: ConnectionOwner) {
+        if self.owner.replace(owner) == Some(owner) {
+            return;
+        }
         let mut table = self.table.lock();
-        if table.handshakes.remove(&self.id) {
-            table.candidates.insert(self.id, Arc::downgrade(session));
+        if let Some(Entry { control, .. }) = table.remove_entry(self.id) {
+            let class = Class::from_owner(owner);
+            let entry = Entry {
+                control,
+                class,
+                owner,
+            };
+            table.insert_entry(self.id, entry);
         }
     }
 
@@ -143,6 +242,74 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.table.lock().remove_connection(self.id);
+        self.table.lock().remove_entry(self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::{AppId, ValidatorIndex};
+
+    const MAX_CONNECTIONS: usize = 64;
+    const CLASSES: [Class; 4] = [Class::Peer, Class::App, Class::Reader, Class::Handshake];
+
+    /// Accepts a connection as the server does. `index` selects its owner within `class`.
+    fn open_connection(
+        table: &Arc<Mutex<ConnectionTable>>,
+        class: Class,
+        index: u8,
+    ) -> Registration {
+        let source = ConnectionOwner::from_source([127, 0, 0, index].into());
+        let mut registration = Registration::new(table, source);
+        if table.lock().connection_count() > MAX_CONNECTIONS {
+            table.lock().evict_excess(MAX_CONNECTIONS).unwrap();
+        }
+        match class {
+            Class::Handshake => {}
+            Class::Reader => registration.set_owner(source),
+            Class::App => registration.set_owner(ConnectionOwner::App(AppId([index; 32]))),
+            Class::Peer => {
+                registration.set_owner(ConnectionOwner::Peer(ValidatorIndex(index.into())));
+            }
+        }
+        registration
+    }
+
+    fn is_open(registration: &Registration) -> bool {
+        !registration.control.is_evicted.load(Ordering::Acquire)
+    }
+
+    #[test]
+    fn every_class_gets_and_keeps_its_share_during_a_flood_of_another() {
+        for flooding_class in CLASSES {
+            let (table, mut flood, mut others) = (Arc::default(), Vec::new(), Vec::new());
+            let mut open_flood = || {
+                flood.extend((0..200).map(|index| open_connection(&table, flooding_class, index)));
+            };
+            open_flood();
+            assert_eq!(table.lock().connection_count(), MAX_CONNECTIONS);
+            for class in CLASSES.into_iter().filter(|class| *class != flooding_class) {
+                // A new connection of the flood takes one of the handshakes' share.
+                let count =
+                    class.compute_share(MAX_CONNECTIONS) - usize::from(class == Class::Handshake);
+                let indexes = (200..=u8::MAX).take(count);
+                others.extend(indexes.map(|index| open_connection(&table, class, index)));
+            }
+            open_flood();
+            assert!(others.iter().all(is_open));
+        }
+    }
+
+    #[test]
+    fn an_owner_with_many_connections_evicts_only_its_own() {
+        for class in CLASSES {
+            let table = Arc::default();
+            let oldest = open_connection(&table, class, 0);
+            let flood: Vec<_> = (0..200)
+                .map(|_| open_connection(&table, class, 1))
+                .collect();
+            assert!(is_open(&oldest) && !is_open(&flood[0]) && is_open(&flood[199]));
+        }
     }
 }

@@ -24,6 +24,7 @@ mod tls;
 mod transport;
 mod window_warmer;
 
+pub use connection_table::Eviction;
 pub use deferred_polling::wait_before_polling;
 pub use environment::*;
 pub use frame::*;

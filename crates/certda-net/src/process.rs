@@ -40,3 +40,17 @@ pub fn release_free_memory() {
         libc::malloc_trim(0);
     }
 }
+
+/// Makes freeing a large buffer return it to the system at once. By itself glibc raises its
+/// thresholds after the first such buffer, and each of its heaps then keeps up to 64 MiB.
+pub fn limit_retained_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        /// Above a full fragment list, so that reads cause no page faults.
+        const THRESHOLD_BYTES: libc::c_int = 4 << 20;
+        // SAFETY: `mallopt` takes no pointer, and locks the allocator.
+        unsafe {
+            libc::mallopt(parameter, THRESHOLD_BYTES);
+        }
+    }
+}

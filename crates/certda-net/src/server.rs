@@ -1,11 +1,11 @@
 //! Accepts TLS connections and feeds their frames to a [`Service`].
 
-use crate::Service;
 use crate::channel::Channel;
 use crate::connection_table::{ConnectionTable, Registration};
 use crate::server_connection::ServerConnection;
 use crate::socket::{accept_socket, bind_listener, has_pending_connection};
 use crate::tls::{Acceptor, HANDSHAKE_TIMEOUT};
+use crate::{ConnectionOwner, Service};
 use certda_core::{Ed25519SecretKey, NetworkId};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -28,9 +28,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
-    /// Past it, a new connection evicts an unauthenticated one.
+    /// Past it, a new connection evicts one of the class that is furthest above its share.
     pub max_connections: usize,
-    /// Past it, a new connection evicts the oldest handshake.
+    /// Past it, a new connection evicts the oldest handshake of the source with the most.
     pub max_handshakes: usize,
     /// While this many requests of a connection are unanswered, it is not read.
     pub max_requests_in_flight: usize,
@@ -130,11 +130,9 @@ impl Dispatcher {
     async fn accept_connections(&mut self, listener: TcpListener) {
         loop {
             match accept_socket(&listener).await {
-                Ok((socket, source)) if self.reserve_connection() => {
+                Ok((socket, source)) => {
                     self.spawn_connection(socket, source.ip().to_canonical());
-                }
-                Ok((_, source)) => {
-                    tracing::debug!(%source, "refused a connection: max_connections is reached");
+                    self.enforce_limits();
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
@@ -143,7 +141,8 @@ impl Dispatcher {
                     if let Some(Errno::MFILE | Errno::NFILE) = Errno::from_io_error(&error)
                         && has_pending_connection(&listener)
                     {
-                        self.table.lock().evict_unauthenticated();
+                        let connection_count = self.table.lock().connection_count();
+                        self.evict_excess(connection_count);
                     }
                     sleep(ACCEPT_RETRY_DELAY).await;
                 }
@@ -152,17 +151,26 @@ impl Dispatcher {
         }
     }
 
-    /// Evicts a connection if that is needed to admit another. Returns whether it is admitted.
-    fn reserve_connection(&self) -> bool {
+    fn enforce_limits(&self) {
         let mut table = self.table.lock();
-        if table.handshake_count() >= self.limits.max_handshakes {
+        if table.handshake_count() > self.limits.max_handshakes {
             table.evict_handshake();
         }
-        table.connection_count() < self.limits.max_connections || table.evict_unauthenticated()
+        if table.connection_count() > self.limits.max_connections {
+            drop(table);
+            self.evict_excess(self.limits.max_connections);
+        }
+    }
+
+    fn evict_excess(&self, max_connections: usize) {
+        let eviction = self.table.lock().evict_excess(max_connections);
+        if let Some(eviction) = eviction {
+            self.service.handle_eviction(eviction);
+        }
     }
 
     fn spawn_connection(&mut self, socket: TcpStream, source: IpAddr) {
-        let registration = Registration::new(&self.table);
+        let mut registration = Registration::new(&self.table, ConnectionOwner::from_source(source));
         let (acceptor, service, limits) =
             (self.acceptor.clone(), self.service.clone(), self.limits);
         // Boxed, so that the handshake's large state is freed once it is over.
@@ -175,7 +183,7 @@ impl Dispatcher {
                 result = timeout(HANDSHAKE_TIMEOUT, acceptor.accept_handshake(socket)) => result??,
             };
             let session = service.open_session(source, binding);
-            registration.finish_handshake(&session);
+            registration.set_owner(session.get_owner());
             let channel = Channel::new(socket, tls);
             Ok(Box::new(ServerConnection::new(
                 channel,

@@ -21,10 +21,13 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
-/// Bounds the headers and TLS records that one wake-up handles, so that others get their turn.
+/// Bounds the headers and TLS records that one wake-up handles, so that other tasks run too.
 const MAX_STEPS_PER_POLL: usize = 32;
 /// While more response bytes than this wait for the socket, the connection is not read.
 const MAX_QUEUED_RESPONSE_BYTES: usize = 1 << 20;
+/// A larger payload is allocated at once when it is admitted. Growing it would copy it repeatedly,
+/// and leave the smaller buffers with the allocator.
+const MAX_GROWING_PAYLOAD_BYTES: usize = 64 << 10;
 /// Fewer bytes do not count as progress, so that a trickle cannot hold a permit for long.
 const PROGRESS_BYTES: u64 = 16 << 10;
 /// How long a closing connection waits for the client to read the last responses and close.
@@ -162,6 +165,7 @@ impl ServerConnection {
             return Poll::Ready(Ok(()));
         }
         self.registration.set_busy(!is_idle);
+        self.registration.set_owner(self.session.get_owner());
         let mut progress = ClientProgress {
             moved_bytes: self.channel.written_bytes() - written_bytes,
             is_waiting: self.channel.has_unwritten_ciphertext(),
@@ -202,7 +206,12 @@ impl ServerConnection {
                     let header = *header;
                     let admission = admission.poll_unpin(context);
                     admission.map(|result| match result {
-                        Ok(permit) => self.input = Input::Payload(permit),
+                        Ok(permit) => {
+                            if header.payload_bytes as usize > MAX_GROWING_PAYLOAD_BYTES {
+                                self.decoder.reserve_payload(usize::MAX);
+                            }
+                            self.input = Input::Payload(permit);
+                        }
                         Err(refusal) => {
                             self.queue_response(header, &Response::Refused(refusal), None);
                             self.input = Input::Closed;

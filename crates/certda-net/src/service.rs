@@ -1,8 +1,9 @@
 //! A validator's view of its connections.
 
-use certda_core::{ChannelBinding, Refusal, Request, Response};
+use crate::Eviction;
+use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -18,8 +19,31 @@ pub struct ClientProgress {
     pub is_waiting: bool,
 }
 
+/// Whose share of the server's resources a connection uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ConnectionOwner {
+    /// An IPv4 address, or an IPv6 /64 prefix, that has proved no key.
+    Anonymous(IpAddr),
+    /// The first app that proved its key on the connection.
+    App(AppId),
+    Peer(ValidatorIndex),
+}
+
+impl ConnectionOwner {
+    pub fn from_source(source: IpAddr) -> Self {
+        Self::Anonymous(match source.to_canonical() {
+            // One IPv6 subscriber has a whole /64.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
 pub trait Service: Send + Sync + 'static {
     fn open_session(self: Arc<Self>, source: IpAddr, binding: ChannelBinding) -> Arc<dyn Session>;
+
+    /// Called when the server has closed a connection because it is at its connection limit.
+    fn handle_eviction(&self, _eviction: Eviction) {}
 }
 
 /// One connection. Dropped when it closes.
@@ -39,8 +63,8 @@ pub trait Session: Send + Sync + 'static {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
 
-    /// Whether an app or a validator has proved its key. Only other connections are evicted for new ones.
-    fn is_authenticated(&self) -> bool;
+    /// Called whenever the connection has been polled. The owner changes when a key is proved.
+    fn get_owner(&self) -> ConnectionOwner;
 
     /// Called whenever the connection has been polled. Ready if it must close to free its buffers.
     fn poll_eviction(&self, _context: &mut Context<'_>, _progress: ClientProgress) -> Poll<()> {

@@ -39,6 +39,12 @@ impl Store {
         }
     }
 
+    /// The size of the record that `read_fragment` would load, from the index alone.
+    pub fn get_fragment_record_bytes(&self, blob_id: BlobId) -> Result<Option<usize>, StoreError> {
+        let location = self.read_index(|index| index.locate_fragment(blob_id))?;
+        Ok(location.map(|location| location.length as usize))
+    }
+
     /// The record that keeps the stored fragment of `blob_id` for the retention from `timestamp`,
     /// and the blob's header. It is a promise if that suffices, and otherwise a new copy.
     pub fn create_renewal(

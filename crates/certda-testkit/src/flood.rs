@@ -5,9 +5,13 @@ use anyhow::{Context, Result};
 use certda::bench::Payload;
 use certda_client::{Client, Reader};
 use certda_core::{
-    AppId, BlobId, Credential, List, Proposal, ProposalBody, Request, Subject, ValidatorIndex,
+    AppId, BlobId, Credential, List, Proposal, ProposalBody, Request, Response, Subject,
+    ValidatorIndex, decode, decode_response,
 };
-use certda_net::{CallError, RawStream, encode_frame, open_raw_stream, start_raw_stream};
+use certda_net::{
+    CallError, FRAME_HEADER_BYTES, FrameHeader, RawStream, encode_frame, open_raw_stream,
+    start_raw_stream,
+};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -16,7 +20,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, lookup_host};
 use tokio::time::{interval, sleep, timeout};
 
@@ -38,8 +42,10 @@ pub enum FloodKind {
     Requests,
     /// Forged certificates
     Certificates,
-    /// Anonymous reads of the apps' latest blobs
+    /// Anonymous reads of the apps' latest blobs, all in each request
     Reads,
+    /// Anonymous reads of the apps' latest blobs, one in each request
+    SingleReads,
     /// Anonymous connections that close after the handshake
     Connections,
     /// Anonymous connections that send half of a frame and stay open
@@ -57,7 +63,7 @@ pub struct Flood {
     /// The time between two requests, or two handshakes, of one connection.
     pub interval: Duration,
     pub blob_size: usize,
-    /// Local addresses that slow readers take in turn. If empty, the system selects one.
+    /// Local addresses that the readers' connections use, round-robin. If empty, the system selects one.
     pub source_addresses: Vec<IpAddr>,
 }
 
@@ -89,7 +95,7 @@ pub async fn run_flood(
             app_id = credential.key.app_id();
             Some(credential)
         }
-        FloodKind::Reads | FloodKind::SlowReads => {
+        FloodKind::Reads | FloodKind::SingleReads | FloodKind::SlowReads => {
             let apps = Reader::new(flooder.client.clone()).list_apps().await?;
             let heads = apps.into_iter().filter_map(|(_, view)| view.head);
             blob_ids.extend(
@@ -119,7 +125,12 @@ pub async fn run_flood(
                 join_all(validators.map(read)).await;
                 return Ok(());
             }
-            flooder.send_requests(credential, app_id, blob_ids).await
+            if matches!(flood.kind, FloodKind::Reads | FloodKind::SingleReads) {
+                let read = |validator| flooder.send_reads(validator, source_address, &blob_ids);
+                join_all(validators.map(read)).await;
+                return Ok(());
+            }
+            flooder.send_requests(credential, app_id).await
         });
     }
     // The tasks end only with an error, and dropping the set aborts them.
@@ -134,12 +145,7 @@ impl Flooder {
         *self.counts.lock().entry(outcome).or_default() += 1;
     }
 
-    async fn send_requests(
-        &self,
-        credential: Option<Credential>,
-        app_id: AppId,
-        blob_ids: Vec<BlobId>,
-    ) -> Result<()> {
+    async fn send_requests(&self, credential: Option<Credential>, app_id: AppId) -> Result<()> {
         let client = Client::new(self.client.network.clone());
         credential
             .into_iter()
@@ -154,7 +160,7 @@ impl Flooder {
                 biased;
                 Some(outcome) = calls.next() => self.count_outcome(outcome),
                 _ = ticks.tick(), if has_capacity => {
-                    for (validator, request) in thresholds.validator_indexes().zip(self.create_requests(app_id, &blob_ids)?) {
+                    for (validator, request) in thresholds.validator_indexes().zip(self.create_requests(app_id)?) {
                         self.count_outcome("offered");
                         let call = timeout(RESPONSE_TIMEOUT, client.transport.call(validator, &request));
                         calls.push(call.map(|result| match result {
@@ -172,7 +178,7 @@ impl Flooder {
     }
 
     /// One request for each validator.
-    fn create_requests(&self, app_id: AppId, blob_ids: &[BlobId]) -> Result<Vec<Request>> {
+    fn create_requests(&self, app_id: AppId) -> Result<Vec<Request>> {
         let Client {
             network,
             environment,
@@ -180,9 +186,6 @@ impl Flooder {
         } = &self.client;
         let (seed, timestamp) = (environment.generate_seed(), environment.now());
         let request = match self.flood.kind {
-            FloodKind::Reads => Request::GetFragments {
-                blob_ids: List(blob_ids.to_vec()),
-            },
             FloodKind::Certificates => {
                 let subject = Subject::State(forge_header(app_id, None, seed));
                 Request::from_certificate(forge_certificate(network, subject, timestamp))
@@ -216,6 +219,66 @@ impl Flooder {
         Ok(vec![request; network.validators().len()])
     }
 
+    /// Sends reads without waiting for their responses, as fast as the validator takes them.
+    async fn send_reads(
+        &self,
+        validator: ValidatorIndex,
+        source_address: Option<IpAddr>,
+        blob_ids: &[BlobId],
+    ) {
+        let list_length = match self.flood.kind {
+            FloodKind::SingleReads => 1,
+            _ => blob_ids.len(),
+        };
+        let encode_read = |blob_ids: &[BlobId]| {
+            let blob_ids = List(blob_ids.to_vec());
+            encode_frame(0, false, &Request::GetFragments { blob_ids })
+        };
+        let frames: Vec<_> = blob_ids.chunks(list_length).map(encode_read).collect();
+        loop {
+            match self.open_stream(validator, source_address).await {
+                Err(_) => self.count_outcome("unreachable"),
+                Ok(stream) => {
+                    let (input, output) = tokio::io::split(stream);
+                    let _ = tokio::try_join!(
+                        self.write_frames(output, &frames),
+                        self.count_responses(input)
+                    );
+                    self.count_outcome("closed_by_validator");
+                }
+            }
+            sleep(self.flood.interval).await;
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        mut output: WriteHalf<RawStream>,
+        frames: &[Vec<u8>],
+    ) -> Result<()> {
+        let mut ticks = interval(self.flood.interval);
+        for frame in frames.iter().cycle() {
+            ticks.tick().await;
+            self.count_outcome("offered");
+            output.write_all(frame).await?;
+            output.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn count_responses(&self, mut input: ReadHalf<RawStream>) -> Result<()> {
+        let mut header = [0; FRAME_HEADER_BYTES];
+        loop {
+            input.read_exact(&mut header).await?;
+            let mut payload = vec![0; decode::<FrameHeader>(&header)?.payload_bytes as usize];
+            input.read_exact(&mut payload).await?;
+            self.count_outcome(match decode_response(&payload.into())? {
+                Response::Refused(refusal) => refusal.reason_code(),
+                _ => "answered",
+            });
+        }
+    }
+
     async fn read_slowly(
         &self,
         validator: ValidatorIndex,
@@ -235,7 +298,7 @@ impl Flooder {
         let mut buffer = vec![0; SLOW_READ_BYTES_PER_SECOND as usize];
         loop {
             self.count_outcome("offered");
-            match self.open_slow_stream(validator, source_address).await {
+            match self.open_stream(validator, source_address).await {
                 Err(_) => self.count_outcome("unreachable"),
                 Ok(mut stream) => {
                     self.count_outcome("connected");
@@ -253,8 +316,7 @@ impl Flooder {
         }
     }
 
-    /// The small receive buffer leaves unread responses with the validator.
-    async fn open_slow_stream(
+    async fn open_stream(
         &self,
         validator: ValidatorIndex,
         source_address: Option<IpAddr>,
@@ -267,7 +329,11 @@ impl Flooder {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
-        socket.set_recv_buffer_size(SLOW_READ_BYTES_PER_SECOND)?;
+        if self.flood.kind == FloodKind::SlowReads {
+            // A small receive buffer leaves unread responses with the validator.
+            socket.set_recv_buffer_size(SLOW_READ_BYTES_PER_SECOND)?;
+        }
+        socket.set_nodelay(true)?;
         if let Some(source_address) = source_address {
             socket.bind((source_address, 0).into())?;
         }

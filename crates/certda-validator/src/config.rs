@@ -61,13 +61,14 @@ pub struct Limits {
     /// CPU, and adds up to itself to the latency under load. See journal/write-path.md.
     #[serde(with = "humantime_serde")]
     pub commit_interval: Duration,
-    /// For all readers together. One source address gets half.
+    /// For all readers together.
     pub read_requests_per_second: NonZeroU64,
-    /// For all readers together. One source address gets half.
+    /// For all readers together.
     pub read_bytes_per_second: ByteSize,
     /// For all readers together while apps write, or four times the fragment bytes written if that
     /// is more. The default is a fifth of a 1 Gbit/s uplink.
-    pub read_bytes_per_second_beside_writes: ByteSize,
+    #[serde(alias = "read_bytes_per_second_beside_writes")]
+    pub read_bytes_per_second_while_writing: ByteSize,
     /// Blob bytes decoded for other validators.
     pub repair_bytes_per_second: ByteSize,
     pub scrub_bytes_per_second: ByteSize,
@@ -105,7 +106,7 @@ impl Default for Limits {
             commit_interval: Duration::from_millis(2),
             read_requests_per_second: const { NonZeroU64::new(20_000).unwrap() },
             read_bytes_per_second: ByteSize::gib(2),
-            read_bytes_per_second_beside_writes: ByteSize::mib(24),
+            read_bytes_per_second_while_writing: ByteSize::mib(24),
             repair_bytes_per_second: ByteSize::mib(256),
             scrub_bytes_per_second: ByteSize::mib(4),
             plain_repair: false,
@@ -138,6 +139,12 @@ mod tests {
             cause,
             "limits.commit_interval is 8s, expected at most 100ms"
         );
+    }
+
+    #[test]
+    fn the_former_name_of_the_read_rate_while_writing_is_accepted() {
+        let limits: Limits = parse_toml("read_bytes_per_second_beside_writes = 7").unwrap();
+        assert_eq!(limits.read_bytes_per_second_while_writing, ByteSize(7));
     }
 
     #[test]

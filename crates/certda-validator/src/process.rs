@@ -7,7 +7,7 @@ use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::{Network, ValidatorIndex, ValidatorKeys};
 use certda_net::{
     JobClass, Server, Service, SharedEnvironment, create_connection_pool, get_system_environment,
-    release_free_memory, wait_before_polling,
+    limit_retained_memory, release_free_memory, wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
@@ -48,6 +48,7 @@ pub fn run_wrapped_validator(
         || get_default_address(&network.validators()[index.to_usize()].address),
         Ok,
     )?;
+    limit_retained_memory();
     let disk = open_directory(&config.data_directory)?;
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
     let _context = runtime.enter();

@@ -1,5 +1,6 @@
 //! Answers to requests that change nothing.
 
+use crate::admission::{ReadLimits, ReadOutput};
 use crate::validator::Validator;
 use certda_core::{
     AppId, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
@@ -11,27 +12,36 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 impl Validator {
-    /// The list ends with the fragment that takes it past `list_bytes`.
+    /// Answers for the prefix of `blob_ids` that fits in `limits`.
     pub(crate) async fn read_fragments(
         self: &Arc<Self>,
         blob_ids: Arc<Vec<BlobId>>,
-        list_bytes: usize,
-    ) -> Result<Response, Refusal> {
+        limits: ReadLimits,
+    ) -> Result<ReadOutput, Refusal> {
         let validator = self.clone();
         let read = move |store: &Store| {
             let mut answers = Vec::new();
             let mut byte_count = 0;
             for &blob_id in blob_ids.iter() {
+                match store.get_fragment_record_bytes(blob_id)? {
+                    Some(byte_count) if byte_count > limits.fragment_bytes => {
+                        if answers.is_empty() {
+                            return Ok(ReadOutput::Oversized { byte_count });
+                        }
+                        break;
+                    }
+                    _ => {}
+                }
                 let answer = validator.read_fragment_answer(store, blob_id)?;
                 if let FragmentAnswer::Found(fragment) = &answer {
                     byte_count += fragment.data.len();
                 }
                 answers.push(answer);
-                if byte_count > list_bytes {
+                if byte_count > limits.list_bytes {
                     break;
                 }
             }
-            Ok(Response::Fragments(List(answers)))
+            Ok(ReadOutput::Response(Response::Fragments(List(answers))))
         };
         self.run_on_store(JobClass::Read, read).await
     }

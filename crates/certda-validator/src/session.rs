@@ -1,19 +1,23 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
-use crate::admission::{AppAccount, ConnectionAccount, ReadKind, Reservation, ReservedFrames};
+use crate::admission::{
+    AppAccount, ConnectionAccount, ReadKind, ReadLimits, ReadOutput, Reservation, ReservedFrames,
+};
 use crate::validator::Validator;
 use certda_core::{
     AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
     ValidatorIndex,
 };
-use certda_net::{ClientProgress, Permit, Service, Session, sleep_unless_zero};
+use certda_net::{
+    ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session, sleep_unless_zero,
+};
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use tokio::sync::OwnedSemaphorePermit;
 
 /// Bounds the apps that one gateway proves on one connection.
 const MAX_APP_COUNT: usize = 16_384;
@@ -31,11 +35,9 @@ struct ValidatorSession {
 #[derive(Default)]
 struct SessionState {
     apps: BTreeMap<AppId, Arc<AppAccount>>,
-    /// The first app proved. It pays for the connection's buffers and refused requests.
-    payer: Option<Arc<AppAccount>>,
+    /// The first app proved. The connection's buffers and refused requests are charged to it.
+    owner_account: Option<Arc<AppAccount>>,
     peer: Option<ValidatorIndex>,
-    /// Protects the connection from eviction. Each app and peer has only a few.
-    connection_permit: Option<OwnedSemaphorePermit>,
     /// Explains later refusals better than "unknown app" does.
     authentication_refusal: Option<Refusal>,
     /// The reservation of the frame that was admitted last.
@@ -46,13 +48,18 @@ impl Service for Validator {
     fn open_session(self: Arc<Self>, source: IpAddr, binding: ChannelBinding) -> Arc<dyn Session> {
         self.metrics.connections.inc();
         Arc::new(ValidatorSession {
+            connection: (self.admission).open_connection(ConnectionOwner::from_source(source)),
             validator: self,
-            connection: ConnectionAccount::new(source),
             binding,
             state: Mutex::default(),
             reserved_frames: ReservedFrames::default(),
             repair_order: tokio::sync::Mutex::default(),
         })
+    }
+
+    fn handle_eviction(&self, eviction: Eviction) {
+        self.metrics.evicted_connections.inc();
+        self.admission.connection_limit.record_eviction(eviction);
     }
 }
 
@@ -88,8 +95,8 @@ impl Session for ValidatorSession {
                 .unwrap_or_else(|refusal| {
                     self.validator.metrics.count_refusal(&refusal);
                     let state = self.state.lock();
-                    if let Some(payer) = &state.payer {
-                        payer.charge_refusal(&refusal, reservation.frame_bytes);
+                    if let Some(account) = &state.owner_account {
+                        account.charge_refusal(&refusal, reservation.frame_bytes);
                     }
                     if let Some(peer) = state.peer {
                         self.validator.admission.charge_peer_penalty(peer);
@@ -99,8 +106,8 @@ impl Session for ValidatorSession {
         })
     }
 
-    fn is_authenticated(&self) -> bool {
-        self.state.lock().connection_permit.is_some()
+    fn get_owner(&self) -> ConnectionOwner {
+        self.connection.get_owner()
     }
 
     fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {
@@ -111,12 +118,25 @@ impl Session for ValidatorSession {
     }
 }
 
+/// Whether `request` is a read of metadata that a client may send too.
+fn is_public_read(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::GetStates { .. }
+            | Request::ListApps { .. }
+            | Request::GetStatus
+            | Request::GetSummaries { .. }
+            | Request::ListCertificateKeys { .. }
+            | Request::GetCertificates { .. }
+    )
+}
+
 impl ValidatorSession {
     async fn reserve_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
         let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
-        let (peer, payer) = {
+        let (peer, owner_account) = {
             let state = self.state.lock();
-            (state.peer, state.payer.clone())
+            (state.peer, state.owner_account.clone())
         };
         let frame_bytes = reservation.frame_bytes as u64;
         if let Some(peer) = peer {
@@ -124,13 +144,10 @@ impl ValidatorSession {
             return admission.admit_peer_frame(peer, reservation).await;
         }
         metrics.client_request_bytes.inc_by(frame_bytes);
-        if let Some(payer) = payer {
-            admission.admit_app_frame(&payer, reservation).await?;
-            admission
-                .backlog
-                .admit_frame(&self.reserved_frames, reservation)
+        if let Some(account) = owner_account {
+            let (connection, reserved_frames) = (&self.connection, &self.reserved_frames);
+            return (admission.admit_app_frame(connection, &account, reserved_frames, reservation))
                 .await;
-            return Ok(());
         }
         let authentication_refusal = self.state.lock().authentication_refusal.clone();
         if let Err(refusal) = admission.check_anonymous_frame(reservation) {
@@ -174,7 +191,7 @@ impl ValidatorSession {
                 if let Some(peer) = peer {
                     // Honest peers submit only invalid encodings, and a replay costs a pairing too.
                     validator.admission.charge_peer_penalty(peer);
-                    let _turn = self.repair_order.lock().await;
+                    let _order_guard = self.repair_order.lock().await;
                     validator.accept_peer_certificate(certificate).await?;
                 } else {
                     let account = self.get_account(certificate.subject.app_id()).await?;
@@ -202,12 +219,12 @@ impl ValidatorSession {
         match request {
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
-                let _turn = self.repair_order.lock().await;
+                let _order_guard = self.repair_order.lock().await;
                 validator.answer_needs(blob_ids.0).await
             }
             Request::StoreFragments { fragments } => {
                 self.get_peer().await?;
-                let _turn = self.repair_order.lock().await;
+                let _order_guard = self.repair_order.lock().await;
                 validator.store_repaired_fragments(fragments.0).await
             }
             Request::RepairBlobs { blob_ids } => {
@@ -231,7 +248,7 @@ impl ValidatorSession {
                     _ => ReadKind::FragmentList,
                 };
                 let blob_ids = Arc::new(blob_ids.0);
-                let read = |list_bytes| validator.read_fragments(blob_ids.clone(), list_bytes);
+                let read = |limits| validator.read_fragments(blob_ids.clone(), limits);
                 self.run_read(kind, reservation, read).await
             }
             request => {
@@ -243,31 +260,37 @@ impl ValidatorSession {
                 {
                     (validator.wait_for_requested_states(app_id, from, count)).await;
                 }
+                // Checked first, so that a client's penalty holds no slot of the scheduler.
+                if !is_public_read(&request) {
+                    self.get_peer().await?;
+                }
                 let kind = match request {
-                    Request::GetProofFragments { .. } => {
-                        // Checked first, so that a client's penalty holds no permit for bulk reads.
-                        self.get_peer().await?;
-                        ReadKind::FragmentList
-                    }
+                    Request::GetProofFragments { .. } => ReadKind::FragmentList,
+                    Request::GetStates { count: 0, .. }
+                    | Request::ListApps { .. }
+                    | Request::GetStatus
+                    | Request::CatchUp { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
                 };
-                let read = |list_bytes| self.dispatch_read(&request, list_bytes);
+                let read = |limits: ReadLimits| {
+                    (self.dispatch_read(&request, limits.list_bytes)).map_ok(ReadOutput::Response)
+                };
                 self.run_read(kind, reservation, read).await
             }
         }
     }
 
-    async fn run_read<F: Future<Output = Result<Response, Refusal>>>(
+    async fn run_read<F: Future<Output = Result<ReadOutput, Refusal>>>(
         &self,
         kind: ReadKind,
         reservation: &Reservation,
-        read: impl Fn(usize) -> F + Sync,
+        read: impl Fn(ReadLimits) -> F + Sync,
     ) -> Result<Response, Refusal> {
         let (peer, admission) = (self.state.lock().peer, &self.validator.admission);
-        if kind != ReadKind::Metadata && peer.is_some() {
+        if kind.has_fragments() && peer.is_some() {
             sleep_unless_zero(admission.overload.compute_read_pause()).await;
         }
-        (admission.run_read(peer, &self.connection, kind, reservation, read)).await
+        (admission.run_read(&self.connection, kind, reservation, read)).await
     }
 
     async fn dispatch_read(
@@ -325,8 +348,7 @@ impl ValidatorSession {
                 if state.peer.replace(peer).is_some() {
                     validator.admission.charge_peer_penalty(peer);
                 }
-                state.connection_permit = (state.connection_permit.take())
-                    .or_else(|| validator.admission.reserve_peer_connection(peer));
+                self.connection.set_owner(ConnectionOwner::Peer(peer));
                 return Ok(());
             }
             Principal::App(grant) => grant,
@@ -356,12 +378,13 @@ impl ValidatorSession {
         if state.apps.len() >= MAX_APP_COUNT {
             return Err(Refusal::Overloaded);
         }
-        state.connection_permit =
-            (state.connection_permit.take()).or_else(|| account.reserve_connection());
-        let payer = state.payer.get_or_insert_with(|| account.clone()).clone();
+        if state.peer.is_none() && state.owner_account.is_none() {
+            self.connection.set_owner(ConnectionOwner::App(app_id));
+        }
+        let owner_account = (state.owner_account.get_or_insert_with(|| account.clone())).clone();
         if state.apps.insert(app_id, account).is_some() {
             // Proving a key twice on one connection only uses up CPU.
-            payer.charge_refusal(&Refusal::InvalidAuthentication, 0);
+            owner_account.charge_refusal(&Refusal::InvalidAuthentication, 0);
         } else {
             self.reserved_frames.add_app();
         }

@@ -56,7 +56,8 @@ impl Validator {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             problem: disk_problem
                 .map(|problem| problem.to_string())
-                .or(clock.problem),
+                .or(clock.problem)
+                .or_else(|| self.admission.connection_limit.find_problem()),
             app_count: self.log.lock_apps().len() as u64,
             stored_bytes: statistics.stored_bytes,
             repair_backlog,

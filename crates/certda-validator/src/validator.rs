@@ -10,10 +10,7 @@ use crate::metrics::Metrics;
 use crate::repair::Repair;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
-use certda_core::{
-    BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys,
-    hash_with_domain,
-};
+use certda_core::{BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys};
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
 use std::net::SocketAddr;
@@ -142,7 +139,6 @@ impl Validator {
             environment: environment.clone(),
             timeout: REPAIR_READ_TIMEOUT,
         };
-        let lane_key = hash_with_domain("certda/lane-key", keys.identity_key.seed());
         let validator = Arc::new(Self {
             reader: Reader::new(client),
             log: Log::new(
@@ -151,7 +147,7 @@ impl Validator {
                 opened.apps,
                 limits.commit_interval,
             ),
-            admission: Admission::new(&network, &limits, lane_key),
+            admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             repair: Repair::new(network.thresholds(), &limits),
@@ -182,8 +178,7 @@ impl Validator {
         environment.spawn(async move {
             controlled
                 .admission
-                .overload
-                .run_controller(&controlled.environment)
+                .run_background_tasks(&controlled.environment)
                 .await
         });
         Ok(validator)

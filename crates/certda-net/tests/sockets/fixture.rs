@@ -222,8 +222,9 @@ impl Session for TestSession {
         })
     }
 
-    fn is_authenticated(&self) -> bool {
-        !self.apps.lock().is_empty()
+    fn get_owner(&self) -> ConnectionOwner {
+        let anonymous = ConnectionOwner::from_source([127, 0, 0, 1].into());
+        (self.apps.lock().first().copied()).map_or(anonymous, ConnectionOwner::App)
     }
 }
 

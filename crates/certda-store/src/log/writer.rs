@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-/// Bounds the bytes that wait for a commit. One larger append is accepted if none wait.
-const MAX_BUFFERED_BYTES: u64 = 16 << 20;
+/// Bounds the bytes that wait for a commit. One larger append is accepted if none wait. It is above
+/// the large frames that a validator admits at once, so that no finished upload is refused.
+const MAX_BUFFERED_BYTES: u64 = 160 << 20;
 /// Bounds the records that wait for a checkpoint, and so the overlay and the replay at a restart.
 pub(crate) const MAX_BACKLOG_RECORD_COUNT: u64 = 60_000;
 const MAX_BACKLOG_BYTES: u64 = 1 << 30;

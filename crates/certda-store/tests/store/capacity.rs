@@ -139,9 +139,9 @@ fn the_backlog_is_bounded_until_a_commit_and_a_checkpoint() {
             .take_while(|_| store.append(&records) != Err(StoreError::BacklogFull))
             .count()
     };
-    assert_eq!(count_appends(block.to_fragment_record()), 16);
+    assert_eq!(count_appends(block.to_fragment_record()), 160);
     store.commit().unwrap();
-    assert_eq!(count_appends(block.to_lock_record()), 60_000 - 16);
+    assert_eq!(count_appends(block.to_lock_record()), 60_000 - 160);
     store.commit().unwrap();
     assert_eq!(count_appends(block.to_lock_record()), 0);
     store.maintain_storage(START, Duration::ZERO).unwrap();

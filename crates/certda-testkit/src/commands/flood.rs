@@ -27,7 +27,7 @@ pub struct FloodArguments {
     /// The blob size of --kind bytes
     #[arg(long, default_value = "512KiB", value_parser = parse_blob_size)]
     size: usize,
-    /// Addresses of this host for the connections of --kind slow-reads, separated by commas
+    /// Addresses of this host for the connections of the three kinds of reads, separated by commas
     #[arg(long, value_name = "IP", value_delimiter = ',')]
     source_addresses: Vec<IpAddr>,
 }

@@ -25,7 +25,7 @@ use certda_core::{
     AppId, AppState, BlobId, Certificate, ChannelBinding, Refusal, Request, Response, Subject,
     Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage,
 };
-use certda_net::{ClientProgress, Permit, Service, Session};
+use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -173,6 +173,10 @@ impl Service for ByzantineValidator {
             adversary: self,
         })
     }
+
+    fn handle_eviction(&self, eviction: Eviction) {
+        self.validator.handle_eviction(eviction);
+    }
 }
 
 impl Session for ByzantineSession {
@@ -213,8 +217,8 @@ impl Session for ByzantineSession {
         Box::pin(async move { behavior.answer_request(&adversary, exchange).await })
     }
 
-    fn is_authenticated(&self) -> bool {
-        self.honest_session.is_authenticated()
+    fn get_owner(&self) -> ConnectionOwner {
+        self.honest_session.get_owner()
     }
 
     fn poll_eviction(&self, context: &mut Context<'_>, progress: ClientProgress) -> Poll<()> {

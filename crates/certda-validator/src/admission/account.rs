@@ -1,6 +1,6 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
-use super::{ByteBudget, PROTECTED_CONNECTION_COUNT};
+use super::ByteBudget;
 use crate::batch_pacing::ProposalTiming;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, SignatureHint, Subject, Timestamp,
@@ -9,9 +9,7 @@ use certda_core::{
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 const BYTE_BURST: Duration = Duration::from_secs(8);
@@ -38,10 +36,6 @@ pub(crate) struct AppAccount {
     /// Held from a proposal's arrival to its decision, so that none overtakes an earlier one.
     pub order: tokio::sync::Mutex<()>,
     pub(super) frame_budget: ByteBudget,
-    /// Admits one large frame outside the shared budget, which other apps can exhaust with frames
-    /// that they never finish.
-    pub(super) reserved_frame: Arc<Semaphore>,
-    connections: Arc<Semaphore>,
     state: Mutex<AccountState>,
 }
 
@@ -94,8 +88,6 @@ impl AppAccount {
             grant,
             order: tokio::sync::Mutex::default(),
             frame_budget,
-            reserved_frame: Arc::new(Semaphore::new(1)),
-            connections: Arc::new(Semaphore::new(PROTECTED_CONNECTION_COUNT)),
             state: Mutex::new(state),
         }
     }
@@ -109,10 +101,6 @@ impl AppAccount {
         state
             .certificates
             .set_rate(2 * u64::from(quota.requests_per_second));
-    }
-
-    pub fn reserve_connection(&self) -> Option<OwnedSemaphorePermit> {
-        self.connections.clone().try_acquire_owned().ok()
     }
 
     /// Charges a proposal for a blob of `size` bytes, and returns how long it must wait.

@@ -4,7 +4,7 @@
 //! all would take memory in proportion to the delay, and finish none sooner.
 
 use super::budget::{ByteBudget, Reservation, acquire_permits};
-use super::{REQUEST_OVERHEAD_BYTES, SMALL_FRAME_BYTES};
+use super::memory::{REQUEST_OVERHEAD_BYTES, SMALL_FRAME_BYTES};
 use certda_core::Refusal;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 const MIN_PROPOSAL_BYTES: usize = 512;
 /// The proposal that waits for its sync, and the next one.
 const RESERVED_FRAMES_PER_APP: usize = 2;
-const SHARED_BACKLOG_BYTES: u32 = 8 << 20;
+const SHARED_BACKLOG_BYTES: usize = 8 << 20;
 
 /// The frames of one connection that need no shared memory, so that no other app can block it.
 pub(crate) struct ReservedFrames {

@@ -12,7 +12,8 @@ pub(crate) struct ByteBudget {
 }
 
 impl ByteBudget {
-    pub fn new(capacity: u32) -> Self {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let capacity = u32::try_from(capacity_bytes).unwrap_or(u32::MAX);
         Self {
             capacity,
             semaphore: Arc::new(Semaphore::new(capacity as usize)),

@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 /// Covers TCP's slow start, or a retransmission, between continents.
-pub(super) const MAX_LAG: Duration = Duration::from_secs(1);
+const MAX_LAG: Duration = Duration::from_secs(1);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -81,7 +81,8 @@ impl SmallBufferPool {
         }
     }
 
-    /// If the pool is full, evicts the connections with the most buffered bytes times lag.
+    /// If the pool is full, evicts the connections with the highest product of their owner's bytes
+    /// in the pool, their own buffered bytes and their lag.
     pub fn reserve_buffer(
         &self,
         connection: &Arc<ConnectionAccount>,
@@ -90,12 +91,19 @@ impl SmallBufferPool {
         let permit = Ledger::add_buffer(&self.ledger, connection, byte_count, None);
         let mut ledger = self.ledger.lock();
         if ledger.byte_count > self.capacity {
-            let mut ids: Vec<_> = ledger.buffers.keys().copied().collect();
-            ids.sort_by_cached_key(|id| {
+            let mut owner_bytes = BTreeMap::<_, u128>::new();
+            let mut ids = Vec::new();
+            for (id, (holder, byte_count)) in &ledger.buffers {
+                let owner = holder.get_owner();
+                *owner_bytes.entry(owner).or_default() += *byte_count as u128;
+                ids.push((*id, owner));
+            }
+            ids.sort_by_cached_key(|(id, owner)| {
                 let (holder, _) = &ledger.buffers[id];
-                Reverse(holder.get_buffered_bytes() as u128 * (1 + holder.get_lag().as_millis()))
+                let lag_ms = 1 + holder.get_lag().as_millis();
+                Reverse(owner_bytes[owner] * holder.get_buffered_bytes() as u128 * lag_ms)
             });
-            for id in ids {
+            for (id, _) in ids {
                 // Freeing an eighth at a time amortizes the sort.
                 if ledger.byte_count <= self.capacity / 8 * 7 {
                     break;
@@ -119,7 +127,7 @@ pub(super) struct LargeBufferPool {
 impl LargeBufferPool {
     pub fn new(capacity: usize) -> Self {
         Self {
-            budget: ByteBudget::new(u32::try_from(capacity).unwrap_or(u32::MAX)),
+            budget: ByteBudget::new(capacity),
             ledger: Arc::default(),
             next_eviction_at: Mutex::new(Instant::now()),
         }

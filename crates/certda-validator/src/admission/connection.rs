@@ -1,38 +1,39 @@
 //! What one connection has buffered, and how far its client lags in sending or taking those bytes.
 
 use super::budget::ByteBudget;
-use super::read_throttle::ReadThrottle;
-use certda_core::Refusal;
-use certda_net::ClientProgress;
+use super::scheduler::ReadKind;
+use certda_core::{Refusal, ValidatorIndex};
+use certda_net::{ClientProgress, ConnectionOwner};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-/// For the requests of an anonymous connection that are in progress: about 250 small ones.
-const ANONYMOUS_BUDGET_BYTES: u32 = 512 << 10;
-/// A connection's reads in progress, of fragments and again of metadata, so that it has a bounded
-/// share of its lane and a head never waits behind fragments.
-const MAX_READ_COUNT: usize = 8;
+/// For the requests of an anonymous connection that are in progress: about 250 small ones. Past it,
+/// the connection is not read.
+const ANONYMOUS_BUDGET_BYTES: usize = 512 << 10;
+/// A connection's reads between the scheduler's queue and the socket, of fragments and again of
+/// anything else. So nothing is read for a client that takes no responses, and a head never waits
+/// behind fragments.
+const READ_SLOT_COUNT: usize = 8;
 /// Holds a full fragment list for each of those reads.
-pub(super) const LARGE_RESPONSE_BUDGET_BYTES: u32 = 10 << 20;
+pub(super) const LARGE_RESPONSE_BUDGET_BYTES: usize = 10 << 20;
 /// A client does not lag if it moves bytes at a rate that would empty its buffers in this time. So
 /// buffers cost their holder bandwidth in proportion to their size.
 const DRAIN_TIME: Duration = Duration::from_secs(4);
 
 pub(crate) struct ConnectionAccount {
-    pub source: IpAddr,
+    pub(super) id: u64,
     pub(super) anonymous_frames: ByteBudget,
-    pub(super) fragment_reads: Arc<Semaphore>,
-    pub(super) metadata_reads: Arc<Semaphore>,
-    /// Gives the connection one entry in its lane's queue for bulk reads.
-    pub(super) lane_turn: tokio::sync::Mutex<()>,
     pub(super) large_responses: ByteBudget,
-    pub(super) throttle: ReadThrottle,
+    /// Indexed by `ReadKind::has_fragments`.
+    read_slots: [Arc<Semaphore>; 2],
+    /// Each fragment read in progress holds a clone.
+    fragment_read_token: Arc<()>,
+    owner: Mutex<ConnectionOwner>,
     /// Has no permits. An eviction closes it.
     eviction: Semaphore,
     waker: AtomicWaker,
@@ -56,19 +57,46 @@ impl State {
 }
 
 impl ConnectionAccount {
-    pub fn new(source: IpAddr) -> Arc<Self> {
+    pub(super) fn new(id: u64, owner: ConnectionOwner) -> Arc<Self> {
         Arc::new(Self {
-            source,
+            id,
             anonymous_frames: ByteBudget::new(ANONYMOUS_BUDGET_BYTES),
-            fragment_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
-            metadata_reads: Arc::new(Semaphore::new(MAX_READ_COUNT)),
-            lane_turn: tokio::sync::Mutex::default(),
             large_responses: ByteBudget::new(LARGE_RESPONSE_BUDGET_BYTES),
-            throttle: ReadThrottle::default(),
+            read_slots: std::array::from_fn(|_| Arc::new(Semaphore::new(READ_SLOT_COUNT))),
+            fragment_read_token: Arc::default(),
+            owner: Mutex::new(owner),
             eviction: Semaphore::new(0),
             waker: AtomicWaker::new(),
             state: Mutex::default(),
         })
+    }
+
+    pub fn get_owner(&self) -> ConnectionOwner {
+        *self.owner.lock()
+    }
+
+    pub fn set_owner(&self, owner: ConnectionOwner) {
+        *self.owner.lock() = owner;
+    }
+
+    pub fn get_peer(&self) -> Option<ValidatorIndex> {
+        match self.get_owner() {
+            ConnectionOwner::Peer(peer) => Some(peer),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_read_slots(&self, kind: ReadKind) -> &Arc<Semaphore> {
+        &self.read_slots[usize::from(kind.has_fragments())]
+    }
+
+    /// The read is in `count_fragment_reads` until the result is dropped.
+    pub(super) fn track_fragment_read(&self) -> Arc<()> {
+        self.fragment_read_token.clone()
+    }
+
+    pub(super) fn count_fragment_reads(&self) -> usize {
+        Arc::strong_count(&self.fragment_read_token) - 1
     }
 
     /// Records `progress`. Ready once the connection is evicted.

@@ -1,85 +1,85 @@
 //! Admission: each app, peer and reader has its own buffers and rate, so a flood costs its sender.
 //!
 //! Limits apply before a frame's payload is allocated. A sender over its limit is not read from,
-//! which pushes back through TCP. Waiters are served in order and each connection has a bounded
-//! number of them, so connections share a lane fairly.
+//! which pushes back through TCP. What senders share is divided by the `scheduler`.
 
 mod account;
 mod backlog;
 mod budget;
 mod buffer_pool;
 mod connection;
+mod connection_limit;
+mod fair_queue;
+mod memory;
 mod overload;
-mod read_lanes;
-mod read_throttle;
+mod read_rate;
+mod reads;
+mod scheduler;
 
 pub(crate) use account::AppAccount;
 pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
-pub(crate) use read_lanes::ReadKind;
+pub(crate) use reads::{ReadLimits, ReadOutput};
+pub(crate) use scheduler::ReadKind;
 
 use crate::config::Limits;
-use budget::{ByteBudget, acquire_permits};
-use buffer_pool::{LargeBufferPool, SmallBufferPool};
+use budget::ByteBudget;
+use buffer_pool::{BufferPermit, LargeBufferPool, SmallBufferPool};
 use certda_core::{
     AppGrant, AppId, Network, Quota, Refusal, ValidatorIndex, compute_max_response_bytes,
 };
-use certda_net::{RateLimiter, sleep_unless_zero};
+use certda_net::{ConnectionOwner, RateLimiter, SharedEnvironment, sleep_unless_zero};
+use connection_limit::ConnectionLimitMonitor;
+use memory::*;
 use overload::OverloadControl;
 use parking_lot::Mutex;
-use read_lanes::{ClientLanes, Lane, PeerResponses, Rates};
+use read_rate::{Cost, CostLimiter, ReadRate};
+use scheduler::{Scheduler, WorkClass};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-/// Holds the longest list of ids, and a proposal's metadata. Such frames bypass the shared budgets.
-const SMALL_FRAME_BYTES: usize = 64 << 10;
-/// What a request costs in memory beyond its payload.
-const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
-const SENDER_FRAME_BUDGET_BYTES: u32 = 16 << 20;
-/// For the large frames of all apps, and again for the large proofs of all peers.
-const SHARED_FRAME_BUDGET_BYTES: u32 = 512 << 20;
-/// Such a proof bypasses the shared budget, which peers can hold with proofs that they send slowly.
-const SMALL_PROOF_BYTES: usize = 4 << 20;
-/// For the frames of anonymous connections and the small responses to reads.
-const SMALL_BUFFER_POOL_BYTES: usize = 16 << 20;
-/// Raised, in a small committee, to four responses of the largest size.
-const MIN_LARGE_RESPONSE_POOL_BYTES: usize = 48 << 20;
 /// Each proof of an invalid encoding is stored, and a peer can make many for one blob and withhold
 /// their certificates. An honest repairer makes one for each invalid blob of its share.
 const PEER_PROOF_BYTES_PER_SECOND: u64 = 256 << 10;
 const PEER_PROOF_BURST: Duration = Duration::from_secs(16);
 const PEER_REQUESTS_PER_SECOND: u64 = 1000;
 const PEER_BYTES_PER_SECOND: u64 = 128 << 20;
-/// A request that its sender has no right to make costs this many reads.
-const PENALTY_COST: u64 = 50;
-/// Further connections of one app or peer work, but are evicted like anonymous ones.
-const PROTECTED_CONNECTION_COUNT: usize = 8;
+const PEER_BURST: Duration = Duration::from_millis(250);
+/// The cost of a request that its sender has no right to make.
+const PENALTY: Cost = Cost {
+    request_count: 50,
+    byte_count: 0,
+};
 
 pub(crate) struct Admission {
     pub overload: OverloadControl,
     pub backlog: backlog::Backlog,
+    pub connection_limit: ConnectionLimitMonitor,
+    scheduler: Scheduler,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
     accounts: Mutex<BTreeMap<AppId, Arc<AppAccount>>>,
-    app_frames: ByteBudget,
-    large_proofs: ByteBudget,
+    peers: Vec<PeerAccount>,
+    next_connection_id: AtomicU64,
+    small_frames: SmallBufferPool,
+    large_frames: LargeBufferPool,
     small_buffers: SmallBufferPool,
     large_responses: LargeBufferPool,
-    peers: Vec<PeerAccount>,
-    peer_bulk_reads: Semaphore,
-    clients: ClientLanes,
+    large_proofs: ByteBudget,
 }
 
+/// A peer's frames and large responses count against nothing that it shares. Each budget holds one
+/// message of the largest size.
 struct PeerAccount {
     frame_budget: ByteBudget,
-    connections: Arc<Semaphore>,
+    response_budget: ByteBudget,
     proofs: Mutex<RateLimiter>,
-    lane: Lane,
-    responses: PeerResponses,
+    rate: Mutex<CostLimiter>,
 }
 
 fn check_frame_size(reservation: &Reservation, max_size: usize) -> Result<(), Refusal> {
@@ -92,46 +92,64 @@ fn check_frame_size(reservation: &Reservation, max_size: usize) -> Result<(), Re
         .ok_or(refusal)
 }
 
-async fn reserve_sender_memory(budget: &ByteBudget, reservation: &Reservation) {
+/// Returns the bytes that the request counts for.
+async fn reserve_sender_memory(budget: &ByteBudget, reservation: &Reservation) -> usize {
     let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
     reservation.hold(budget.acquire(byte_count).await);
+    byte_count
 }
 
 impl Admission {
-    pub fn new(network: &Network, limits: &Limits, lane_key: [u8; 32]) -> Self {
+    pub fn new(network: &Network, limits: &Limits) -> Self {
         let codec = network.codec();
+        let max_response_bytes = compute_max_response_bytes(&codec);
+        let max_app_frame_bytes =
+            codec.compute_fragment_length(network.parameters().max_blob_bytes) + SMALL_FRAME_BYTES;
         let create_peer = |_| PeerAccount {
-            frame_budget: ByteBudget::new(SENDER_FRAME_BUDGET_BYTES),
-            connections: Arc::new(Semaphore::new(PROTECTED_CONNECTION_COUNT)),
+            frame_budget: ByteBudget::new(max_response_bytes),
+            response_budget: ByteBudget::new(max_response_bytes),
             proofs: Mutex::new(RateLimiter::new(
                 PEER_PROOF_BYTES_PER_SECOND,
                 PEER_PROOF_BURST,
             )),
-            lane: Lane::new(Rates::new(PEER_REQUESTS_PER_SECOND, PEER_BYTES_PER_SECOND)),
-            responses: PeerResponses::default(),
+            rate: Mutex::new(CostLimiter::new(
+                PEER_REQUESTS_PER_SECOND,
+                PEER_BYTES_PER_SECOND,
+                PEER_BURST,
+            )),
         };
-        let max_response_bytes = compute_max_response_bytes(&codec);
+        let create_pool = |min_bytes: usize, max_buffer_bytes| {
+            LargeBufferPool::new(min_bytes.max(MIN_LARGE_BUFFER_COUNT * max_buffer_bytes))
+        };
         Self {
-            max_app_frame_bytes: codec.compute_fragment_length(network.parameters().max_blob_bytes)
-                + SMALL_FRAME_BYTES,
-            max_peer_frame_bytes: max_response_bytes,
             overload: OverloadControl::default(),
             backlog: backlog::Backlog::default(),
+            connection_limit: ConnectionLimitMonitor::default(),
+            scheduler: Scheduler::new(ReadRate::new(limits)),
+            max_app_frame_bytes,
+            max_peer_frame_bytes: max_response_bytes,
             accounts: Mutex::default(),
-            app_frames: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
-            large_proofs: ByteBudget::new(SHARED_FRAME_BUDGET_BYTES),
-            small_buffers: SmallBufferPool::new(SMALL_BUFFER_POOL_BYTES),
-            large_responses: LargeBufferPool::new(
-                MIN_LARGE_RESPONSE_POOL_BYTES.max(4 * max_response_bytes),
-            ),
-            peers: network
-                .thresholds()
-                .validator_indexes()
+            peers: (network.thresholds().validator_indexes())
                 .map(create_peer)
                 .collect(),
-            peer_bulk_reads: Semaphore::new(read_lanes::PEER_BULK_READ_COUNT),
-            clients: ClientLanes::new(limits, lane_key),
+            next_connection_id: AtomicU64::new(0),
+            small_frames: SmallBufferPool::new(SMALL_FRAME_POOL_BYTES),
+            large_frames: create_pool(MIN_LARGE_FRAME_POOL_BYTES, max_app_frame_bytes),
+            small_buffers: SmallBufferPool::new(SMALL_BUFFER_POOL_BYTES),
+            large_responses: create_pool(MIN_LARGE_RESPONSE_POOL_BYTES, max_response_bytes),
+            large_proofs: ByteBudget::new(LARGE_PROOF_BUDGET_BYTES),
         }
+    }
+
+    /// Runs the scheduler's timer and the overload controller. Never returns.
+    pub async fn run_background_tasks(&self, environment: &SharedEnvironment) {
+        let controller = self.overload.run_controller(environment);
+        futures::future::join(self.scheduler.run_timer(), controller).await;
+    }
+
+    pub fn open_connection(&self, owner: ConnectionOwner) -> Arc<ConnectionAccount> {
+        let id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
+        ConnectionAccount::new(id, owner)
     }
 
     /// Returns the app's one account, whatever connection it is on, with `quota` in force.
@@ -140,7 +158,7 @@ impl Admission {
         let account = accounts.entry(grant.app_id).or_insert_with(|| {
             Arc::new(AppAccount::new(
                 grant,
-                ByteBudget::new(SENDER_FRAME_BUDGET_BYTES),
+                ByteBudget::new(APP_FRAME_BUDGET_BYTES),
             ))
         });
         account.set_quota(quota);
@@ -167,27 +185,29 @@ impl Admission {
         connection: &Arc<ConnectionAccount>,
         reservation: &Reservation,
     ) {
-        read_throttle::wait_for_next_batch(connection).await;
-        reserve_sender_memory(&connection.anonymous_frames, reservation).await;
-        let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
+        let byte_count = reserve_sender_memory(&connection.anonymous_frames, reservation).await;
         reservation.hold_buffer(self.small_buffers.reserve_buffer(connection, byte_count));
     }
 
+    /// `account` is that of the connection's owner.
     pub async fn admit_app_frame(
         &self,
-        payer: &AppAccount,
+        connection: &Arc<ConnectionAccount>,
+        account: &AppAccount,
+        reserved_frames: &ReservedFrames,
         reservation: &Reservation,
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_app_frame_bytes)?;
-        sleep_unless_zero(payer.get_frame_delay()).await;
-        reserve_sender_memory(&payer.frame_budget, reservation).await;
-        if reservation.frame_bytes > SMALL_FRAME_BYTES {
-            reservation.hold(tokio::select! {
-                biased;
-                permit = acquire_permits(&payer.reserved_frame, 1) => permit,
-                permit = self.app_frames.acquire(reservation.frame_bytes) => permit,
-            });
-        }
+        sleep_unless_zero(account.get_frame_delay()).await;
+        let byte_count = reserve_sender_memory(&account.frame_budget, reservation).await;
+        let frame_bytes = reservation.frame_bytes;
+        reservation.hold_buffer(if frame_bytes > SMALL_FRAME_BYTES {
+            let (class, pool) = (WorkClass::FrameBuffer, &self.large_frames);
+            (self.reserve_large_buffer(class, pool, connection, frame_bytes)).await
+        } else {
+            self.backlog.admit_frame(reserved_frames, reservation).await;
+            self.small_frames.reserve_buffer(connection, byte_count)
+        });
         Ok(())
     }
 
@@ -197,14 +217,35 @@ impl Admission {
         reservation: &Reservation,
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_peer_frame_bytes)?;
-        let (account, frame_bytes) = (self.get_peer_account(peer)?, reservation.frame_bytes);
-        sleep_unless_zero(account.lane.rates.charge(1, frame_bytes)).await;
+        let account = self.get_peer_account(peer)?;
+        let delay = account.rate.lock().charge(Cost {
+            request_count: 1,
+            byte_count: reservation.frame_bytes,
+        });
+        sleep_unless_zero(delay).await;
         reserve_sender_memory(&account.frame_budget, reservation).await;
         Ok(())
     }
 
+    /// Waits for `byte_count` of `pool`, which the waiting owners share equally by bytes.
+    async fn reserve_large_buffer(
+        &self,
+        class: WorkClass,
+        pool: &LargeBufferPool,
+        connection: &Arc<ConnectionAccount>,
+        byte_count: usize,
+    ) -> BufferPermit {
+        let cost = Cost::from_bytes(byte_count);
+        let _job = self.scheduler.start_job(class, connection, cost).await;
+        pool.reserve_buffer(connection, byte_count).await
+    }
+
     fn get_peer_account(&self, peer: ValidatorIndex) -> Result<&PeerAccount, Refusal> {
         (self.peers.get(peer.to_usize())).ok_or(Refusal::NotAValidator)
+    }
+
+    fn find_peer_account(&self, connection: &ConnectionAccount) -> Option<&PeerAccount> {
+        self.peers.get(connection.get_peer()?.to_usize())
     }
 
     pub fn reserve_proof(&self, peer: ValidatorIndex, byte_count: usize) -> Result<(), Refusal> {
@@ -226,21 +267,17 @@ impl Admission {
 
     /// Charges a vote for a peer's proof, which read a fragment and adds a promise to the log.
     pub fn charge_peer_vote(&self, peer: ValidatorIndex, fragment_bytes: usize) {
-        if let Ok(PeerAccount { lane, .. }) = self.get_peer_account(peer) {
-            lane.rates.charge(PENALTY_COST, fragment_bytes);
+        if let Ok(account) = self.get_peer_account(peer) {
+            account.rate.lock().charge(Cost {
+                byte_count: fragment_bytes,
+                ..PENALTY
+            });
         }
-    }
-
-    pub fn reserve_peer_connection(&self, peer: ValidatorIndex) -> Option<OwnedSemaphorePermit> {
-        let connections = self.peers.get(peer.to_usize())?.connections.clone();
-        connections.try_acquire_owned().ok()
     }
 
     /// Slows a peer down for a request that cost CPU and was of no use.
     pub fn charge_peer_penalty(&self, peer: ValidatorIndex) {
-        if let Some(PeerAccount { lane, .. }) = self.peers.get(peer.to_usize()) {
-            lane.rates.charge(PENALTY_COST, 0);
-        }
+        self.charge_peer_vote(peer, 0);
     }
 }
 

@@ -15,7 +15,7 @@ use std::task::Poll;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// An app's rank is drawn anew this often, so that all apps take turns.
+/// An app's rank is drawn anew this often, so that no app is always refused.
 const RANK_PERIOD_MS: u64 = 1000;
 /// Bounds the time that a refused app waits after the overload has ended.
 const MAX_SKIPPED_PERIOD_COUNT: u64 = 3;
@@ -27,7 +27,7 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// With fewer proposals in the queue, a delay has another cause, which shedding would not remove.
 const MIN_QUEUE_LENGTH: usize = 16;
 const INITIAL_THRESHOLD: f64 = 1.0;
-/// Whatever causes the delay, each app keeps a turn in about this share of the periods.
+/// Whatever causes the delay, each app is admitted in about this share of the periods.
 const MIN_THRESHOLD: f64 = 0.05;
 /// Each step multiplies the threshold by this power of the target over the delay, up to the maximum.
 const CONTROL_GAIN: f64 = 0.2;
@@ -35,7 +35,7 @@ const MAX_THRESHOLD_INCREASE: f64 = 1.25;
 /// Shedding ends when the threshold has risen to this.
 const FINAL_THRESHOLD: f64 = 2.0;
 /// Apps count as writing for this long after a proposal.
-const WRITE_MEMORY: Duration = Duration::from_secs(2);
+const WRITE_ACTIVITY_TTL: Duration = Duration::from_secs(2);
 /// Repair waits at most this long for an overload to end, so that it never starves.
 const MAX_REPAIR_PAUSE: Duration = Duration::from_secs(5);
 /// While signing and syncing take longer than this, a repairer pauses between batches.
@@ -140,7 +140,8 @@ impl OverloadControl {
     /// The fragment bytes written a second, or `None` if no app is writing.
     pub fn get_write_rate(&self) -> Option<u64> {
         let state = self.0.lock();
-        (state.last_admitted_at?.elapsed() < WRITE_MEMORY).then_some(state.written_bytes_per_second)
+        (state.last_admitted_at?.elapsed() < WRITE_ACTIVITY_TTL)
+            .then_some(state.written_bytes_per_second)
     }
 
     pub fn record_vote_delay(&self, delay: Duration) {
@@ -195,7 +196,7 @@ impl OverloadControl {
     }
 }
 
-/// Takes as long as a connection with new input waits for its turn. A timer alone would not show
+/// Takes as long as a connection with new input waits to be polled. A timer alone would not show
 /// that, because tokio runs the task that it woke last first.
 async fn pass_run_queues(environment: &SharedEnvironment) {
     // A task that another thread wakes joins the shared queue, which holds the workers' overflow.
@@ -273,7 +274,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busier_validator_admits_a_subset_and_apps_take_turns() {
+    fn a_busier_validator_admits_a_subset_and_every_app_is_admitted_eventually() {
         let (lighter, busier) = (create_control(0.7), create_control(0.45));
         let admitted = list_admitted(&busier, Timestamp(0));
         assert!(

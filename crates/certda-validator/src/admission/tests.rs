@@ -1,31 +1,42 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
+mod frames;
 mod read_floods;
 
 use super::*;
 use certda_core::testing::{create_admin_key, create_network, create_placeholder_fragment};
-use certda_core::{FRAGMENT_LIST_BYTES, FragmentAnswer, List, Parameters, Response, Timestamp};
+use certda_core::{
+    FRAGMENT_LIST_BYTES, FragmentAnswer, List, NetworkId, Parameters, Response, Timestamp,
+    hash_with_domain,
+};
 use certda_net::ClientProgress;
 use futures::future::join_all;
 use std::future::poll_fn;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const NOMINAL_FRAGMENT_BYTES: usize = 15_424;
 const LARGE_FRAGMENT_BYTES: usize = 2 << 20;
 static FRAGMENT_DATA: [u8; LARGE_FRAGMENT_BYTES] = [0; _];
 
-fn create_admission(lane_key: [u8; 32]) -> Arc<Admission> {
-    Arc::new(Admission::new(
-        &create_network(28, Parameters::default()),
-        &Limits::default(),
-        lane_key,
-    ))
+fn create_admission() -> Arc<Admission> {
+    start_admission(28)
 }
 
-fn open_connection(host: u32) -> Arc<ConnectionAccount> {
-    ConnectionAccount::new(Ipv4Addr::from_bits(0x7f00_0000 + host).into())
+fn start_admission(validator_count: u8) -> Arc<Admission> {
+    let network = create_network(validator_count, Parameters::default());
+    let admission = Arc::new(Admission::new(&network, &Limits::default()));
+    let timer_admission = admission.clone();
+    tokio::spawn(async move { timer_admission.scheduler.run_timer().await });
+    admission
+}
+
+fn open_connection(admission: &Admission, host: u32) -> Arc<ConnectionAccount> {
+    let source = Ipv4Addr::from_bits(0x7f00_0000 + host);
+    admission.open_connection(ConnectionOwner::from_source(source.into()))
 }
 
 /// Acts as a client that moves `bytes_per_second`, until the validator closes its connection.
@@ -47,22 +58,47 @@ async fn wait_for_eviction(connection: &ConnectionAccount, bytes_per_second: u64
     }
 }
 
-/// Returns the fragment bytes in the response, and what the response holds until it is written.
 async fn read_fragments(
     admission: &Admission,
     connection: &Arc<ConnectionAccount>,
     fragment_bytes: usize,
 ) -> Result<(usize, Reservation), Refusal> {
+    read_as(
+        admission,
+        connection,
+        ReadKind::FragmentList,
+        fragment_bytes,
+    )
+    .await
+}
+
+/// Returns the fragment bytes in the response, and what the response holds until it is written.
+async fn read_as(
+    admission: &Admission,
+    connection: &Arc<ConnectionAccount>,
+    kind: ReadKind,
+    fragment_bytes: usize,
+) -> Result<(usize, Reservation), Refusal> {
     let answer = FragmentAnswer::Found(create_placeholder_fragment(
         &FRAGMENT_DATA[..fragment_bytes],
     ));
-    let read = |list_bytes| {
-        let answers = vec![answer.clone(); list_bytes / fragment_bytes + 1];
-        async { Ok(Response::Fragments(List(answers))) }
+    let read = |limits: ReadLimits| {
+        let extra_count = match kind {
+            ReadKind::FragmentList => limits.list_bytes / fragment_bytes,
+            _ => 0,
+        };
+        let answers = vec![answer.clone(); 1 + extra_count];
+        std::future::ready(Ok(if fragment_bytes > limits.fragment_bytes {
+            ReadOutput::Oversized {
+                byte_count: fragment_bytes,
+            }
+        } else {
+            ReadOutput::Response(Response::Fragments(List(answers)))
+        }))
     };
     let reservation = Reservation::new(0);
     match admission
-        .run_read(None, connection, ReadKind::FragmentList, &reservation, read)
+        .run_read(connection, kind, &reservation, read)
         .await?
     {
         Response::Fragments(answers) => Ok((answers.0.len() * fragment_bytes, reservation)),
@@ -77,7 +113,7 @@ fn spawn_slow_readers(admission: &Arc<Admission>, fragment_bytes: usize) -> Arc<
         let (admission, unread_bytes) = (admission.clone(), unread_bytes.clone());
         tokio::spawn(async move {
             loop {
-                let connection = open_connection(1 + index % 64);
+                let connection = open_connection(&admission, 1 + index % 64);
                 let read_slowly = async || {
                     let result = read_fragments(&admission, &connection, fragment_bytes).await;
                     if let Ok((byte_count, _reservation)) = result {
@@ -99,9 +135,9 @@ async fn slow_readers_in_bounded_memory_do_not_block_another_reader() {
     for (fragment_bytes, max_delay_ms) in
         [(NOMINAL_FRAGMENT_BYTES, 250), (LARGE_FRAGMENT_BYTES, 6000)]
     {
-        let admission = create_admission([0; 32]);
+        let admission = create_admission();
         let unread_bytes = spawn_slow_readers(&admission, fragment_bytes);
-        let connection = open_connection(0);
+        let connection = open_connection(&admission, 0);
         for _ in 0..5 {
             sleep(Duration::from_millis(700)).await;
             let started_at = Instant::now();
@@ -122,9 +158,13 @@ async fn slow_readers_in_bounded_memory_do_not_block_another_reader() {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_pool_evicts_neither_its_oldest_reader_nor_one_that_keeps_up() {
-    let admission = create_admission([0; 32]);
-    let (oldest, fast, mut reservations) = (open_connection(100), open_connection(101), Vec::new());
-    let others = (0..12).map(open_connection);
+    let admission = create_admission();
+    let (oldest, fast, mut reservations) = (
+        open_connection(&admission, 100),
+        open_connection(&admission, 101),
+        Vec::new(),
+    );
+    let others = (0..12).map(|host| open_connection(&admission, host));
     for connection in [oldest.clone()]
         .into_iter()
         .chain(others)
@@ -145,28 +185,12 @@ async fn a_full_pool_evicts_neither_its_oldest_reader_nor_one_that_keeps_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unfinished_anonymous_frames_are_bounded() {
-    let admission = create_admission([0; 32]);
-    let mut frames = Vec::new();
-    for (index, frame_bytes) in (0..).zip([100].into_iter().chain([SMALL_FRAME_BYTES; 1000])) {
-        let (connection, reservation) = (open_connection(index), Reservation::new(frame_bytes));
-        admission
-            .reserve_anonymous_frame(&connection, &reservation)
-            .await;
-        frames.push((connection, reservation));
-    }
-    frames.retain(|(connection, _)| !connection.is_evicted());
-    assert!(frames.len() <= SMALL_BUFFER_POOL_BYTES / SMALL_FRAME_BYTES);
-    assert_eq!(frames[0].1.frame_bytes, 100);
-}
-
-#[tokio::test(start_paused = true)]
 async fn readers_take_a_small_rate_only_while_apps_write() {
-    let admission = create_admission([0; 32]);
+    let admission = create_admission();
     let measure_bytes = async |duration| {
         let deadline = Instant::now() + duration;
         let read_until_deadline = async |host| {
-            let (connection, mut total_bytes) = (open_connection(host), 0);
+            let (connection, mut total_bytes) = (open_connection(&admission, host), 0);
             while Instant::now() < deadline {
                 let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
                 total_bytes += response.await.unwrap().0;
@@ -190,10 +214,10 @@ async fn readers_take_a_small_rate_only_while_apps_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_proof_downloads_are_bounded_and_take_turns() {
+async fn slow_proof_downloads_are_bounded_and_served_in_order() {
     const PROOF_BYTES: usize = 64 << 20;
     const HOLD_DURATION: Duration = Duration::from_secs(600);
-    let (admission, held_count) = (create_admission([0; 32]), Arc::new(AtomicUsize::new(0)));
+    let (admission, held_count) = (create_admission(), Arc::new(AtomicUsize::new(0)));
     for _ in 0..27 {
         let (admission, held_count) = (admission.clone(), held_count.clone());
         tokio::spawn(async move {
@@ -206,7 +230,7 @@ async fn slow_proof_downloads_are_bounded_and_take_turns() {
         });
     }
     sleep(Duration::from_millis(100)).await;
-    assert_eq!(held_count.load(Ordering::Relaxed), 8);
+    assert_eq!(held_count.load(Ordering::Relaxed), 2);
 
     let started_at = Instant::now();
     let codec = create_network(28, Parameters::default()).codec();
@@ -218,7 +242,7 @@ async fn slow_proof_downloads_are_bounded_and_take_turns() {
     admission.reserve_proof_buffer(SMALL_PROOF_BYTES).await;
     assert_eq!(started_at.elapsed(), Duration::ZERO);
     let buffer = timeout(
-        3 * HOLD_DURATION,
+        14 * HOLD_DURATION,
         admission.reserve_proof_buffer(PROOF_BYTES),
     );
     assert!(buffer.await.unwrap().is_some());
@@ -227,39 +251,44 @@ async fn slow_proof_downloads_are_bounded_and_take_turns() {
 #[tokio::test(start_paused = true)]
 async fn unread_metadata_responses_are_bounded() {
     const RESPONSE_BYTES: usize = 1 << 20;
-    for (peer, max_count) in [(None, 48), (Some(ValidatorIndex(0)), 4 + 16)] {
-        let admission = create_admission([0; 32]);
+    let reader = ConnectionOwner::from_source(Ipv4Addr::LOCALHOST.into());
+    for (owner, max_count) in [
+        (reader, 48),
+        (ConnectionOwner::Peer(ValidatorIndex(0)), 4 + 16),
+    ] {
+        let admission = create_admission();
         let reservations: Vec<_> = (0..200).map(|_| Reservation::new(0)).collect();
         let results = join_all(reservations.iter().map(async |reservation| {
             let read = |_| async {
                 let cause = "x".repeat(RESPONSE_BYTES);
-                Ok(Response::Refused(Refusal::StorageFailed { cause }))
+                Ok(ReadOutput::Response(Response::Refused(
+                    Refusal::StorageFailed { cause },
+                )))
             };
-            let connection = open_connection(1);
-            let response =
-                admission.run_read(peer, &connection, ReadKind::Metadata, reservation, read);
+            let connection = admission.open_connection(owner);
+            let response = admission.run_read(&connection, ReadKind::Metadata, reservation, read);
             timeout(Duration::from_secs(600), response).await
         }))
         .await;
         let is_refused = |result: &&_| matches!(result, Ok(Err(Refusal::Overloaded)));
         let buffered_count = results.len() - results.iter().filter(is_refused).count();
-        assert!(buffered_count <= max_count, "{peer:?}: {buffered_count}");
+        assert!(buffered_count <= max_count, "{owner:?}: {buffered_count}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_source_with_many_connections_puts_little_debt_ahead_of_another() {
-    let admission = create_admission([0; 32]);
+    let admission = create_admission();
     drop(
         admission
             .overload
             .admit_proposal(AppId::ZERO, Timestamp(0), 0),
     );
     let read_metadata = async |host| {
-        let (connection, reservation) = (open_connection(host), Reservation::new(0));
-        let read = |_| async { Ok(Response::Done) };
+        let (connection, reservation) = (open_connection(&admission, host), Reservation::new(0));
+        let read = |_| async { Ok(ReadOutput::Response(Response::Done)) };
         admission
-            .run_read(None, &connection, ReadKind::Metadata, &reservation, read)
+            .run_read(&connection, ReadKind::Metadata, &reservation, read)
             .await
     };
     let measure_delay = async {
@@ -275,20 +304,6 @@ async fn a_source_with_many_connections_puts_little_debt_ahead_of_another() {
     assert!(delay < Duration::from_millis(10), "{delay:?}");
 }
 
-#[tokio::test]
-async fn two_sources_share_a_lane_on_few_validators() {
-    let admissions = [0, 1, 2].map(|key| create_admission([key; 32]));
-    let count_shared_lanes = |source: IpAddr| {
-        let other = IpAddr::from([127, 0, 0, 0]);
-        let is_shared = |admission: &&Arc<Admission>| {
-            admission.clients.get_lane_index(source) == admission.clients.get_lane_index(other)
-        };
-        admissions.iter().filter(is_shared).count()
-    };
-    let sources = (1..=10_000).map(|host| open_connection(host).source);
-    assert!(sources.map(count_shared_lanes).max() < Some(admissions.len()));
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_full_bucket_is_not_spent_at_once() {
     let (admin_key, quota) = (create_admin_key(), Quota::default());
@@ -300,7 +315,7 @@ async fn a_full_bucket_is_not_spent_at_once() {
         0,
         quota,
     );
-    let account = create_admission([0; 32]).open_account(grant, quota);
+    let account = create_admission().open_account(grant, quota);
     let delays: Vec<_> = (0..160)
         .map(|_| account.reserve_proposal(0).unwrap())
         .collect();
@@ -309,39 +324,9 @@ async fn a_full_bucket_is_not_spent_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn apps_that_never_finish_large_frames_do_not_block_another_app() {
-    let admin_key = create_admin_key();
-    let network = create_network(28, Parameters::default());
-    let admission = Admission::new(&network, &Limits::default(), [0; 32]);
-    let admit_frame = async |app| {
-        let (app_id, quota) = (AppId([app; 32]), Quota::default());
-        let grant = AppGrant::sign(&admin_key, network.id(), app_id, String::new(), 0, quota);
-        let account = admission.open_account(grant, quota);
-        let reservation = Reservation::new(1 << 20);
-        let admitted = admission.admit_app_frame(&account, &reservation);
-        timeout(Duration::from_secs(3600), admitted)
-            .await
-            .ok()?
-            .unwrap();
-        Some(reservation)
-    };
-
-    let mut unfinished_frames = Vec::new();
-    for app in 0..40 {
-        while let Some(reservation) = admit_frame(app).await {
-            unfinished_frames.push(reservation);
-        }
-    }
-    assert!(unfinished_frames.len() <= (SHARED_FRAME_BUDGET_BYTES >> 20) as usize + 40);
-    for _ in 0..2 {
-        assert!(admit_frame(40).await.is_some());
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_peer_that_repeats_proofs_is_limited_and_others_are_not() {
     let network = create_network(28, Parameters::default());
-    let admission = Admission::new(&network, &Limits::default(), [0; 32]);
+    let admission = Admission::new(&network, &Limits::default());
     let reserve_proof = |peer| admission.reserve_proof(ValidatorIndex(peer), 512 << 10);
     assert_eq!((0..100).filter(|_| reserve_proof(1).is_ok()).count(), 9);
     assert_eq!(reserve_proof(2), Ok(()));
@@ -352,17 +337,16 @@ async fn a_peer_that_repeats_proofs_is_limited_and_others_are_not() {
 #[tokio::test(start_paused = true)]
 async fn a_client_read_does_not_queue_behind_the_reads_of_all_repairers() {
     const READ_DURATION: Duration = Duration::from_millis(100);
-    let admission = create_admission([0; 32]);
+    let admission = create_admission();
     // Models the pool of read threads, which starts jobs in order.
     let read_threads = Semaphore::new(16);
-    let run_read = async |peer, connection: &Arc<ConnectionAccount>| {
+    let run_read = async |connection: &Arc<ConnectionAccount>| {
         let read = |_| async {
             let _thread = read_threads.acquire().await;
             sleep(READ_DURATION).await;
-            Ok(Response::Done)
+            Ok(ReadOutput::Response(Response::Done))
         };
         (admission.run_read(
-            peer,
             connection,
             ReadKind::FragmentList,
             &Reservation::new(0),
@@ -371,13 +355,13 @@ async fn a_client_read_does_not_queue_behind_the_reads_of_all_repairers() {
         .await
     };
     let repair_reads = join_all((0..28 * 4).map(async |index| {
-        let peer = Some(ValidatorIndex(index % 28));
-        run_read(peer, &open_connection(1)).await.unwrap();
+        let peer = ConnectionOwner::Peer(ValidatorIndex(index % 28));
+        run_read(&admission.open_connection(peer)).await.unwrap();
     }));
     let client_read = async {
         sleep(Duration::from_millis(1)).await;
         let started_at = Instant::now();
-        run_read(None, &open_connection(2)).await.unwrap();
+        run_read(&open_connection(&admission, 2)).await.unwrap();
         started_at.elapsed()
     };
     assert_eq!(tokio::join!(repair_reads, client_read).1, READ_DURATION);

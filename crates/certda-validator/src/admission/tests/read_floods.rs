@@ -1,48 +1,69 @@
-//! A flood of reads must take less than the readers' rate, and leave other readers a share (T13).
+//! A flood of reads must keep within the readers' rate, and leave other readers their share (T13).
 
 use super::*;
+use std::ops::Range;
 use tokio::task::JoinSet;
 use tokio::time::interval;
 
-/// Makes the readers' rate beside writes apply.
-fn spawn_writer(admission: &Arc<Admission>) {
-    let admission = admission.clone();
+/// The default `read_bytes_per_second_while_writing`, over `MEASURED_DURATION`.
+const RATE_BYTES: usize = 240 << 20;
+const MEASURED_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns an admission at which `read_bytes_per_second_while_writing` applies.
+fn create_admission_with_writer() -> Arc<Admission> {
+    let admission = create_admission();
+    let writer_admission = admission.clone();
     tokio::spawn(async move {
         loop {
-            drop((admission.overload).admit_proposal(AppId::ZERO, Timestamp(0), 0));
+            drop((writer_admission.overload).admit_proposal(AppId::ZERO, Timestamp(0), 0));
             sleep(Duration::from_millis(500)).await;
         }
     });
+    admission
 }
 
 #[derive(Default)]
 struct FloodCounts {
     frame_count: AtomicUsize,
+    refusal_count: AtomicUsize,
     served_bytes: AtomicUsize,
 }
 
-/// Offers 50 list reads a second on each anonymous connection, without waiting for responses.
-fn spawn_read_flood(
-    admission: &Arc<Admission>,
-    connection_count: u32,
-) -> (JoinSet<()>, Arc<FloodCounts>) {
+impl FloodCounts {
+    /// Returns the frames that were read, the refusals and the served bytes since the last call.
+    fn take_counts(&self) -> [usize; 3] {
+        [&self.frame_count, &self.refusal_count, &self.served_bytes]
+            .map(|count| count.swap(0, Ordering::Relaxed))
+    }
+}
+
+/// Offers 50 reads a second on each of 60 anonymous connections from 15 addresses, without waiting
+/// for responses.
+fn spawn_read_flood(admission: &Arc<Admission>, kind: ReadKind) -> (JoinSet<()>, Arc<FloodCounts>) {
     let (mut tasks, counts) = (JoinSet::new(), Arc::new(FloodCounts::default()));
-    for index in 0..connection_count {
+    let frame_bytes = if kind == ReadKind::Fragment {
+        37
+    } else {
+        2 << 10
+    };
+    for index in 0..60 {
         let (admission, counts) = (admission.clone(), counts.clone());
         tasks.spawn(async move {
-            let connection = open_connection(1 + index % 15);
+            let connection = open_connection(&admission, 1 + index % 15);
             let mut ticks = interval(Duration::from_millis(20));
             loop {
                 ticks.tick().await;
-                let frame = Reservation::new(2 << 10);
+                let frame = Reservation::new(frame_bytes);
                 (admission.reserve_anonymous_frame(&connection, &frame)).await;
+                assert!(!connection.is_evicted());
                 counts.frame_count.fetch_add(1, Ordering::Relaxed);
                 let (admission, connection, counts) =
                     (admission.clone(), connection.clone(), counts.clone());
                 tokio::spawn(async move {
-                    let result = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-                    let byte_count = result.await.map_or(0, |(byte_count, _)| byte_count);
-                    counts.served_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                    match read_as(&admission, &connection, kind, NOMINAL_FRAGMENT_BYTES).await {
+                        Ok((bytes, _)) => counts.served_bytes.fetch_add(bytes, Ordering::Relaxed),
+                        Err(_) => counts.refusal_count.fetch_add(1, Ordering::Relaxed),
+                    };
                     drop(frame);
                 });
             }
@@ -51,79 +72,111 @@ fn spawn_read_flood(
     (tasks, counts)
 }
 
+/// Keeps `read_count` reads in flight on one connection from each of `hosts`, for
+/// `MEASURED_DURATION`. Returns the bytes served.
+async fn measure_read_bytes(
+    admission: &Admission,
+    hosts: impl Iterator<Item = u32>,
+    kind: ReadKind,
+    read_count: usize,
+) -> usize {
+    let started_at = Instant::now();
+    let read_repeatedly = async |connection| {
+        let mut total_bytes = 0;
+        while started_at.elapsed() < MEASURED_DURATION {
+            let response = read_as(admission, &connection, kind, NOMINAL_FRAGMENT_BYTES).await;
+            total_bytes += response.map_or(0, |(byte_count, _)| byte_count);
+        }
+        total_bytes
+    };
+    let connections = hosts.flat_map(|host| vec![open_connection(admission, host); read_count]);
+    join_all(connections.map(read_repeatedly))
+        .await
+        .iter()
+        .sum()
+}
+
+fn assert_rate_percent(byte_count: usize, expected: Range<usize>) {
+    let percent = 100 * byte_count / RATE_BYTES;
+    assert!(
+        expected.contains(&percent),
+        "{percent}%, expected {expected:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_read_flood_is_throttled_and_leaves_another_reader_a_quarter_of_the_rate() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    let (_tasks, counts) = spawn_read_flood(&admission, 60);
-    sleep(Duration::from_secs(4)).await;
-    counts.frame_count.store(0, Ordering::Relaxed);
-    counts.served_bytes.store(0, Ordering::Relaxed);
-    let (connection, started_at, mut total_bytes) = (open_connection(0), Instant::now(), 0);
-    while started_at.elapsed() < Duration::from_secs(10) {
-        let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-        total_bytes += response.await.unwrap().0;
+async fn a_flood_leaves_a_replay_half_of_the_rate() {
+    for (kind, max_frame_count) in [
+        (ReadKind::Fragment, 20_000),
+        (ReadKind::FragmentList, 10_000),
+    ] {
+        let admission = create_admission_with_writer();
+        let (mut tasks, counts) = spawn_read_flood(&admission, kind);
+        sleep(Duration::from_secs(20)).await;
+        counts.take_counts();
+        let byte_count = measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 64).await;
+        assert_rate_percent(byte_count, 40..55);
+        let [frame_count, _, served_bytes] = counts.take_counts();
+        assert!(
+            frame_count < max_frame_count,
+            "{frame_count} of 30,000 frames read"
+        );
+        assert_rate_percent(served_bytes, 30..55);
+        assert!(tasks.try_join_next().is_none());
     }
-    let frame_count = counts.frame_count.load(Ordering::Relaxed);
-    assert!(frame_count < 10_000, "{frame_count} of 30,000 frames read");
-    let served_bytes = counts.served_bytes.load(Ordering::Relaxed);
-    assert!((1..60 << 20).contains(&served_bytes), "{served_bytes}");
-    assert!(total_bytes > 45 << 20, "{total_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replay_beside_a_flood_is_not_throttled_and_a_reader_that_stops_flooding_recovers() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    let connection = open_connection(0);
-    let measure_replay_bytes = async |batch_count| {
-        let started_at = Instant::now();
-        let read_batches = async |_| {
-            let mut total_bytes = 0;
-            while started_at.elapsed() < Duration::from_secs(10) {
-                let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES);
-                total_bytes += response.await.map_or(0, |(byte_count, _)| byte_count);
-            }
-            total_bytes
-        };
-        let byte_counts = join_all((0..batch_count).map(read_batches)).await;
-        byte_counts.iter().sum::<usize>()
-    };
-    let flood = spawn_read_flood(&admission, 60);
-    let byte_count = measure_replay_bytes(64).await;
-    assert!(byte_count > 45 << 20, "{byte_count}");
-    assert!(!connection.throttle.is_active());
-
-    drop(flood);
-    measure_replay_bytes(1000).await;
-    assert!(connection.throttle.is_active());
-    measure_replay_bytes(64).await;
-    assert!(!connection.throttle.is_active());
+async fn single_blob_reads_within_every_limit_leave_a_replay_half_of_the_rate() {
+    let admission = create_admission_with_writer();
+    let (_, byte_count) = tokio::join!(
+        measure_read_bytes(&admission, 1..101, ReadKind::Fragment, 8),
+        measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 64),
+    );
+    assert_rate_percent(byte_count, 40..55);
 }
 
 #[tokio::test(start_paused = true)]
-async fn connections_that_join_a_flood_late_do_not_inherit_the_whole_rate() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
-    let (_first_tasks, first_counts) = spawn_read_flood(&admission, 56);
-    sleep(Duration::from_secs(4)).await;
-    let (_late_tasks, late_counts) = spawn_read_flood(&admission, 4);
-    sleep(Duration::from_secs(6)).await;
-    let take_served_bytes = || {
-        first_counts.served_bytes.swap(0, Ordering::Relaxed)
-            + late_counts.served_bytes.swap(0, Ordering::Relaxed)
-    };
-    take_served_bytes();
-    sleep(Duration::from_secs(10)).await;
-    let served_bytes = take_served_bytes();
-    assert!(served_bytes < 120 << 20, "{served_bytes}");
+async fn an_address_with_many_connections_leaves_another_half_of_the_rate() {
+    let admission = create_admission_with_writer();
+    let (_, byte_count) = tokio::join!(
+        measure_read_bytes(&admission, [1; 100].into_iter(), ReadKind::Fragment, 8),
+        measure_read_bytes(&admission, 0..1, ReadKind::Fragment, 8),
+    );
+    // A fifth of each read's cost is its request.
+    assert_rate_percent(byte_count, 35..45);
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_lists_beside_writes_are_short_too() {
-    let admission = create_admission([0; 32]);
-    spawn_writer(&admission);
+async fn a_flood_is_pushed_back_and_delays_a_single_read_little() {
+    for kind in [ReadKind::Fragment, ReadKind::FragmentList] {
+        let admission = create_admission_with_writer();
+        let (_tasks, counts) = spawn_read_flood(&admission, kind);
+        sleep(Duration::from_secs(20)).await;
+        counts.take_counts();
+        let connection = open_connection(&admission, 0);
+        for _ in 0..100 {
+            let read = read_as(&admission, &connection, ReadKind::Fragment, 1 << 10);
+            let (result, ()) = tokio::join!(
+                timeout(Duration::from_millis(25), read),
+                sleep(MEASURED_DURATION / 100)
+            );
+            result.unwrap().unwrap();
+        }
+        let [_, refusal_count, served_bytes] = counts.take_counts();
+        assert!(
+            refusal_count < 5000,
+            "{refusal_count} of 30,000 reads refused"
+        );
+        assert_rate_percent(served_bytes, 70..100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_lists_while_apps_write_are_short_too() {
+    let admission = create_admission_with_writer();
     sleep(Duration::from_secs(1)).await;
-    let response = read_fragments(&admission, &open_connection(0), NOMINAL_FRAGMENT_BYTES).await;
+    let connection = open_connection(&admission, 0);
+    let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES).await;
     assert!(response.unwrap().0 < 300 << 10);
 }

@@ -1,0 +1,22 @@
+//! The memory that senders and readers can make a validator hold. docs/operations.md has the sum.
+
+/// Holds the longest list of ids, and a proposal's metadata. A larger frame waits for its pool.
+pub(super) const SMALL_FRAME_BYTES: usize = 64 << 10;
+/// What a request costs in memory beyond its payload.
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
+/// For the frames of one app, on all its connections. A larger frame takes all of it.
+pub(super) const APP_FRAME_BUDGET_BYTES: usize = 16 << 20;
+/// For the small frames of all apps. Holds two nominal proposals for each of 3,500 apps.
+pub(super) const SMALL_FRAME_POOL_BYTES: usize = 128 << 20;
+/// For the large frames of all apps.
+pub(super) const MIN_LARGE_FRAME_POOL_BYTES: usize = 128 << 20;
+/// For the frames of anonymous connections, and the small responses to reads.
+pub(super) const SMALL_BUFFER_POOL_BYTES: usize = 48 << 20;
+/// For the large responses to all readers that are not peers.
+pub(super) const MIN_LARGE_RESPONSE_POOL_BYTES: usize = 48 << 20;
+/// A pool of large buffers is raised to hold this many of the largest size.
+pub(super) const MIN_LARGE_BUFFER_COUNT: usize = 4;
+/// For the large proofs that are being downloaded from all peers.
+pub(super) const LARGE_PROOF_BUDGET_BYTES: usize = 128 << 20;
+/// Such a proof bypasses that budget, which peers can hold with proofs that they send slowly.
+pub(super) const SMALL_PROOF_BYTES: usize = 4 << 20;
