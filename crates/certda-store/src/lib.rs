@@ -14,6 +14,7 @@ mod maintenance;
 mod mark;
 mod migration;
 mod phase;
+mod probe;
 mod reads;
 mod recovery;
 mod relocation;

@@ -6,14 +6,11 @@ use crate::certificates::CertificateQueue;
 use crate::config::Limits;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::log::Log;
-use crate::maintenance::ClockMonitor;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
+use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
-use certda_core::{
-    BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys,
-    hash_with_domain,
-};
+use certda_core::{BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys};
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
 use std::net::SocketAddr;
@@ -74,7 +71,7 @@ pub struct Validator {
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) repair: Repair,
-    pub(crate) clock: ClockMonitor,
+    pub(crate) health: Health,
     pub(crate) metrics: Metrics,
 }
 
@@ -142,7 +139,6 @@ impl Validator {
             environment: environment.clone(),
             timeout: REPAIR_READ_TIMEOUT,
         };
-        let lane_key = hash_with_domain("certda/lane-key", keys.identity_key.seed());
         let validator = Arc::new(Self {
             reader: Reader::new(client),
             log: Log::new(
@@ -151,11 +147,11 @@ impl Validator {
                 opened.apps,
                 limits.commit_interval,
             ),
-            admission: Admission::new(&network, &limits, lane_key),
+            admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             repair: Repair::new(network.thresholds(), &limits),
-            clock: ClockMonitor::default(),
+            health: Health::default(),
             metrics: Metrics::default(),
             network,
             index,
@@ -174,14 +170,15 @@ impl Validator {
         environment.spawn(validator.clone().run_relocation());
         environment.spawn(validator.clone().run_scrubber());
         environment.spawn(validator.clone().run_clock_monitor());
+        environment.spawn(validator.clone().run_disk_probes());
+        environment.spawn(validator.clone().run_health_log());
         environment.spawn(validator.clone().run_anti_entropy());
         environment.spawn(validator.clone().run_recovery());
         let controlled = validator.clone();
         environment.spawn(async move {
             controlled
                 .admission
-                .overload
-                .run_controller(&controlled.environment)
+                .run_background_tasks(&controlled.environment)
                 .await
         });
         Ok(validator)

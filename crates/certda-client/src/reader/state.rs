@@ -90,7 +90,8 @@ impl Reader {
                     poll.repeat_request(validator);
                 }
                 let is_new_evidence = absence.lock().add_answer(validator, *states);
-                if is_new_evidence && let Ok(result) = self.explain_absence(&absence).await {
+                if is_new_evidence && let Ok(result) = self.explain_absence(&absence, attempt).await
+                {
                     return result;
                 }
                 continue;
@@ -109,7 +110,7 @@ impl Reader {
             }
             return Ok(StateRange::Certified(certificates));
         }
-        match self.explain_absence(&absence).await {
+        match self.explain_absence(&absence, attempt).await {
             Ok(result) => result,
             Err(Inconclusive::TooFewAnswers { current_count }) => {
                 Err(poll.describe_missing_quorum(current_count))
@@ -171,8 +172,17 @@ impl Reader {
         .await
     }
 
-    async fn explain_absence(&self, absence: &Arc<Mutex<Absence>>) -> Explanation {
-        let (absence, now) = (absence.clone(), self.client.environment.now());
+    async fn explain_absence(
+        &self,
+        absence: &Arc<Mutex<Absence>>,
+        attempt: Attempt,
+    ) -> Explanation {
+        let has_later_state = absence.lock().has_later_state();
+        let now = match has_later_state {
+            true => self.read_expiry_time(attempt).await,
+            false => None,
+        };
+        let absence = absence.clone();
         self.run_compute_job(move |network| absence.lock().determine_result(network, now))
             .await
     }
@@ -242,8 +252,14 @@ impl Absence {
         self.evidence.add_answer(validator, answer)
     }
 
-    fn determine_result(&mut self, network: &Network, now: Timestamp) -> Explanation {
-        if let Some(expired) = self.find_expired_range(network, now) {
+    /// Whether any validator claims a state whose expiry would explain the absence.
+    fn has_later_state(&self) -> bool {
+        (self.kept_states.values().flatten().flatten())
+            .any(|certificate| get_sequence(self.app_id, certificate) >= Some(self.sequence))
+    }
+
+    fn determine_result(&mut self, network: &Network, now: Option<Timestamp>) -> Explanation {
+        if let Some(expired) = now.and_then(|now| self.find_expired_range(network, now)) {
             return Ok(Ok(expired));
         }
         let target = self.evidence.find_target();

@@ -3,6 +3,8 @@
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod audit;
+mod audit_expiry;
+mod audit_export;
 mod bad_input;
 mod bench;
 mod environment;
@@ -10,6 +12,7 @@ mod faults;
 mod forced_recovery;
 mod harness;
 mod heads;
+mod health;
 mod localnet;
 mod setup;
 mod states;
