@@ -132,7 +132,8 @@ impl From<WriteError> for ApiError {
             WriteError::NoQuorum {
                 is_overloaded: true,
                 ..
-            } => Reason::Overloaded.with_message(error),
+            }
+            | WriteError::Overloaded { .. } => Reason::Overloaded.with_message(error),
             WriteError::NoQuorum { .. } | WriteError::Timeout { .. } => {
                 Reason::OutcomeUnknown.with_message(error)
             }

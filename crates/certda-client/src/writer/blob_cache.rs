@@ -8,20 +8,16 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
 const MAX_AGE: Duration = Duration::from_secs(3);
 /// Blob bytes, which take three times as much when encoded. The newest blob is kept at any size.
 const MAX_BLOB_BYTES: u64 = 8 << 20;
 const MAX_BLOB_COUNT: usize = 64;
-/// Blob bytes that waiting state posts hold: over 30 s of 512 KiB a second. One blob of any size fits.
-const MAX_CLAIMED_BYTES: u32 = 16 << 20;
 
 pub(super) struct BlobCache {
     environment: SharedEnvironment,
     state: Arc<Mutex<CacheState>>,
-    claimed_bytes: Semaphore,
 }
 
 #[derive(Default)]
@@ -36,7 +32,6 @@ impl BlobCache {
         Self {
             environment,
             state: Arc::default(),
-            claimed_bytes: Semaphore::new(MAX_CLAIMED_BYTES as usize),
         }
     }
 
@@ -57,20 +52,6 @@ impl BlobCache {
         let blobs = &mut self.state.lock().blobs;
         let index = blobs.iter().position(|(_, blob)| blob.blob_id() == blob_id);
         blobs.remove(index?).map(|(_, blob)| blob)
-    }
-
-    /// Takes a blob for a post that has to wait, and counts it until the permit is dropped. Beyond
-    /// the limit on claimed bytes, the blob stays in the cache.
-    pub fn claim_blob(&self, blob_id: BlobId) -> Option<(EncodedBlob, SemaphorePermit<'_>)> {
-        let blob = self.take_blob(blob_id)?;
-        let size = u32::try_from(blob.header().size).unwrap_or(u32::MAX);
-        match (self.claimed_bytes).try_acquire_many(size.min(MAX_CLAIMED_BYTES)) {
-            Ok(permit) => Some((blob, permit)),
-            Err(_) => {
-                self.insert_blob(blob);
-                None
-            }
-        }
     }
 }
 

@@ -1,17 +1,20 @@
 //! What one writer's calls and background tasks share.
 
 use super::WriteError;
+use super::admission::Admission;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
-use certda_core::{AppId, Ed25519SecretKey, EncodedBlob, Thresholds, Timestamp, ValidatorIndex};
+use certda_core::{
+    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, Thresholds, Timestamp, ValidatorIndex,
+};
 use certda_net::JobClass;
-use futures::future::{Either, ready};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +25,9 @@ pub(super) struct Context {
     pub client: Client,
     pub key: Ed25519SecretKey,
     pub app_id: AppId,
+    /// Of the grant in the app directory.
+    grant_serial_number: u64,
+    pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
     pub blob_cache: BlobCache,
@@ -43,9 +49,11 @@ pub(super) struct Observations {
 }
 
 impl Context {
-    pub fn new(client: Client, key: Ed25519SecretKey) -> Self {
+    pub fn new(client: Client, key: Ed25519SecretKey, grant: &AppGrant) -> Self {
         Self {
             app_id: key.app_id(),
+            grant_serial_number: grant.serial_number,
+            admission: Admission::new(grant.quota),
             observations: Mutex::default(),
             submissions: Submissions::new(),
             blob_cache: BlobCache::new(client.environment.clone()),
@@ -56,6 +64,13 @@ impl Context {
 
     pub fn thresholds(&self) -> Thresholds {
         self.client.network.thresholds()
+    }
+
+    /// Follows a verified grant that the validators enforce in place of the writer's.
+    pub fn apply_grant(&self, grant: &AppGrant) {
+        if grant.serial_number > self.grant_serial_number {
+            self.admission.set_quota(grant.quota);
+        }
     }
 
     /// The local clock, corrected by the validators' reports.
@@ -85,26 +100,25 @@ impl Context {
         Reader::new(self.client.clone().with_timeout(timeout))
     }
 
-    /// Checks the size of `bytes`, and starts to encode them before the result is awaited.
-    pub fn start_encoding(
-        &self,
-        bytes: Bytes,
-    ) -> Result<impl Future<Output = Result<EncodedBlob, WriteError>> + use<>, WriteError> {
+    /// Returns the size of `bytes`, if the network allows it.
+    pub fn check_blob_size(&self, bytes: &Bytes) -> Result<u64, WriteError> {
         let size = bytes.len() as u64;
         let max_size = self.client.network.parameters().max_blob_bytes;
-        if size > max_size {
-            return Err(WriteError::BlobTooLarge { size, max_size });
+        match size > max_size {
+            true => Err(WriteError::BlobTooLarge { size, max_size }),
+            false => Ok(size),
         }
-        let is_small = bytes.len() <= MAX_INLINE_ENCODING_BYTES;
+    }
+
+    pub async fn encode_blob(&self, bytes: Bytes) -> Result<EncodedBlob, WriteError> {
+        let (size, is_small) = (bytes.len() as u64, bytes.len() <= MAX_INLINE_ENCODING_BYTES);
+        let max_size = self.client.network.parameters().max_blob_bytes;
         let (codec, app_id) = (self.client.network.codec(), self.app_id);
-        let encode = move || {
-            let blob = codec.encode_blob(app_id, bytes);
-            blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })
+        let encode = move || codec.encode_blob(app_id, bytes);
+        let blob = match is_small {
+            true => encode(),
+            false => (self.client.environment.run_job(JobClass::Compute, encode)).await,
         };
-        Ok(if is_small {
-            Either::Left(ready(encode()))
-        } else {
-            Either::Right(self.client.environment.run_job(JobClass::Compute, encode))
-        })
+        blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })
     }
 }

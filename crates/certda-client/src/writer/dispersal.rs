@@ -9,7 +9,7 @@ use super::clock_offset::ClockOffset;
 use super::context::Context;
 use super::submission::{compute_grace_period, start_submission};
 use super::vote_request::{
-    Attachments, FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, VoteRequest,
+    Attachments, FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, VoteRequest, VoteRequests,
 };
 use certda_core::{
     BlobProposal, Certificate, Denial, Denials, EncodedBlob, Proposal, ProposalBody, Refusal,
@@ -88,17 +88,17 @@ impl VoteSubject for Denial {
 
 pub(super) struct Dispersal<S = Subject> {
     pub context: Arc<Context>,
-    subject: S,
+    pub subject: S,
     /// `None` for a denial.
     pub blob: Option<EncodedBlob>,
     /// Set for a replacement.
     denials: Option<Denials>,
-    /// By validator index.
-    pub requests: Vec<VoteRequest>,
+    pub requests: VoteRequests,
     pub round: Round<S>,
-    predecessor: Option<Certificate>,
     /// Honest validators' times arrive during this wait, even if faulty ones answer first.
     clock_report_timeout: Duration,
+    /// How long a round lasts after a refusal that only a later round can overcome or confirm.
+    outdated_round_timeout: Duration,
 }
 
 pub(super) struct Round<S> {
@@ -107,7 +107,7 @@ pub(super) struct Round<S> {
     /// Their votes are not awaited once the others are a quorum.
     pub suspects: BTreeSet<ValidatorIndex>,
     request: Request,
-    started_at: Instant,
+    pub started_at: Instant,
     ends_at: Instant,
     /// When to stop waiting for a quorum without suspects.
     suspect_check_at: Option<Instant>,
@@ -146,17 +146,18 @@ impl<S: VoteSubject> Round<S> {
     }
 }
 
-impl Dispersal {
-    /// Returns at the quorum, and leaves the remaining uploads and the submission to a task.
-    pub async fn certify_subject(
-        mut self,
-        deadline: Instant,
-    ) -> Result<Verified<Certificate>, WriteError> {
-        let certificate = self.collect_quorum(deadline).await?;
-        let grace_period = compute_grace_period(self.round.started_at.elapsed());
-        start_submission(self, &certificate, grace_period);
-        Ok(certificate)
-    }
+/// Returns at the quorum, and leaves the remaining uploads and the submission to a task.
+pub(super) async fn certify_blob(
+    context: &Arc<Context>,
+    blob: EncodedBlob,
+    deadline: Instant,
+) -> Result<Verified<Certificate>, WriteError> {
+    let (app_id, blob_id) = (context.app_id, blob.blob_id());
+    let subject = Subject::Blob { app_id, blob_id };
+    let mut dispersal = Dispersal::new(context, subject, Some(blob), Upload::Eager, None);
+    let certificate = dispersal.collect_quorum(Some(deadline)).await?;
+    start_submission(dispersal, &certificate);
+    Ok(certificate)
 }
 
 impl<S: VoteSubject> Dispersal<S> {
@@ -166,37 +167,41 @@ impl<S: VoteSubject> Dispersal<S> {
         subject: S,
         blob: Option<EncodedBlob>,
         upload: Upload,
-        predecessor: Option<Certificate>,
         denials: Option<Denials>,
     ) -> Self {
-        let submitted = (predecessor.as_ref())
-            .and_then(|predecessor| context.submissions.claim_predecessor(predecessor));
+        let round = Round::new(context, subject, denials.as_ref());
+        let submitted = context.submissions.find_predecessor(&round.request);
         let now = Instant::now();
         let create_request = |validator| {
             let attachments = Attachments {
                 fragment: upload == Upload::Eager,
-                predecessor: !(submitted.as_ref())
-                    .is_some_and(|sent| sent.signers.contains(validator)),
+                predecessor: (submitted.as_ref())
+                    .is_some_and(|sent| !sent.signers.contains(validator)),
             };
             VoteRequest::new(attachments, now)
         };
         let validators = context.thresholds().validator_indexes();
         Self {
-            requests: validators.map(create_request).collect(),
-            round: Round::new(context, subject, denials.as_ref()),
+            requests: VoteRequests::new(
+                context.thresholds(),
+                validators.map(create_request).collect(),
+            ),
+            round,
             subject,
             denials,
             context: context.clone(),
             blob,
-            predecessor: submitted.or(predecessor),
+            outdated_round_timeout: FIRST_RESPONSE_TIMEOUT,
             clock_report_timeout: FIRST_BACKOFF,
         }
     }
 
+    /// Without a `deadline`, it continues until it is dropped.
     pub async fn collect_quorum(
         &mut self,
-        deadline: Instant,
+        deadline: Option<Instant>,
     ) -> Result<Verified<Certificate<S>>, WriteError> {
+        let deadline = deadline.unwrap_or_else(|| tokio::time::sleep(Duration::MAX).deadline());
         loop {
             let check_at = self.round.suspect_check_at.unwrap_or(deadline);
             self.exchange_messages(deadline.min(check_at).min(self.round.ends_at))
@@ -213,13 +218,14 @@ impl<S: VoteSubject> Dispersal<S> {
                 );
                 self.context.observations.lock().quorum_latency = quorum_latency;
                 self.requests
+                    .lock()
                     .iter_mut()
                     .for_each(VoteRequest::handle_quorum);
                 return Ok(certificate);
             }
             let (now, reason_code) = (Instant::now(), self.find_permanent_refusal());
             if reason_code.is_some() || now >= deadline {
-                return Err(self.create_error(reason_code));
+                return Err(self.requests.create_error(reason_code));
             }
             if now >= self.round.ends_at {
                 self.start_next_round(deadline);
@@ -229,14 +235,14 @@ impl<S: VoteSubject> Dispersal<S> {
 
     pub fn list_unanswered(&self) -> impl Iterator<Item = ValidatorIndex> {
         let validators = self.context.thresholds().validator_indexes();
-        validators.filter(|validator| !self.requests[validator.to_usize()].has_answered())
+        validators.filter(|validator| !self.requests.lock()[validator.to_usize()].has_answered())
     }
 
     /// Sends the requests that are due, then handles the next answers. Returns by `deadline`.
     pub async fn exchange_messages(&mut self, deadline: Instant) {
         self.send_due_requests().await;
-        let due_times = self.requests.iter().filter_map(VoteRequest::due_at);
-        let wake_at = due_times.fold(deadline, Instant::min);
+        let wake_at = (self.requests.lock().iter().filter_map(VoteRequest::due_at))
+            .fold(deadline, Instant::min);
         if self.round.answers.is_empty() {
             return sleep_until(wake_at).await;
         }
@@ -247,14 +253,13 @@ impl<S: VoteSubject> Dispersal<S> {
         }
     }
 
-    async fn send_due_requests(&mut self) {
+    pub async fn send_due_requests(&mut self) {
         let now = Instant::now();
-        let is_due = |validator: &ValidatorIndex| {
-            let due_at = self.requests[validator.to_usize()].due_at();
-            due_at.is_some_and(|due_at| due_at <= now)
-        };
         let validators = self.context.thresholds().validator_indexes();
-        let mut validators: Vec<_> = validators.filter(is_due).collect();
+        let mut validators: Vec<_> = (validators.zip(self.requests.lock().iter()))
+            .filter(|(_, request)| request.due_at().is_some_and(|due_at| due_at <= now))
+            .map(|(validator, _)| validator)
+            .collect();
         if validators.len() > 1 {
             let observations = self.context.observations.lock();
             let quorum = self.context.thresholds().quorum();
@@ -272,13 +277,14 @@ impl<S: VoteSubject> Dispersal<S> {
 
     /// Returns the fragment bytes sent.
     fn send_request(&mut self, validator: ValidatorIndex, now: Instant) -> usize {
-        let (attempt, attachments) = self.requests[validator.to_usize()].begin_attempt(now);
-        if let Some(predecessor) = self
-            .predecessor
-            .as_ref()
-            .filter(|_| attachments.predecessor)
+        let (attempt, attachments) = self.requests.lock()[validator.to_usize()].begin_attempt(now);
+        if attachments.predecessor
+            && let Some(predecessor) = self
+                .context
+                .submissions
+                .find_predecessor(&self.round.request)
         {
-            let request = Request::from_certificate(predecessor.clone());
+            let request = Request::from_certificate(predecessor);
             self.context.client.transport.notify(validator, &request);
         }
         let (mut request, mut fragment_bytes) = (self.round.request.clone(), 0);
@@ -298,7 +304,8 @@ impl<S: VoteSubject> Dispersal<S> {
     }
 
     fn handle_answer(&mut self, (validator, attempt, result): Answer) {
-        let (request, now) = (&mut self.requests[validator.to_usize()], Instant::now());
+        let mut requests = self.requests.lock();
+        let (request, now) = (&mut requests[validator.to_usize()], Instant::now());
         let error = match result {
             Ok(Response::Vote(vote)) => {
                 let mut aggregator = self.round.aggregator.lock();
@@ -317,13 +324,18 @@ impl<S: VoteSubject> Dispersal<S> {
             },
             Err(error) => error,
         };
+        // The quorum may need this one validator. A later timestamp passes its fence, and asking
+        // the voters again shows whether they have its head by now.
+        if let CallError::Refused(Refusal::Fenced { .. } | Refusal::SequenceCertified { .. }) =
+            error
+        {
+            self.round.ends_at = self.round.ends_at.min(now + self.outdated_round_timeout);
+        }
         let validator_time = match error {
             CallError::Refused(Refusal::OutsideVoteWindow { validator_time }) => {
                 Some(validator_time)
             }
             CallError::Refused(Refusal::Fenced { fence }) => {
-                // The quorum may need this one validator, whose fence the clock passes soon.
-                self.round.ends_at = self.round.ends_at.min(now + FIRST_RESPONSE_TIMEOUT);
                 Some((fence + Duration::from_millis(1)).max(self.context.get_corrected_time()))
             }
             _ => None,
@@ -369,7 +381,7 @@ impl<S: VoteSubject> Dispersal<S> {
         let aggregator = &self.round.aggregator;
         let certificate = verify_votes(&self.context, aggregator, JobClass::Compute).await;
         for validator in aggregator.lock().invalid_voters() {
-            self.requests[validator.to_usize()].handle_invalid_vote();
+            self.requests.lock()[validator.to_usize()].handle_invalid_vote();
         }
         certificate
     }
@@ -385,44 +397,24 @@ impl<S: VoteSubject> Dispersal<S> {
         let max_faulty = self.context.thresholds().max_faulty();
         (self.context.observations.lock().clock_offset).apply_reports(reports, max_faulty);
         self.clock_report_timeout = MAX_BACKOFF.min(2 * self.clock_report_timeout);
+        let vote_window = self.context.client.network.parameters().vote_window;
+        self.outdated_round_timeout = vote_window.min(2 * self.outdated_round_timeout);
         self.round = Round::new(&self.context, self.subject, self.denials.as_ref());
-        for request in &mut self.requests {
+        for request in self.requests.lock().iter_mut() {
             request.handle_new_timestamp(now);
         }
     }
 
     /// A reason that no retry changes, if more than `f` validators, and so an honest one, gave it.
     fn find_permanent_refusal(&self) -> Option<&'static str> {
-        let refusals = self.requests.iter().filter_map(VoteRequest::get_refusal);
+        let requests = self.requests.lock();
+        let refusals = requests.iter().filter_map(VoteRequest::get_refusal);
         let mut counts = BTreeMap::<_, usize>::new();
         refusals.filter_map(get_permanent_reason).find(|reason| {
             let count = counts.entry(*reason).or_default();
             *count += 1;
             *count > self.context.thresholds().max_faulty()
         })
-    }
-
-    fn create_error(&self, reason_code: Option<&'static str>) -> WriteError {
-        let thresholds = self.context.thresholds();
-        let failures: Vec<_> = (thresholds.validator_indexes().zip(&self.requests))
-            .filter_map(|(validator, request)| Some((validator, request.describe_failure()?)))
-            .collect();
-        let (vote_count, quorum) = (self.requests.len() - failures.len(), thresholds.quorum());
-        let overloaded = (self.requests.iter()).filter(|request| request.is_overloaded());
-        match reason_code {
-            Some(reason_code) => WriteError::Refused {
-                reason_code,
-                vote_count,
-                quorum,
-                failures,
-            },
-            None => WriteError::NoQuorum {
-                vote_count,
-                quorum,
-                failures,
-                is_overloaded: overloaded.count() > thresholds.max_faulty(),
-            },
-        }
     }
 }
 

@@ -37,6 +37,9 @@ pub enum WriteError {
     /// The timeout passed before the proposal was sent. Retrying the same call is safe.
     #[error("timed out waiting for {stage}; retry later")]
     Timeout { stage: &'static str },
+    /// The call could not start within half of its timeout. Retrying it is safe.
+    #[error("overloaded, and nothing was sent; retry later: {cause}")]
+    Overloaded { cause: String },
     #[error(
         "sequence {} already has another state, with blob_id {} and state_root {}",
         existing.sequence, existing.blob_id, existing.state_root
@@ -88,6 +91,7 @@ impl WriteError {
             self,
             Self::NoQuorum { .. }
                 | Self::Timeout { .. }
+                | Self::Overloaded { .. }
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)
                 | Self::PendingUnrecoverable { .. }
         )

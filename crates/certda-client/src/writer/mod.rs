@@ -1,24 +1,31 @@
 //! Posting blobs and states.
 //!
-//! One block passes through these files: `state_post` picks its sequence, `log` syncs it,
-//! `dispersal` collects a quorum of votes, and `submission` hands the certificate to the
-//! validators after the call has returned. `recovery` runs first after a restart or a failed call.
+//! One block passes through these files: `state_post` queues its call, `preparation` takes it
+//! through `admission` and gives it a sequence, `log` syncs it, `dispersal` collects a quorum of
+//! votes, and `submission` hands the certificate to the validators after the call has returned.
+//! `pipeline` overlaps these steps for a window of blocks, which `chain` holds. `recovery` runs
+//! first after a restart or a failed call.
 
+mod admission;
 mod blob_cache;
+mod chain;
 mod clock_offset;
 mod context;
 mod dispersal;
 mod error;
 mod flush;
 mod log;
+mod pipeline;
+mod preparation;
 mod recovery;
+mod replacement;
 mod send_order;
 mod state_post;
 mod submission;
 mod vote_request;
 
 pub use error::WriteError;
-pub use log::{LogRecord, LogRecordError, LogSlot, LogStorage, MemoryLog};
+pub use log::{LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog};
 
 use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
 use bytes::Bytes;
@@ -27,27 +34,25 @@ use certda_core::{
     Verified,
 };
 use certda_net::JobClass;
+use chain::Chain;
 use context::Context;
-use dispersal::{Dispersal, Upload};
-use log::FileLog;
-use state_post::{BlobSource, StateChain};
+use futures::FutureExt;
+use log::{FileLog, SharedSlots, WriteAheadLog};
+use state_post::{BlobSource, ChainHandle, Content};
 use std::path::Path;
 use std::sync::Arc;
-use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
-/// A state post starts only while the reciprocal of this of its timeout is left.
-const TIMEOUT_RESERVE_DIVISOR: u32 = 5;
-
-/// One app's writer. Cheap to clone; blobs are dispersed concurrently, and states in call order.
+/// One app's writer. Cheap to clone; blobs are dispersed concurrently, and states are pipelined in
+/// call order.
 ///
 /// Every call ends within the client's timeout, and its future may be dropped at any point. In both
 /// cases the outcome is unknown, and repeating the call is safe.
 #[derive(Clone)]
 pub struct Writer {
     context: Arc<Context>,
-    /// Background tasks hold only the context, so dropping the last writer unlocks the directory.
-    chain: Arc<Mutex<StateChain>>,
+    chain: ChainHandle,
+    _log_slots: SharedSlots,
 }
 
 impl Writer {
@@ -81,46 +86,38 @@ impl Writer {
             let cause = "it is not signed by this network's admin key".to_owned();
             return Err(WriteError::InvalidGrant { app_id, cause });
         }
-        client.transport.add_credential(Credential {
-            principal: Principal::App(grant),
-            key: key.clone(),
-        });
-        let context = Arc::new(Context::new(client, key));
-        let chain = Arc::new(Mutex::new(StateChain::new(context.clone(), Box::new(log))));
-        Ok(Self { context, chain })
+        let context = Arc::new(Context::new(client, key.clone(), &grant));
+        let principal = Principal::App(grant);
+        (context.client.transport).add_credential(Credential { principal, key });
+        let (log, _log_slots) = WriteAheadLog::new(context.clone(), Box::new(log));
+        let chain = ChainHandle::new(Chain::new(context.clone(), log));
+        Ok(Self {
+            context,
+            chain,
+            _log_slots,
+        })
     }
 
     pub fn app_id(&self) -> AppId {
         self.context.app_id
     }
 
-    /// Asks the validators for the head, finishes a pending proposal, and returns the next
+    /// Asks the validators for the head, finishes the pending proposals, and returns the next
     /// sequence. The first state post does this itself.
     pub async fn synchronize(&self) -> Result<u64, WriteError> {
         let deadline = self.context.compute_deadline();
-        let mut chain = self.lock_chain(deadline).await?;
-        chain.invalidate_view();
-        chain.recover_chain(None, deadline).await?;
-        Ok(chain.next_sequence())
+        self.chain.synchronize_chain(deadline).await
     }
 
     /// Stores `bytes` and returns the blob certificate. Does not use the write-ahead log.
     pub async fn post_blob(&self, bytes: Bytes) -> Result<Verified<Certificate>, WriteError> {
         let deadline = self.context.compute_deadline();
-        let blob = self.context.start_encoding(bytes)?.await?;
-        let subject = Subject::Blob {
-            app_id: self.app_id(),
-            blob_id: blob.blob_id(),
-        };
-        let dispersal = Dispersal::new(
-            &self.context,
-            subject,
-            Some(blob.clone()),
-            Upload::Eager,
-            None,
-            None,
-        );
-        let certificate = dispersal.certify_subject(deadline).await?;
+        let size = self.context.check_blob_size(&bytes)?;
+        let reservation = self.context.admission.reserve_write(Some(size), deadline)?;
+        let _permit = reservation.acquire_permit().await?;
+        drop(reservation);
+        let blob = self.context.encode_blob(bytes).await?;
+        let certificate = dispersal::certify_blob(&self.context, blob.clone(), deadline).await?;
         self.context.blob_cache.insert_blob(blob);
         Ok(certificate)
     }
@@ -141,23 +138,32 @@ impl Writer {
             return Err(WriteError::WrongBlobCertificate { app_id, subject });
         }
         let deadline = self.context.compute_deadline();
-        // Claimed before the wait for earlier states. In a backlog the entry would expire meanwhile,
-        // and retrieving each blob again would keep the backlog from draining.
-        let (cache, blob_id) = (&self.context.blob_cache, subject.blob_id());
-        let claim = cache.claim_blob(blob_id);
-        let chain = self.lock_chain(deadline).await;
-        let mut blob = claim.map(|(blob, _permit)| blob);
-        // After a timeout, the caller's retry needs the blob.
-        let mut chain = chain.inspect_err(|_| {
-            if let Some(blob) = blob.take() {
-                cache.insert_blob(blob);
+        let reservation = self.context.admission.reserve_write(None, deadline)?;
+        // Taken before the wait for earlier states, during which the entry would expire.
+        let cached_blob = self.context.blob_cache.take_blob(subject.blob_id());
+        let blob = match cached_blob.clone() {
+            Some(blob) => std::future::ready(Ok(blob)).boxed(),
+            None => {
+                let (context, certificate) = (self.context.clone(), blob_certificate.clone());
+                Box::pin(async move {
+                    let reader = context.create_reader(deadline);
+                    let bytes = reader.get_certified_blob(&certificate).await?;
+                    context.encode_blob(bytes).await
+                })
             }
-        })?;
-        let blob = blob.or_else(|| cache.take_blob(blob_id));
-        let source = BlobSource::Certified(blob_certificate, blob.as_ref());
-        chain
-            .post_state(source, state_root, sequence, deadline)
-            .await
+        };
+        let content = Content {
+            blob: blob.shared(),
+            source: BlobSource::Certified(subject.blob_id()),
+            state_root,
+            reservation: Some(reservation.into()),
+        };
+        let result = self.chain.post_state(content, sequence, deadline).await;
+        // The caller's retry needs the blob.
+        if let Some(blob) = cached_blob.filter(|_| result.is_err()) {
+            self.context.blob_cache.insert_blob(blob);
+        }
+        result
     }
 
     /// [`Self::post_blob`] and [`Self::post_state`] in one round trip.
@@ -168,13 +174,16 @@ impl Writer {
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
         let deadline = self.context.compute_deadline();
-        // The encoding overlaps the wait for earlier states, without changing their order.
-        let encoding = self.context.start_encoding(bytes)?;
-        let mut chain = self.lock_chain(deadline).await?;
-        let blob = encoding.await?;
-        chain
-            .post_state(BlobSource::New(&blob), state_root, sequence, deadline)
-            .await
+        let (context, size) = (self.context.clone(), self.context.check_blob_size(&bytes)?);
+        let reservation = context.admission.reserve_write(Some(size), deadline)?;
+        let blob = async move { context.encode_blob(bytes).await };
+        let content = Content {
+            blob: blob.boxed().shared(),
+            source: BlobSource::New { size },
+            state_root,
+            reservation: Some(reservation.into()),
+        };
+        self.chain.post_state(content, sequence, deadline).await
     }
 
     /// Waits until the responsive validators have acknowledged the remaining fragments and
@@ -182,26 +191,10 @@ impl Writer {
     pub async fn flush(&self) {
         let deadline = self.context.compute_deadline();
         let log_head = async {
-            // A post in progress writes a newer record itself.
-            if let Ok(mut chain) = self.chain.try_lock()
-                && let Err(error) = chain.log_returned_head(deadline).await
-            {
+            if let Ok(Err(error)) = timeout_at(deadline, self.chain.log_returned_head()).await {
                 tracing::warn!(%error, "cannot log the last state certificate");
             }
         };
         futures::future::join(log_head, flush::flush_submissions(&self.context, deadline)).await;
-    }
-
-    /// Stops waiting while there is still time for a round trip. In a backlog, every call would
-    /// otherwise start just before its deadline, load the validators, and end with an unknown outcome.
-    async fn lock_chain(
-        &self,
-        deadline: Instant,
-    ) -> Result<MutexGuard<'_, StateChain>, WriteError> {
-        let reserve = deadline.saturating_duration_since(Instant::now()) / TIMEOUT_RESERVE_DIVISOR;
-        let lock = timeout_at(deadline - reserve, self.chain.lock());
-        lock.await.map_err(|_| WriteError::Timeout {
-            stage: "the app's earlier state posts",
-        })
     }
 }

@@ -1,24 +1,27 @@
-//! Brings a writer up to date, and finishes any signed proposal, before a new header is signed.
+//! Brings a writer up to date, and chooses the header that it finishes at the next sequence.
 //!
 //! A log cannot show that it is current: it may be a restored backup, or another copy of the
 //! directory may have posted since. So the log and the validators are both consulted:
 //!
-//! | Log's pending header | Validators                     | Action                              |
-//! |----------------------|--------------------------------|-------------------------------------|
-//! | any                  | certified at or after it       | adopt that head                     |
-//! | `P`                  | no lock                        | finish `P`                          |
-//! | none                 | locked `Q`                     | log `Q` with its blob, finish `Q`   |
-//! | `P`                  | locked `Q`, and perhaps `P`    | finish the most widely locked one   |
+//! | Log's header | Validators               | Action                                              |
+//! |--------------|--------------------------|-----------------------------------------------------|
+//! | any          | certified at or after it | adopt that head                                     |
+//! | `P`          | no other lock            | finish `P`                                          |
+//! | none         | locked `Q`               | finish `Q`, or replace it if its blob is lost       |
+//! | `P`          | locked `Q`               | finish the latest replacement, or the most widely locked |
 //!
-//! In the last case the other header is sent only after validators refuse the first, since
-//! splitting the votes blocks the sequence for good.
+//! In the last case the other header is sent only after validators refuse the first, or with new
+//! denials, since splitting the votes blocks the sequence for good.
 
 use super::WriteError;
-use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
-use super::state_post::{PendingProposal, StateChain};
+use super::chain::{Chain, Entry, WINDOW_LENGTH};
+use super::dispersal::{CONTENDED_REASON_CODE, Upload};
+use super::replacement::{describe_denial_error, prepare_replacement};
+use super::state_post::CallId;
 use super::submission::submit_certificate;
 use crate::{AppView, ReadError};
-use certda_core::{Denial, Denials, EncodedBlob, StateHeader, Verified};
+use certda_core::{BlobId, Denials, EncodedBlob, StateHeader, StateProposal, Verified};
+use futures::future::join_all;
 use std::cmp::Reverse;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -28,128 +31,70 @@ use tokio::time::Instant;
 const MAX_VIEW_AGE: Duration = Duration::from_secs(30);
 /// How long a writer with a missing or stale log waits for the validators beyond the quorum.
 const STALE_LOG_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// How long the blob of a locked header is awaited before that header is replaced.
-const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the blob of a locked header is awaited before the writer asks for denials.
+const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl StateChain {
-    pub fn invalidate_view(&mut self) {
-        self.confirmed_at = None;
+impl Chain {
+    pub fn is_recovery_due(&self) -> bool {
+        let is_untried = |lock: &StateProposal| {
+            lock.header().is_successor_of(self.head_header()) && !self.has_entry(lock.header())
+        };
+        self.confirmed_at.is_none()
+            || (!self.contention.is_resolved && self.locks.iter().any(is_untried))
     }
 
-    /// Returns once the head is current and no signed header follows it. `new_blob` is the
-    /// caller's, which may be the one that a pending header needs.
-    pub async fn recover_chain(
-        &mut self,
-        new_blob: Option<&EncodedBlob>,
-        deadline: Instant,
-    ) -> Result<(), WriteError> {
+    pub fn list_rival_locks(&self, header: &StateHeader) -> impl Iterator<Item = &StateProposal> {
+        self.locks.iter().filter(move |lock| {
+            lock.header().previous_header_hash == header.previous_header_hash
+                && lock.header() != header
+        })
+    }
+
+    pub fn has_rival_lock(&self, header: &StateHeader) -> bool {
+        self.list_rival_locks(header).next().is_some()
+    }
+
+    /// Returns once the head is current, and the window starts with the header to finish, if any.
+    pub async fn recover_chain(&mut self, deadline: Instant) -> Result<(), WriteError> {
         if !self.is_log_loaded {
             self.load_log(deadline).await?;
         }
-        let mut refused_headers = Vec::new();
-        loop {
+        self.contention.is_resolved = false;
+        while !self.contention.is_resolved {
             if (self.confirmed_at).is_none_or(|time| time.elapsed() > MAX_VIEW_AGE) {
                 self.refresh_view(deadline).await?;
             }
-            let logged =
-                (self.pending.as_ref()).map(|pending| (pending.header, pending.denials.clone()));
-            let is_logged = logged.is_some();
-            let locks = (self.locks.iter())
-                .filter(|lock| lock.header().is_successor_of(self.head_header()));
-            let locked = locks.map(|lock| (*lock.header(), lock.denials.as_deref().cloned()));
-            let mut candidates: Vec<_> = locked.chain(logged).collect();
-            // The latest replacement supersedes the other headers.
-            candidates.sort_by_key(|(_, denials)| {
-                Reverse(denials.as_ref().map(|denials| denials.timestamp))
-            });
-            if candidates.is_empty() {
-                return Ok(());
+            self.retrieve_unlogged_blobs(deadline).await;
+            let result = self.choose_next_header(deadline).await;
+            if result.is_err() {
+                // The copy that signed a locked header, or a validator, may still finish it.
+                (self.confirmed_at, self.contention) = Default::default();
             }
-            let sequence = self.next_sequence();
-            let (header, denials) = (candidates.into_iter())
-                .find(|(header, _)| !refused_headers.contains(header))
-                .ok_or(WriteError::Equivocated { sequence })?;
-            let Some(blob) = self.find_blob(header, new_blob, deadline).await? else {
-                if is_logged
-                    && self
-                        .pending
-                        .as_ref()
-                        .is_some_and(|pending| pending.header != header)
-                {
-                    refused_headers.push(header);
-                    continue;
-                }
-                (self.unfinished_header, self.is_log_stale) = (Some(header), true);
-                return Ok(());
-            };
-            // A logged header at this sequence already prevents a new one, and keeps its block.
-            if !is_logged {
-                self.log_proposal(header, denials.clone(), &blob, true, deadline)
-                    .await?;
-            }
-            if !self
-                .certify_header(header, denials, blob, Upload::OnRequest, deadline)
-                .await?
-            {
-                refused_headers.push(header);
-            }
+            result?;
+            self.contention.is_resolved = self.confirmed_at.is_some();
         }
-    }
-
-    /// A quorum's denials of the next sequence. `None` if validators have a header there that this
-    /// writer has yet to try.
-    pub async fn collect_denials(
-        &mut self,
-        deadline: Instant,
-    ) -> Result<Option<Denials>, WriteError> {
-        let denial = Denial {
-            app_id: self.context.app_id,
-            sequence: self.next_sequence(),
-        };
-        let mut dispersal =
-            Dispersal::new(&self.context, denial, None, Upload::OnRequest, None, None);
-        let error = match dispersal.collect_quorum(deadline).await {
-            Ok(denials) => {
-                self.context
-                    .raise_min_timestamp(denials.timestamp + Duration::from_millis(1));
-                return Ok(Some(denials.into_inner()));
-            }
-            Err(error) => error,
-        };
-        self.invalidate_view();
-        match (self.unfinished_header, error) {
-            (Some(header), error) => Err(WriteError::PendingUnrecoverable {
-                header: Box::new(header),
-                cause: ReadError::Unavailable {
-                    cause: error.to_string(),
-                },
-            }),
-            (
-                None,
-                WriteError::Refused {
-                    reason_code: CONTENDED_REASON_CODE,
-                    ..
-                },
-            ) => Ok(None),
-            (None, error) => Err(error),
-        }
+        Ok(())
     }
 
     async fn load_log(&mut self, deadline: Instant) -> Result<(), WriteError> {
-        if let Some(record) = self.log.read_latest_record(deadline).await? {
-            let blob = match record.block {
-                Some(block) => Some(self.context.start_encoding(block)?.await?),
-                None => None,
-            };
-            // The head was verified before it was logged, under a checksum and the network id.
-            self.head = record.head.map(Verified::new_unchecked);
-            self.pending = (record.pending).map(|header| PendingProposal {
-                header,
-                denials: record.denials,
-                blob,
-            });
+        let stage = "the write-ahead log's disk";
+        let state = tokio::time::timeout_at(deadline, self.log.read_state()).await;
+        let state = state.map_err(|_| WriteError::Timeout { stage })??;
+        let mut entries = Vec::new();
+        for logged in state.entries {
+            let mut entry = Entry::new(logged.header, logged.denials, None);
+            entry.is_logged = true;
+            if let Some(block) = logged.block {
+                entry.blob = Some(self.context.encode_blob(block).await?);
+            }
+            entries.push(entry);
         }
-        self.is_log_loaded = true;
+        // The head was verified before it was logged, under a checksum and the network id.
+        self.head = state.head.map(Verified::new_unchecked);
+        for entry in entries {
+            self.append_entry(entry, CallId::new());
+        }
+        (self.replacement_end, self.is_log_loaded) = (state.replacement_end, true);
         Ok(())
     }
 
@@ -157,73 +102,175 @@ impl StateChain {
     /// have left a lock on a few validators only, so it waits for all responsive ones.
     async fn refresh_view(&mut self, deadline: Instant) -> Result<(), WriteError> {
         let app_id = self.context.app_id;
-        let mut is_log_current = self.head.is_some() || self.pending.is_some();
+        let mut is_log_current = self.end_sequence() > 0;
         if is_log_current {
             let view = self.context.create_reader(deadline).get_app(app_id).await?;
-            let own_sequence = self.next_sequence();
-            self.merge_view(view);
-            is_log_current = self.next_sequence() == own_sequence || self.is_head_unreturned;
+            is_log_current = self.merge_view(view);
         }
         if !is_log_current {
             let reader = self.context.create_reader(deadline);
             let view = reader.get_app_with_grace_period(app_id, STALE_LOG_GRACE_PERIOD);
             self.merge_view(view.await?);
-            self.is_log_stale |= self.head.is_some();
+        }
+        // The process that obtained the head may have ended while it was submitting it.
+        if let Some(head) = &self.head {
+            submit_certificate(&self.context, head);
+        }
+        for call in &mut self.calls {
+            call.has_current_view = true;
         }
         self.confirmed_at = Some(Instant::now());
         Ok(())
     }
 
-    fn merge_view(&mut self, view: AppView) {
-        let view_header = view.head_header();
-        let is_own_proposal = view_header == self.pending.as_ref().map(|pending| &pending.header);
-        let view_sequence = view_header.map(|header| header.sequence);
-        let own_sequence = self.head_header().map(|header| header.sequence);
-        if let Some(head) = view.head.filter(|_| view_sequence > own_sequence) {
-            self.advance_head(head, is_own_proposal);
-            // The process that obtained it may have ended while it was submitting it.
-            if let Some(head) = self.head.as_ref().filter(|_| is_own_proposal) {
-                submit_certificate(&self.context, head);
+    /// Returns whether the log has every header that `view` shows.
+    fn merge_view(&mut self, view: AppView) -> bool {
+        if let Some(grant) = &view.grant {
+            self.context.apply_grant(grant);
+        }
+        let mut is_log_current = true;
+        let new_header =
+            (view.head_header().copied()).filter(|header| header.sequence >= self.next_sequence());
+        if let Some((header, head)) = new_header.zip(view.head) {
+            is_log_current = self.has_entry(&header);
+            while self.has_entry(&header) {
+                self.remove_first_entry();
             }
-        } else if let Some(head) = self.head.as_ref().filter(|_| view_sequence < own_sequence) {
-            submit_certificate(&self.context, head);
+            if !is_log_current {
+                self.clear_window();
+                self.queue.unreturned.lock().clear();
+            }
+            self.advance_head(head);
+            self.release_certified_entries();
+        }
+        let mut locks: Vec<StateProposal> = Vec::new();
+        for lock in view.pending.into_iter().map(Verified::into_inner) {
+            let mut earlier_headers = locks.iter().rev().map(|earlier| Some(earlier.header()));
+            let is_successor = |previous| lock.header().is_successor_of(previous);
+            if is_successor(self.head_header()) || earlier_headers.any(is_successor) {
+                self.context.raise_min_timestamp(lock.timestamp());
+                is_log_current &= self.has_entry(lock.header());
+                locks.push(lock);
+            }
+        }
+        if !is_log_current {
+            // Each certificate of the lost log is the head or a lock, and a window may follow it.
+            let locked_end = locks.last().map(|lock| lock.header().sequence + 1);
+            let end = locked_end.unwrap_or(self.next_sequence());
+            self.replacement_end = self.replacement_end.max(end.saturating_add(WINDOW_LENGTH));
         }
         // A header that an earlier view showed stays signed, even if this quorum omits it.
-        let mut locks: Vec<_> = view
-            .pending
-            .into_iter()
-            .map(|lock| certda_core::StateProposal::from(lock.into_inner()))
-            .collect();
-        for lock in &locks {
-            self.context.raise_min_timestamp(lock.timestamp());
-            self.is_log_stale |=
-                self.pending.as_ref().map(|pending| &pending.header) != Some(lock.header());
-        }
-        self.locks
-            .retain(|old| locks.iter().all(|lock| lock.header() != old.header()));
+        (self.locks).retain(|old| locks.iter().all(|lock| lock.header() != old.header()));
         locks.append(&mut self.locks);
         self.locks = locks;
+        is_log_current
     }
 
-    /// The blob of a signed `header`: from the log, the caller, a recent `post_blob`, or a retrieval.
+    /// A quorum stores these blobs, so a header whose retrieval fails is sent without fragments.
+    async fn retrieve_unlogged_blobs(&mut self, deadline: Instant) {
+        let deadline = deadline.min(Instant::now() + RETRIEVAL_TIMEOUT);
+        let context = &self.context;
+        let entries = self.window.iter_mut().filter(|entry| entry.blob.is_none());
+        join_all(entries.map(|entry| async move {
+            let reader = context.create_reader(deadline);
+            if let Ok(bytes) = reader.get_blob(entry.header.blob_id).await {
+                entry.upload = Upload::OnRequest;
+                entry.blob = context.encode_blob(bytes).await.ok();
+            }
+        }))
+        .await;
+    }
+
+    /// The signed headers at the next sequence, in the order in which they are tried.
+    fn list_candidates(&self) -> Vec<(StateHeader, Option<Denials>)> {
+        let locks = (self.locks.iter())
+            .filter(|lock| lock.header().is_successor_of(self.head_header()))
+            .map(|lock| (*lock.header(), lock.denials.as_deref().cloned()));
+        let logged = (self.window.front()).map(|entry| (entry.header, entry.denials.clone()));
+        let mut candidates: Vec<_> = locks.chain(logged).collect();
+        candidates.sort_by_key(|(_, denials)| Reverse(denials.as_ref().map(|own| own.timestamp)));
+        candidates
+    }
+
+    async fn choose_next_header(&mut self, deadline: Instant) -> Result<(), WriteError> {
+        let (candidates, sequence) = (self.list_candidates(), self.next_sequence());
+        self.contention.lost_header = None;
+        let Some((first_header, _)) = candidates.first() else {
+            return Ok(());
+        };
+        // With one known header, the next view or refusal shows its rival.
+        let has_rivals = candidates.iter().any(|(header, _)| header != first_header);
+        let refused_headers = &self.contention.refused_headers;
+        let (header, denials) = (candidates.into_iter())
+            .find(|(header, _)| !has_rivals || !refused_headers.contains(header))
+            .ok_or(WriteError::Equivocated { sequence })?;
+        if let Some(entry) = (self.window.front_mut()).filter(|entry| entry.header == header) {
+            entry.is_logged &= entry.denials == denials;
+            entry.denials = denials;
+            return Ok(());
+        }
+        // Refused denials show that the header has more than `f` holders, so it must be finished.
+        let is_replaceable = !self.contention.is_denial_refused;
+        let retrieval_deadline = match is_replaceable {
+            true => deadline.min(Instant::now() + RETRIEVAL_TIMEOUT),
+            false => deadline,
+        };
+        match self.find_blob(header.blob_id, retrieval_deadline).await {
+            Ok(blob) => {
+                self.clear_window();
+                self.append_entry(Entry::new(header, denials, Some(blob)), CallId::new());
+                Ok(())
+            }
+            Err(WriteError::Read(_)) if is_replaceable => {
+                self.contention.lost_header = Some(header);
+                self.convert_first_entry(deadline).await
+            }
+            Err(WriteError::Read(cause)) => Err(WriteError::PendingUnrecoverable {
+                header: Box::new(header),
+                cause: ReadError::Unavailable {
+                    cause: format!("more than f validators refuse the denial; blob: {cause}"),
+                },
+            }),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes the logged header, if there is one, the replacement of `Contention::lost_header`.
+    async fn convert_first_entry(&mut self, deadline: Instant) -> Result<(), WriteError> {
+        let Some(entry) = self.window.front_mut() else {
+            return Ok(());
+        };
+        let (sequence, blob) = (entry.header.sequence, entry.blob.clone());
+        match prepare_replacement(&self.context, sequence, blob, deadline).await {
+            Ok(denials) => (entry.denials, entry.is_logged) = (Some(denials), false),
+            Err(WriteError::Refused {
+                reason_code: CONTENDED_REASON_CODE,
+                ..
+            }) => (self.confirmed_at, self.contention.is_denial_refused) = (None, true),
+            Err(error) => return Err(describe_denial_error(self.contention.lost_header, error)),
+        }
+        Ok(())
+    }
+
+    /// The blob of a locked header: from a recent `post_blob`, the next call, or a retrieval.
     async fn find_blob(
         &mut self,
-        header: StateHeader,
-        new_blob: Option<&EncodedBlob>,
+        blob_id: BlobId,
         deadline: Instant,
-    ) -> Result<Option<EncodedBlob>, WriteError> {
-        let logged_blob = (self.pending.as_ref()).and_then(|pending| pending.blob.as_ref());
-        let mut blobs = logged_blob.into_iter().chain(new_blob);
-        let blob = blobs.find(|blob| blob.blob_id() == header.blob_id).cloned();
-        if let Some(blob) = blob.or_else(|| self.context.blob_cache.take_blob(header.blob_id)) {
-            return Ok(Some(blob));
+    ) -> Result<EncodedBlob, WriteError> {
+        if let Some(blob) = self.context.blob_cache.take_blob(blob_id) {
+            return Ok(blob);
         }
-        let reader = self
-            .context
-            .create_reader(deadline.min(Instant::now() + RETRIEVAL_TIMEOUT));
-        match reader.get_blob(header.blob_id).await {
-            Ok(bytes) => Ok(Some(self.context.start_encoding(bytes)?.await?)),
-            Err(_) => Ok(None),
+        let content = self.find_next_call().and_then(|call| call.content.as_ref());
+        if let Some(blob) = content.map(|content| content.blob.clone())
+            && let Ok(Ok(blob)) = tokio::time::timeout_at(deadline, blob).await
+            && blob.blob_id() == blob_id
+        {
+            return Ok(blob);
         }
+        let reader = self.context.create_reader(deadline);
+        self.context
+            .encode_blob(reader.get_blob(blob_id).await?)
+            .await
     }
 }

@@ -1,6 +1,6 @@
 //! What follows the quorum: the remaining votes and uploads, and the submission of the certificate.
 //!
-//! Validators check certificates with equal signer bitmaps with one pairing. The caller's
+//! State certificates are submitted in sequence order. Validators check certificates with equal signer bitmaps with one pairing. The caller's
 //! certificate has whichever quorum answered first, so the submitted one waits for all responsive
 //! validators. See journal/certificate-submission.md.
 
@@ -10,7 +10,7 @@ use super::vote_request::VoteRequest;
 use certda_core::{Certificate, Request, Subject, Timestamp, Verified, VoteAggregator};
 use certda_net::JobClass;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::futures::OwnedNotified;
@@ -39,8 +39,10 @@ pub(super) struct Submissions {
 
 #[derive(Default)]
 struct SubmissionState {
-    /// Certificates that a background task will submit, unless they are removed first.
-    scheduled: BTreeSet<(Subject, Timestamp)>,
+    /// Blob certificates that a background task will submit, unless they are removed first.
+    scheduled_blobs: BTreeSet<(Subject, Timestamp)>,
+    /// In sequence order, each with its final form once that is known.
+    scheduled_states: VecDeque<((Subject, Timestamp), Option<Certificate>)>,
     last_submitted_state: Option<Certificate>,
     /// The latest state certificate and blob certificate that no flush has sent.
     unacknowledged_state: Option<Certificate>,
@@ -56,15 +58,18 @@ impl Submissions {
         }
     }
 
-    /// Returns the form of `predecessor` that was submitted. Its signers need no copy in the next
-    /// proposal. If none has been submitted yet, that proposal carries it in place of the submission.
-    pub fn claim_predecessor(&self, predecessor: &Certificate) -> Option<Certificate> {
-        let mut state = self.state.lock();
-        if state.scheduled.remove(&get_key(predecessor)) {
-            state.unacknowledged_state = Some(predecessor.clone());
-        }
+    /// The last submitted state certificate, if `request` proposes its successor. Its signers need
+    /// no copy. While the predecessor is in flight or scheduled, a validator waits for it.
+    pub fn find_predecessor(&self, request: &Request) -> Option<Certificate> {
+        let Request::Propose(proposal) = request else {
+            return None;
+        };
+        let sequence = proposal.body.subject().state_header()?.sequence;
+        let state = self.state.lock();
         let submitted = state.last_submitted_state.as_ref()?;
-        (submitted.subject == predecessor.subject).then(|| submitted.clone())
+        let is_predecessor =
+            Some(submitted.subject.state_header()?.sequence) == sequence.checked_sub(1);
+        is_predecessor.then(|| submitted.clone())
     }
 
     /// Ends the delay of blob certificates, and waits for the background tasks that have started.
@@ -82,14 +87,18 @@ impl Submissions {
 
     /// A state certificate also certifies its blob, so it replaces earlier blob certificates.
     fn schedule_certificate(&self, certificate: &Certificate) {
-        let scheduled = &mut self.state.lock().scheduled;
+        let mut state = self.state.lock();
         if let Subject::State(header) = certificate.subject {
             let (app_id, blob_id) = (header.app_id, header.blob_id);
-            scheduled.retain(|(subject, timestamp)| {
+            state.scheduled_blobs.retain(|(subject, timestamp)| {
                 *subject != Subject::Blob { app_id, blob_id } || *timestamp > certificate.timestamp
             });
+            state
+                .scheduled_states
+                .push_back((get_key(certificate), None));
+        } else {
+            state.scheduled_blobs.insert(get_key(certificate));
         }
-        scheduled.insert(get_key(certificate));
     }
 }
 
@@ -97,7 +106,7 @@ fn get_key(certificate: &Certificate) -> (Subject, Timestamp) {
     (certificate.subject, certificate.timestamp)
 }
 
-/// Submits `certificate` to every validator now.
+/// Submits `certificate` to every validator, after the states that are scheduled.
 pub(super) fn submit_certificate(context: &Context, certificate: &Certificate) {
     context.submissions.schedule_certificate(certificate);
     submit_if_scheduled(context, certificate);
@@ -105,10 +114,25 @@ pub(super) fn submit_certificate(context: &Context, certificate: &Certificate) {
 
 fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
     // Held while sending, so that a proposal which omits this certificate is queued after it.
-    let mut state = context.submissions.state.lock();
-    if !state.scheduled.remove(&get_key(certificate)) {
-        return;
+    let (mut state, key) = (context.submissions.state.lock(), get_key(certificate));
+    if state.scheduled_blobs.remove(&key) {
+        broadcast_certificate(context, certificate);
+        state.unacknowledged_blob = Some(certificate.clone());
     }
+    for (_, final_form) in (state.scheduled_states.iter_mut()).filter(|(other, _)| *other == key) {
+        final_form.get_or_insert_with(|| certificate.clone());
+    }
+    while let Some(certificate) =
+        (state.scheduled_states.front_mut()).and_then(|(_, form)| form.take())
+    {
+        state.scheduled_states.pop_front();
+        broadcast_certificate(context, &certificate);
+        state.last_submitted_state = Some(certificate.clone());
+        state.unacknowledged_state = Some(certificate);
+    }
+}
+
+fn broadcast_certificate(context: &Context, certificate: &Certificate) {
     let request = Request::SubmitCertificate {
         certificate: certificate.clone(),
         signature_hint: certificate.signature.compute_hint(),
@@ -116,22 +140,13 @@ fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
     for validator in context.thresholds().validator_indexes() {
         context.client.transport.notify(validator, &request);
     }
-    if certificate.subject.state_header().is_some() {
-        state.last_submitted_state = Some(certificate.clone());
-        state.unacknowledged_state = Some(certificate.clone());
-    } else {
-        state.unacknowledged_blob = Some(certificate.clone());
-    }
 }
 
 /// Continues `dispersal` in the background. Beyond the memory bound, or during a flush, it submits
 /// `certificate` as it is; the queued uploads are still delivered.
-pub(super) fn start_submission(
-    dispersal: Dispersal,
-    certificate: &Verified<Certificate>,
-    grace_period: Duration,
-) {
+pub(super) fn start_submission(dispersal: Dispersal, certificate: &Verified<Certificate>) {
     let context = dispersal.context.clone();
+    let grace_period = compute_grace_period(dispersal.round.started_at.elapsed());
     let submissions = &context.submissions;
     let unit_count = (dispersal.blob.as_ref())
         .map_or(0, |blob| blob.header().size)
@@ -179,8 +194,13 @@ async fn finish_dispersal(
     exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
     context.observations.lock().silent_validators = dispersal.list_unanswered().collect();
 
-    let is_retrying =
-        |dispersal: &Dispersal| dispersal.requests.iter().any(VoteRequest::is_retrying);
+    let is_retrying = |dispersal: &Dispersal| {
+        dispersal
+            .requests
+            .lock()
+            .iter()
+            .any(VoteRequest::is_retrying)
+    };
     exchange_while(&mut dispersal, deadline, is_retrying).await;
     drop(dispersal);
 
@@ -210,7 +230,15 @@ async fn submit_fullest_certificate(
     certificate: &Certificate,
 ) {
     let key = get_key(certificate);
-    if context.submissions.state.lock().scheduled.contains(&key) {
+    let is_state = certificate.subject.state_header().is_some();
+    if is_state
+        || context
+            .submissions
+            .state
+            .lock()
+            .scheduled_blobs
+            .contains(&key)
+    {
         let fullest = verify_votes(context, aggregator, JobClass::Background).await;
         submit_if_scheduled(context, fullest.as_deref().unwrap_or(certificate));
     }

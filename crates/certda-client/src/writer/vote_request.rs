@@ -1,8 +1,11 @@
 //! When to ask one validator for its vote again, and what to attach.
 
+use super::WriteError;
 use crate::failures::{NO_RESPONSE, describe_call_error};
-use certda_core::Refusal;
+use certda_core::{Refusal, Thresholds};
 use certda_net::CallError;
+use parking_lot::{Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -17,10 +20,11 @@ const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the uploads that a validator can cause once its vote is not needed.
 const MAX_RETRIES_AFTER_QUORUM: u8 = 2;
 
-/// The optional parts of a proposal.
+/// What accompanies a proposal.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Attachments {
     pub fragment: bool,
+    /// The predecessor's certificate is submitted first, if the writer has it.
     pub predecessor: bool,
 }
 
@@ -47,6 +51,58 @@ pub(super) struct VoteRequest {
     error: Option<CallError>,
     /// `None` until the quorum is reached.
     remaining_retries: Option<u8>,
+}
+
+/// One proposal's requests, by validator index. Clones share them, so that a call which times out
+/// can report a dispersal that continues.
+#[derive(Clone)]
+pub(super) struct VoteRequests {
+    thresholds: Thresholds,
+    requests: Arc<Mutex<Vec<VoteRequest>>>,
+}
+
+impl VoteRequests {
+    pub fn new(thresholds: Thresholds, requests: Vec<VoteRequest>) -> Self {
+        let requests = Arc::new(Mutex::new(requests));
+        Self {
+            thresholds,
+            requests,
+        }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Vec<VoteRequest>> {
+        self.requests.lock()
+    }
+
+    /// Whether more than `f` validators, and so an honest one, gave a refusal that `is_counted` accepts.
+    pub fn has_honest_refusal(&self, is_counted: impl Fn(&Refusal) -> bool) -> bool {
+        let requests = self.lock();
+        let refusals = requests.iter().filter_map(VoteRequest::get_refusal);
+        refusals.filter(|refusal| is_counted(refusal)).count() > self.thresholds.max_faulty()
+    }
+
+    pub fn create_error(&self, reason_code: Option<&'static str>) -> WriteError {
+        let (thresholds, requests) = (self.thresholds, self.lock());
+        let failures: Vec<_> = (thresholds.validator_indexes().zip(requests.iter()))
+            .filter_map(|(validator, request)| Some((validator, request.describe_failure()?)))
+            .collect();
+        let (vote_count, quorum) = (requests.len() - failures.len(), thresholds.quorum());
+        let overloaded = requests.iter().filter(|request| request.is_overloaded());
+        match reason_code {
+            Some(reason_code) => WriteError::Refused {
+                reason_code,
+                vote_count,
+                quorum,
+                failures,
+            },
+            None => WriteError::NoQuorum {
+                vote_count,
+                quorum,
+                failures,
+                is_overloaded: overloaded.count() > thresholds.max_faulty(),
+            },
+        }
+    }
 }
 
 impl VoteRequest {
@@ -157,7 +213,9 @@ impl VoteRequest {
                 Refusal::MissingFragment { .. } => {
                     (is_attachment_request, next.fragment) = (!sent.fragment, true);
                 }
-                Refusal::MissingPredecessor { .. } => is_attachment_request = !sent.predecessor,
+                Refusal::MissingPredecessor { .. } => {
+                    (is_attachment_request, next.fragment) = (!sent.predecessor, false);
+                }
                 // The validator keeps an upload that outlasted the vote window.
                 Refusal::OutsideVoteWindow { .. } | Refusal::Fenced { .. } => next.fragment = false,
                 Refusal::QuotaExceeded { retry_after_ms } => {

@@ -5,14 +5,14 @@ use bytes::Bytes;
 use certda_client::{Client, MemoryLog, WriteError, Writer};
 use certda_core::*;
 use certda_net::{CallError, Environment, JobClass, Transport};
-use futures::future::{BoxFuture, FutureExt, pending};
+use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const ALL: Range<usize> = 0..7;
 pub const ROUND_TRIP: Duration = Duration::from_millis(4);
@@ -26,6 +26,9 @@ pub struct Cluster {
     pub network: Arc<Network>,
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
+    /// How long each job of the write-ahead log takes.
+    pub log_delay: Mutex<Duration>,
+    pub log_job_count: AtomicUsize,
     validators: Mutex<Vec<Validator>>,
     /// The connections of the writers that have not been killed.
     connections: Mutex<Vec<Arc<Connection>>>,
@@ -42,7 +45,15 @@ impl Cluster {
         Self::with_parameters(Parameters::default())
     }
 
-    pub fn with_parameters(mut parameters: Parameters) -> Arc<Self> {
+    pub fn with_parameters(parameters: Parameters) -> Arc<Self> {
+        let quota = Quota {
+            bytes_per_second: 1 << 30,
+            requests_per_second: 1000,
+        };
+        Self::with_quota(parameters, quota)
+    }
+
+    pub fn with_quota(mut parameters: Parameters, quota: Quota) -> Arc<Self> {
         parameters.max_blob_bytes = MAX_BLOB_BYTES as u64;
         let create_validator = |index| Validator {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
@@ -60,12 +71,14 @@ impl Cluster {
             Ed25519SecretKey::from_seed([101; 32]),
         );
         let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
-        let (label, quota) = (String::new(), Quota::default());
+        let label = String::new();
         Arc::new(Self {
             grant: AppGrant::sign(&admin_key, network.id(), key.app_id(), label, 0, quota),
             network,
             key,
             validators: Mutex::new(validators),
+            log_delay: Mutex::default(),
+            log_job_count: AtomicUsize::new(0),
             connections: Mutex::default(),
             started_at: Instant::now(),
         })
@@ -120,6 +133,44 @@ impl Cluster {
         self.map_validators(range, |validator| validator.fault = Some(fault.clone()));
     }
 
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        self.map_validators(ALL, |validator| validator.round_trip = round_trip);
+    }
+
+    /// Certifies `header` without the writer, as validators do for an unfinished proposal.
+    pub fn complete_header(&self, header: StateHeader) {
+        let (subject, now) = (Subject::State(header), self.now());
+        let message = VoteMessage::new(self.network.id(), &subject, now);
+        let votes = self.map_validators(ALL, |validator| message.sign(&validator.keys.vote_key));
+        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, now);
+        for (index, vote) in (0..).zip(&votes) {
+            aggregator.add_vote(ValidatorIndex(index), vote);
+        }
+        let certificate = aggregator.build_certificate().unwrap();
+        self.map_validators(ALL, |validator| {
+            validator.store_certificate(&self.network, &certificate)
+        });
+    }
+
+    /// No two signatures that were sent, to any validator, make an equivocation proof.
+    #[track_caller]
+    pub fn assert_no_fork_attempt(&self) {
+        let proposals = self.map_validators(ALL, |validator| validator.list_state_proposals());
+        let originals = proposals
+            .iter()
+            .flatten()
+            .filter(|sent| sent.denials.is_none());
+        let mut successors = BTreeMap::new();
+        for header in originals.map(StateProposal::header) {
+            assert_eq!(
+                *successors
+                    .entry(header.previous_header_hash)
+                    .or_insert(header),
+                header
+            );
+        }
+    }
+
     pub fn clear_faults(&self) {
         self.map_validators(ALL, |validator| validator.fault = None);
     }
@@ -148,6 +199,58 @@ impl Cluster {
         let blob = codec.encode_blob(self.key.app_id(), block);
         blob.unwrap().blob_id()
     }
+}
+
+/// Kills a writer whose concurrent proposals have reached only `receivers`.
+pub async fn crash_during_posts(
+    cluster: &Arc<Cluster>,
+    writer: Writer,
+    block_numbers: Range<u8>,
+    receivers: Range<usize>,
+) {
+    cluster.set_fault(ALL, Fault::DropsStates);
+    cluster.set_fault(receivers, Fault::LosesVotes);
+    let posts = join_all(block_numbers.map(|block_number| post_block(&writer, block_number)));
+    timeout(2 * ROUND_TRIP, posts).await.unwrap_err();
+    cluster.kill_writers();
+    cluster.clear_faults();
+}
+
+pub async fn start_writer_with_one_state(cluster: &Arc<Cluster>, log: &MemoryLog) -> Writer {
+    let writer = cluster.open_writer(log);
+    post_block(&writer, 0).await.unwrap();
+    writer.flush().await;
+    writer
+}
+
+/// Posts with [`Writer::post_blob`] and [`Writer::post_state`] if `is_two_call`.
+pub async fn post_in_flow(
+    writer: &Writer,
+    is_two_call: bool,
+    block: Bytes,
+    sequence: Option<u64>,
+) -> WriteResult {
+    if !is_two_call {
+        return writer.post_block(block, ROOT, sequence).await;
+    }
+    let blob_certificate = writer.post_blob(block).await?;
+    writer.post_state(&blob_certificate, ROOT, sequence).await
+}
+
+/// Offers `block_count` distinct blocks at `interval`, and returns each result with its latency.
+pub async fn offer_blocks(
+    writer: &Writer,
+    is_two_call: bool,
+    block_count: u32,
+    interval: Duration,
+) -> Vec<(WriteResult, Duration)> {
+    let post_later = async |index: u32| {
+        sleep(interval * index).await;
+        let (block, started_at) = (index.to_le_bytes().to_vec().into(), Instant::now());
+        let result = post_in_flow(writer, is_two_call, block, None).await;
+        (result, started_at.elapsed())
+    };
+    join_all((0..block_count).map(post_later)).await
 }
 
 pub fn create_block(block_number: u8) -> Bytes {
@@ -193,8 +296,15 @@ impl Transport for Connection {
 }
 
 impl Environment for Cluster {
-    fn spawn_job(&self, _: JobClass, job: Box<dyn FnOnce() + Send>) {
-        job();
+    fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
+        let (is_log_job, delay) = (class == JobClass::Commit, *self.log_delay.lock());
+        self.log_job_count
+            .fetch_add(is_log_job.into(), Ordering::Relaxed);
+        if is_log_job && !delay.is_zero() {
+            tokio::spawn(sleep(delay).map(|()| job()));
+        } else {
+            job();
+        }
     }
 
     fn generate_seed(&self) -> [u8; 32] {

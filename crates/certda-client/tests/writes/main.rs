@@ -5,7 +5,10 @@
 mod cluster;
 mod dispersal;
 mod log_format;
+mod overload;
 mod recovery;
+mod replacement;
 mod sequences;
 mod submission;
 mod validator;
+mod window;

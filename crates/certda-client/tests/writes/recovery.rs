@@ -5,32 +5,8 @@ use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::*;
 use certda_core::*;
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
-
-/// Kills a writer whose proposal has reached only `receivers`.
-async fn crash_during_post(
-    cluster: &Arc<Cluster>,
-    writer: Writer,
-    block_number: u8,
-    receivers: Range<usize>,
-) {
-    cluster.set_fault(ALL, Fault::DropsWrites);
-    cluster.set_fault(receivers, Fault::LosesVotes);
-    let post = timeout(2 * ROUND_TRIP, post_block(&writer, block_number));
-    post.await.unwrap_err();
-    cluster.kill_writers();
-    cluster.clear_faults();
-}
-
-async fn start_writer_with_one_state(cluster: &Arc<Cluster>, log: &MemoryLog) -> Writer {
-    let writer = cluster.open_writer(log);
-    post_block(&writer, 0).await.unwrap();
-    writer.flush().await;
-    writer
-}
+use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
 async fn a_restart_finishes_a_proposal_that_reached_any_number_of_validators() {
@@ -38,7 +14,7 @@ async fn a_restart_finishes_a_proposal_that_reached_any_number_of_validators() {
         for (block_number, expected_sequence) in [(1, 1), (2, 2)] {
             let (cluster, log) = (Cluster::new(), MemoryLog::default());
             let writer = start_writer_with_one_state(&cluster, &log).await;
-            crash_during_post(&cluster, writer, 1, 0..receiver_count).await;
+            crash_during_posts(&cluster, writer, 1..2, 0..receiver_count).await;
             let header = get_header(post_block(&cluster.open_writer(&log), block_number).await);
             assert_eq!(header.sequence, expected_sequence);
             cluster.assert_no_equivocation();
@@ -94,7 +70,7 @@ async fn a_missing_or_stale_log_finishes_the_locked_proposal_from_its_fragments(
         post_block(&writer, 1).await.unwrap();
         let backup = log.create_copy();
         post_block(&writer, 2).await.unwrap();
-        crash_during_post(&cluster, writer, 3, 0..3).await;
+        crash_during_posts(&cluster, writer, 3..4, 0..3).await;
         let log = if is_missing {
             MemoryLog::default()
         } else {
@@ -107,60 +83,18 @@ async fn a_missing_or_stale_log_finishes_the_locked_proposal_from_its_fragments(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
-    // The holder is slow, or learns of the replacement only from a later proposal.
-    for is_holder_reachable in [true, false] {
-        let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_post(&cluster, writer, 1, 0..1).await;
-        let lock = cluster.get_validator(0).app_state.clone();
-        cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
-        if !is_holder_reachable {
-            cluster.set_fault(0..1, Fault::Unreachable);
-        }
-        let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);
-        assert_eq!(
-            (header.sequence, header.blob_id),
-            (1, cluster.compute_blob_id(2))
-        );
-        let replacement = cluster.get_validator(1).app_state.locks[0].proposal.clone();
-        assert_eq!(lock.find_equivocation(&replacement), None);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_header_on_more_than_f_minus_c_validators_waits_with_a_retryable_error() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_post(&cluster, writer, 1, 0..1).await;
-    let writer = cluster.open_writer(&MemoryLog::default());
-    cluster.set_fault(5..7, Fault::Unreachable);
-    let error = post_block(&writer, 2).await.unwrap_err();
-    assert_matches!(error, WriteError::PendingUnrecoverable { .. });
-    assert!(error.is_retryable());
-    let message = error.to_string();
-    assert!(
-        message.contains("4 of 5 votes") && message.contains("validators 5-6: unreachable"),
-        "{message}"
-    );
-    assert_eq!(cluster.list_signed_headers().len(), 2);
-    cluster.clear_faults();
-    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_logged_header_yields_to_one_that_validators_have_locked_or_certified() {
     for is_certified in [false, true] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
         let writer = start_writer_with_one_state(&cluster, &log).await;
-        crash_during_post(&cluster, writer, 1, 0..0).await;
+        crash_during_posts(&cluster, writer, 1..2, 0..0).await;
         cluster.clear_requests();
         let other_copy = cluster.start_writer().await;
         if is_certified {
             post_block(&other_copy, 2).await.unwrap();
             other_copy.flush().await;
         } else {
-            crash_during_post(&cluster, other_copy, 2, 0..3).await;
+            crash_during_posts(&cluster, other_copy, 2..3, 0..3).await;
         }
         let writer = cluster.open_writer(&log);
         let result = writer.post_block(create_block(1), ROOT, Some(1)).await;
@@ -200,11 +134,11 @@ async fn an_idle_writer_asks_the_validators_before_it_signs() {
 async fn split_locks_are_reported_and_blobs_still_certify() {
     let (cluster, log) = (Cluster::new(), MemoryLog::default());
     let first = start_writer_with_one_state(&cluster, &log).await;
-    crash_during_post(&cluster, first, 1, 0..3).await;
+    crash_during_posts(&cluster, first, 1..2, 0..3).await;
     let locks = cluster.map_validators(0..3, |validator| {
         std::mem::take(&mut validator.app_state.locks)
     });
-    crash_during_post(&cluster, cluster.start_writer().await, 2, 3..7).await;
+    crash_during_posts(&cluster, cluster.start_writer().await, 2..3, 3..7).await;
     cluster.map_validators(0..3, |validator| {
         validator.app_state.locks = locks[0].clone()
     });
@@ -253,7 +187,7 @@ async fn an_app_directory_is_locked_and_can_be_moved_with_its_pending_proposal()
     let large_block = vec![1; MAX_BLOB_BYTES].into();
     writer.post_block(large_block, ROOT, None).await.unwrap();
     post_block(&writer, 1).await.unwrap();
-    crash_during_post(&cluster, writer, 2, 0..1).await;
+    crash_during_posts(&cluster, writer, 2..3, 0..1).await;
 
     std::fs::rename(&old_path, &new_path).unwrap();
     let writer = open_writer(&new_path).await.unwrap();

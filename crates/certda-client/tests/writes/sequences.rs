@@ -170,44 +170,19 @@ async fn post_state_retrieves_nothing_when_it_is_retried_after_a_timeout_in_the_
     let writer = cluster.start_writer().await;
     let blob = writer.post_blob(create_block(0)).await.unwrap();
     cluster.set_fault(ALL, Fault::Unreachable);
-    let retry_post = async {
-        let result = writer.post_state(&blob, ROOT, None).await;
-        assert_matches!(result, Err(WriteError::Timeout { .. }));
-        cluster.clear_faults();
-        writer.post_state(&blob, ROOT, None).await
-    };
-    let (earlier, later) = futures::future::join(post_block(&writer, 1), retry_post).await;
-    assert!(get_header(later).is_successor_of(Some(&get_header(earlier))));
+    timeout(ROUND_TRIP, post_block(&writer, 1))
+        .await
+        .unwrap_err();
+    sleep(ROUND_TRIP).await;
+    let result = writer.post_state(&blob, ROOT, None).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { .. }));
+    assert_eq!(cluster.list_signed_headers().len(), 1);
+    cluster.clear_faults();
+    assert_eq!(
+        get_header(writer.post_state(&blob, ROOT, None).await).sequence,
+        1
+    );
     assert!(list_retrieved_blobs(&cluster).is_empty());
-}
-
-/// A blob that no waiting post may hold expires, and is retrieved.
-#[tokio::test(start_paused = true)]
-async fn waiting_state_posts_hold_at_most_16_mib_of_blobs() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    // Only the blob posts get through, until the cache's entries have expired.
-    let inject_faults = async {
-        cluster.set_fault(ALL, Fault::Silent);
-        sleep(ROUND_TRIP).await;
-        cluster.clear_faults();
-        sleep(40 * ROUND_TRIP).await;
-        cluster.set_fault(ALL, Fault::Unreachable);
-        sleep(Duration::from_secs(4)).await;
-        cluster.clear_faults();
-    };
-    let post_blob_and_state = async |block_number: u8| {
-        sleep(2 * ROUND_TRIP * block_number.into()).await;
-        let bytes = vec![block_number; MAX_BLOB_BYTES].into();
-        let blob = writer.post_blob(bytes).await.unwrap();
-        get_header(writer.post_state(&blob, ROOT, None).await).blob_id
-    };
-    let posts = futures::future::join_all((1..=18).map(post_blob_and_state));
-    let ((), first, blob_ids) =
-        futures::future::join3(inject_faults, post_block(&writer, 0), posts).await;
-    first.unwrap();
-    let expected = BTreeSet::from_iter(blob_ids[16..].iter().copied());
-    assert_eq!(list_retrieved_blobs(&cluster), expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,7 +30,7 @@ async fn the_fullest_certificate_goes_to_each_validator_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn consecutive_proposals_carry_the_certificate_in_place_of_a_submission() {
+async fn consecutive_proposals_do_not_wait_for_a_submission() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
     cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);

@@ -9,10 +9,10 @@ use std::time::Duration;
 pub enum Fault {
     /// Drops every request.
     Silent,
-    /// Drops proposals and certificates, and answers other requests.
-    DropsWrites,
+    /// Drops state proposals and certificates, and answers other requests.
+    DropsStates,
     Unreachable,
-    /// Handles proposals, and drops the responses.
+    /// Handles state proposals, and drops the responses.
     LosesVotes,
     /// Signs another message.
     InvalidVote,
@@ -34,6 +34,16 @@ pub struct Validator {
     pub requests: Vec<Request>,
 }
 
+fn get_state_proposal(request: &Request) -> Option<&StateProposal> {
+    match request {
+        Request::Propose(Proposal {
+            body: ProposalBody::State(state),
+            ..
+        }) => Some(state),
+        _ => None,
+    }
+}
+
 impl Validator {
     /// `None` is silence.
     pub fn handle_request(
@@ -44,11 +54,11 @@ impl Validator {
     ) -> Option<Result<Response, CallError>> {
         self.requests.push(request.clone());
         let now = Timestamp(now.0.saturating_add_signed(self.clock_skew_ms));
+        let is_state_proposal = get_state_proposal(request).is_some();
         Some(match (self.fault.clone(), request) {
             (Some(Fault::Silent), _) => return None,
-            (Some(Fault::DropsWrites), Request::Propose(_) | Request::SubmitCertificate { .. }) => {
-                return None;
-            }
+            (Some(Fault::DropsStates), Request::SubmitCertificate { .. }) => return None,
+            (Some(Fault::DropsStates), _) if is_state_proposal => return None,
             (Some(Fault::Unreachable), _) => Err(CallError::Unreachable {
                 cause: format!("{}: refused", self.keys.identity_key.public_key()),
             }),
@@ -58,7 +68,7 @@ impl Validator {
             (fault, Request::Propose(proposal)) => {
                 let decision = self.decide_proposal(network, proposal, now);
                 let timestamp = match fault {
-                    Some(Fault::LosesVotes) => return None,
+                    Some(Fault::LosesVotes) if is_state_proposal => return None,
                     Some(Fault::InvalidVote) => Timestamp(0),
                     _ => proposal.body.timestamp(),
                 };
@@ -86,7 +96,7 @@ impl Validator {
                 Ok(Response::States(Box::new(StatesAnswer {
                     certificates: List(range.map(|(_, state)| state.clone()).collect()),
                     last_expired: None,
-                    app_state: self.app_state.clone(),
+                    app_state: self.app_state.create_report(),
                     is_app_state_current: true,
                     is_history_complete: true,
                 })))
@@ -109,6 +119,11 @@ impl Validator {
             Request::Propose(proposal) => Some(proposal),
             _ => None,
         })
+    }
+
+    pub fn list_state_proposals(&self) -> Vec<StateProposal> {
+        let proposals = self.requests.iter().filter_map(get_state_proposal);
+        proposals.cloned().collect()
     }
 
     pub fn count_uploads(&self) -> usize {
@@ -153,7 +168,7 @@ impl Validator {
         }
     }
 
-    fn store_certificate(&mut self, network: &Network, certificate: &Certificate) {
+    pub fn store_certificate(&mut self, network: &Network, certificate: &Certificate) {
         certificate.clone().verify(network).unwrap();
         if let Some(header) = certificate.subject.state_header() {
             self.states.insert(header.sequence, certificate.clone());

@@ -112,7 +112,8 @@ fn describe_write_error(error: &WriteError) -> Failure {
         WriteError::NoQuorum {
             is_overloaded: true,
             ..
-        } => "overloaded",
+        }
+        | WriteError::Overloaded { .. } => "overloaded",
         WriteError::NoQuorum { .. } => "no_quorum",
         WriteError::Timeout { .. } => "timeout",
         WriteError::Refused { reason_code, .. } => reason_code,

@@ -8,7 +8,9 @@
 use crate::audit::{post_blocks, post_invalid_block, run_lines};
 use crate::audit_export::{extract_part, read_manifest};
 use crate::harness::{Workspace, wait_until};
-use certda_client::{KeyRole, LogRecord, read_grant_file, read_key_file, read_network_file};
+use certda_client::{
+    KeyRole, LogEntry, LogRecord, LogState, read_grant_file, read_key_file, read_network_file,
+};
 use certda_core::*;
 use certda_validator::ValidatorConfig;
 use serde_json::json;
@@ -124,7 +126,7 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
         let bytes = fs::read(resolve_fixture_path(name)).unwrap();
         LogRecord::decode_slot(bytes.into()).unwrap().unwrap()
     });
-    let heads = records.clone().map(|record| record.head);
+    let heads = records.clone().map(|record| record.state.head);
     // An exported certificate may have more signers than the logged one.
     for (head, exported) in heads.iter().zip([&previous, &last]) {
         let head = head.clone().unwrap().verify(&network).unwrap();
@@ -138,16 +140,25 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
         generation: 2,
         network_id: network.id(),
         app_id: read_app_id(),
-        head: proposal_head,
-        denials: None,
-        pending: last.subject.state_header().copied(),
-        block: Some(read_exported_file("000000000002.blob").into()),
+        salt: None,
+        state: LogState {
+            head: proposal_head,
+            end_sequence: 3,
+            replacement_end: 0,
+            entries: vec![LogEntry {
+                header: *last.subject.state_header().unwrap(),
+                denials: None,
+                block: Some(read_exported_file("000000000002.blob").into()),
+            }],
+        },
     };
     let completion = LogRecord {
         generation: 3,
-        head: completion_head,
-        pending: None,
-        block: None,
+        state: LogState {
+            head: completion_head,
+            entries: Vec::new(),
+            ..proposal.state
+        },
         ..proposal
     };
     assert_eq!(records, [proposal, completion]);

@@ -3,17 +3,16 @@
 use super::{LogSlot, LogStorage};
 use crate::{FileError, WriteError};
 use std::fs::{File, TryLockError};
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const SLOT_FILES: [&str; 2] = ["wal.0", "wal.1"];
-const PAGE_BYTES: usize = 4096;
 /// A record with a 512 KiB block. Syncing an overwrite needs no file system journal commit. A larger
 /// record extends the file once.
-const PREALLOCATED_BYTES: usize = (512 << 10) + PAGE_BYTES;
+const PREALLOCATED_BYTES: usize = 516 << 10;
 /// A killed process keeps its lock until its last sync returns.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -63,18 +62,17 @@ impl FileLog {
 }
 
 impl LogStorage for FileLog {
-    fn read_slot(&mut self, slot: LogSlot, max_bytes: usize) -> io::Result<Vec<u8>> {
+    fn read_slot(&mut self, slot: LogSlot, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
         self.access_file(slot, |mut file| {
             let mut bytes = Vec::new();
-            file.rewind()?;
+            file.seek(SeekFrom::Start(offset))?;
             file.take(max_bytes as u64).read_to_end(&mut bytes)?;
             Ok(bytes)
         })
     }
 
-    fn write_slot(&mut self, slot: LogSlot, parts: &[&[u8]]) -> io::Result<()> {
+    fn write_slot(&mut self, slot: LogSlot, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         self.access_file(slot, |file| {
-            let mut offset = 0;
             for part in parts {
                 file.write_all_at(part, offset)?;
                 offset += part.len() as u64;
@@ -107,7 +105,7 @@ mod tests {
     use std::fs;
     use tempfile::TempDir;
 
-    const RECORD: &[u8] = &[7; 64 * PAGE_BYTES];
+    const RECORD: &[u8] = &[7; 256 << 10];
 
     /// The bytes that this thread has fetched from storage devices, if the kernel counts them.
     fn get_device_read_bytes() -> Option<usize> {
@@ -146,10 +144,10 @@ mod tests {
         };
         for slot in [LogSlot::First, LogSlot::Second] {
             let mut log = FileLog::open(directory.path()).await.unwrap();
-            log.write_slot(slot, &[RECORD]).unwrap();
+            log.write_slot(slot, 0, &[RECORD]).unwrap();
             drop(log);
             let mut log = FileLog::open(directory.path()).await.unwrap();
-            assert!(is_read_from_device(|| log.read_slot(slot, RECORD.len())));
+            assert!(is_read_from_device(|| log.read_slot(slot, 0, RECORD.len())));
         }
     }
 }

@@ -39,20 +39,23 @@ impl MemoryLog {
 }
 
 impl LogStorage for MemoryLog {
-    fn read_slot(&mut self, slot: LogSlot, max_bytes: usize) -> io::Result<Vec<u8>> {
+    fn read_slot(&mut self, slot: LogSlot, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
         let stored = &self.0.lock().slots[slot as usize];
+        let offset = usize::try_from(offset).map_err(io::Error::other)?;
+        let stored = stored.get(offset..).unwrap_or_default();
         Ok(stored[..max_bytes.min(stored.len())].to_vec())
     }
 
-    fn write_slot(&mut self, slot: LogSlot, parts: &[&[u8]]) -> io::Result<()> {
+    fn write_slot(&mut self, slot: LogSlot, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let offset = usize::try_from(offset).map_err(io::Error::other)?;
         let state = &mut *self.0.lock();
         if !state.has_crashed {
             let (bytes, stored) = (parts.concat(), &mut state.slots[slot as usize]);
-            stored.resize(stored.len().max(bytes.len()), 0);
+            stored.resize(stored.len().max(offset + bytes.len()), 0);
             let sector_mask = state.crash_sector_mask.unwrap_or(u64::MAX);
             for (index, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                 if sector_mask >> (index % 64) & 1 == 1 {
-                    stored[index * SECTOR_BYTES..][..sector.len()].copy_from_slice(sector);
+                    stored[offset + index * SECTOR_BYTES..][..sector.len()].copy_from_slice(sector);
                 }
             }
             state.has_crashed = state.crash_sector_mask.is_some();

@@ -1,7 +1,8 @@
-//! The write-ahead log: two slots, overwritten in turn, each with one self-contained record.
+//! The write-ahead log: two slots of page-aligned records, each with the headers that one sync adds.
 //!
-//! A torn write damages only the slot of a proposal that was never sent, and the other slot still
-//! holds the record before it. See journal/write-ahead-log.md.
+//! A record overwrites the start of the other slot if that holds no pending header, and is appended
+//! to the current slot otherwise. So a torn write damages only headers that were never signed, or
+//! that a logged certificate covers. See journal/write-ahead-log.md.
 
 mod file;
 mod memory;
@@ -9,21 +10,21 @@ mod record;
 
 pub(super) use file::FileLog;
 pub use memory::MemoryLog;
-pub use record::{LogRecord, LogRecordError};
+pub use record::{LogEntry, LogRecord, LogRecordError, LogState};
 
 use super::WriteError;
+use super::chain::WINDOW_LENGTH;
 use super::context::Context;
-use bytes::Bytes;
-use certda_core::{Certificate, Denials, StateHeader};
+use certda_core::{AppId, NetworkId};
 use certda_net::JobClass;
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout_at};
 
-/// Bounds a record apart from its block.
-const MAX_METADATA_BYTES: usize = 4096;
+/// No write touches a page of an earlier record that is still needed.
+const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogSlot {
@@ -31,55 +32,115 @@ pub enum LogSlot {
     Second = 1,
 }
 
-/// The bytes behind a write-ahead log. Its methods may block.
+/// The bytes behind a write-ahead log. Its methods may block. Offsets are multiples of 4096.
 pub trait LogStorage: Send + 'static {
-    /// The first `max_bytes` of `slot`, or fewer if it is shorter. They must survive a power loss.
-    fn read_slot(&mut self, slot: LogSlot, max_bytes: usize) -> io::Result<Vec<u8>>;
+    /// `max_bytes` of `slot` from `offset`, or fewer if it is shorter. They must survive a power loss.
+    fn read_slot(&mut self, slot: LogSlot, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>>;
 
-    /// Overwrites the start of `slot` with the concatenation of `parts`, and syncs it. A crash or an
-    /// error may leave any bytes in this slot, but does not change the other one.
-    fn write_slot(&mut self, slot: LogSlot, parts: &[&[u8]]) -> io::Result<()>;
+    /// Writes the concatenation of `parts` at `offset`, which may be past the end of `slot`, and
+    /// syncs it. A crash or an error may leave any bytes from `offset` on, and changes no others.
+    fn write_slot(&mut self, slot: LogSlot, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
 }
+
+/// Owned by the writer's handles alone, so that dropping the last one unlocks the directory.
+/// A job holds the guard, so the write of a dropped future ends before the next one starts.
+pub(super) type SharedSlots = Arc<Mutex<Slots>>;
 
 pub(super) struct WriteAheadLog {
     context: Arc<Context>,
-    /// A job owns the guard, so the write of a dropped future ends before the next one starts.
-    slots: Arc<Mutex<Slots>>,
+    slots: Weak<Mutex<Slots>>,
 }
 
-struct Slots {
+/// Describes the synced records. A failed write changes nothing, so the next one overwrites it.
+pub(super) struct Slots {
     storage: Box<dyn LogStorage>,
     next_generation: u64,
+    /// The position after the latest record.
+    end: Position,
+    /// Which slot has the entry of each pending sequence.
+    entry_slots: BTreeMap<u64, LogSlot>,
+}
+
+#[derive(Clone, Copy)]
+struct Position {
+    slot: LogSlot,
+    offset: u64,
+    salt: Option<[u8; 32]>,
 }
 
 type LogResult<T> = Result<T, Box<dyn Error>>;
 
-impl WriteAheadLog {
-    pub fn new(context: Arc<Context>, storage: Box<dyn LogStorage>) -> Self {
-        let slots = Arc::new(Mutex::new(Slots {
-            storage,
-            next_generation: 0,
-        }));
-        Self { context, slots }
+impl Position {
+    fn new(slot: LogSlot, salt: Option<[u8; 32]>) -> Self {
+        let offset = 0;
+        Self { slot, offset, salt }
     }
 
-    /// Must succeed before the first write. `None` if neither slot holds a complete record.
-    pub async fn read_latest_record(
+    fn skip_record(self, length: usize) -> Self {
+        let offset = self.offset + (length as u64).next_multiple_of(PAGE_BYTES);
+        Self { offset, ..self }
+    }
+}
+
+impl WriteAheadLog {
+    pub fn new(context: Arc<Context>, storage: Box<dyn LogStorage>) -> (Self, SharedSlots) {
+        let shared_slots = Arc::new(Mutex::new(Slots {
+            storage,
+            next_generation: 0,
+            end: Position::new(LogSlot::Second, None),
+            entry_slots: BTreeMap::new(),
+        }));
+        let slots = Arc::downgrade(&shared_slots);
+        (Self { context, slots }, shared_slots)
+    }
+
+    /// The latest state with all its pending entries. Must succeed before the first write.
+    pub fn read_state(&self) -> impl Future<Output = Result<LogState, WriteError>> + use<> {
+        let (network_id, app_id) = (self.context.client.network.id(), self.context.app_id);
+        self.run_log_job(move |slots| slots.read_state(network_id, app_id))
+    }
+
+    /// `state` has the entries that are new. Returns once the record is on stable storage.
+    pub fn write_record(
         &self,
-        deadline: Instant,
-    ) -> Result<Option<LogRecord>, WriteError> {
-        let network = &self.context.client.network;
-        let (network_id, app_id) = (network.id(), self.context.app_id);
-        let max_bytes = usize::try_from(network.parameters().max_blob_bytes)
-            .map_or(usize::MAX, |bytes| bytes.saturating_add(MAX_METADATA_BYTES));
-        self.run_log_job(deadline, move |slots| {
-            let first = slots.read_record(LogSlot::First, max_bytes)?;
-            let second = slots.read_record(LogSlot::Second, max_bytes)?;
-            let Some(record) =
-                (first.into_iter().chain(second)).max_by_key(|record| record.generation)
-            else {
-                return Ok(None);
-            };
+        state: LogState,
+    ) -> impl Future<Output = Result<(), WriteError>> + use<> {
+        let client = &self.context.client;
+        let record = LogRecord {
+            generation: 0,
+            network_id: client.network.id(),
+            app_id: self.context.app_id,
+            salt: Some(client.environment.generate_seed()),
+            state,
+        };
+        self.run_log_job(move |slots| slots.write_record(record))
+    }
+
+    fn run_log_job<T, F>(&self, job: F) -> impl Future<Output = Result<T, WriteError>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Slots) -> LogResult<T> + Send + 'static,
+    {
+        let (slots, environment) = (self.slots.clone(), self.context.client.environment.clone());
+        async move {
+            let create_error = |cause| WriteError::Log { cause };
+            let slots = slots.upgrade();
+            let slots = slots.ok_or_else(|| create_error("the writer was dropped".to_owned()))?;
+            let mut slots = slots.lock_owned().await;
+            let job = move || job(&mut slots).map_err(|error| error.to_string());
+            let result = environment.run_job(JobClass::Commit, job).await;
+            result.map_err(create_error)
+        }
+    }
+}
+
+impl Slots {
+    fn read_state(&mut self, network_id: NetworkId, app_id: AppId) -> LogResult<LogState> {
+        let mut records = self.read_records(LogSlot::First)?;
+        records.extend(self.read_records(LogSlot::Second)?);
+        records.sort_by_key(|(record, _)| record.generation);
+        let (mut state, mut entries) = (LogState::default(), BTreeMap::new());
+        for (record, end) in records {
             if (record.network_id, record.app_id) != (network_id, app_id) {
                 return Err(format!(
                     "it belongs to app {} on network {}, expected app {app_id} on network \
@@ -88,70 +149,83 @@ impl WriteAheadLog {
                 )
                 .into());
             }
-            slots.next_generation = record.generation.wrapping_add(1);
-            Ok(Some(record))
-        })
-        .await
-    }
-
-    /// Returns once the record is on stable storage.
-    pub async fn write_record(
-        &self,
-        head: Option<&Certificate>,
-        pending: Option<StateHeader>,
-        denials: Option<Denials>,
-        block: Option<Bytes>,
-        deadline: Instant,
-    ) -> Result<(), WriteError> {
-        let mut record = LogRecord {
-            generation: 0,
-            network_id: self.context.client.network.id(),
-            app_id: self.context.app_id,
-            head: head.cloned(),
-            pending,
-            denials,
-            block,
-        };
-        self.run_log_job(deadline, move |slots| {
-            // After a failure the generation stays, so the last good slot is never the next target.
-            record.generation = slots.next_generation;
-            let slot = match record.generation % 2 {
-                0 => LogSlot::First,
-                _ => LogSlot::Second,
+            self.apply_record(&record, end);
+            state = record.state;
+            let new_entries = state.entries.drain(..);
+            entries.extend(new_entries.map(|entry| (entry.header.sequence, entry)));
+        }
+        let mut previous =
+            (state.head.as_ref()).and_then(|head| head.subject.state_header().copied());
+        for sequence in state.next_sequence()..state.end_sequence {
+            let entry = entries.remove(&sequence);
+            let Some(entry) = entry.filter(|entry| entry.header.is_successor_of(previous.as_ref()))
+            else {
+                // A damaged record is a loss of the headers from here on.
+                let end = state.end_sequence.saturating_add(WINDOW_LENGTH);
+                state.replacement_end = state.replacement_end.max(end);
+                break;
             };
-            let (prefix, block) = record.encode_parts();
-            slots.storage.write_slot(slot, &[&prefix, block])?;
-            slots.next_generation = record.generation.wrapping_add(1);
-            Ok(())
-        })
-        .await
+            previous = Some(entry.header);
+            state.entries.push(entry);
+        }
+        Ok(state)
     }
 
-    async fn run_log_job<T: Send + 'static>(
-        &self,
-        deadline: Instant,
-        job: impl FnOnce(&mut Slots) -> LogResult<T> + Send + 'static,
-    ) -> Result<T, WriteError> {
-        let result = async {
-            let mut slots = self.slots.clone().lock_owned().await;
-            let job = move || job(&mut slots).map_err(|error| error.to_string());
-            let environment = &self.context.client.environment;
-            environment.run_job(JobClass::Commit, job).await
-        };
-        let stage = "the write-ahead log's disk";
-        let result = timeout_at(deadline, result).await;
-        let result = result.map_err(|_| WriteError::Timeout { stage })?;
-        result.map_err(|cause| WriteError::Log { cause })
+    /// The records since `slot` was last overwritten, each with the position after it.
+    fn read_records(&mut self, slot: LogSlot) -> LogResult<Vec<(LogRecord, Position)>> {
+        let (mut records, mut position) = (Vec::new(), Position::new(slot, None));
+        let mut next_generation = None;
+        loop {
+            let envelope =
+                (self.storage).read_slot(slot, position.offset, record::ENVELOPE_BYTES)?;
+            let Some(length) = record::parse_record_length(&envelope) else {
+                return Ok(records);
+            };
+            let bytes = self.storage.read_slot(slot, position.offset, length)?;
+            let record = match (LogRecord::decode_slot(bytes.into()), next_generation) {
+                (Ok(Some(record)), None) => record,
+                (Ok(Some(record)), Some(generation))
+                    if (record.generation, record.salt) == (generation, position.salt) =>
+                {
+                    record
+                }
+                (Err(error), None) => return Err(error.into()),
+                _ => return Ok(records),
+            };
+            next_generation = Some(record.generation.wrapping_add(1));
+            position.salt = record.salt;
+            position = position.skip_record(length);
+            records.push((record, position));
+            if position.salt.is_none() {
+                return Ok(records);
+            }
+        }
     }
-}
 
-impl Slots {
-    fn read_record(&mut self, slot: LogSlot, max_bytes: usize) -> LogResult<Option<LogRecord>> {
-        let envelope = self.storage.read_slot(slot, record::ENVELOPE_BYTES)?;
-        let Some(length) = record::parse_record_length(&envelope) else {
-            return Ok(None);
+    fn write_record(&mut self, mut record: LogRecord) -> LogResult<()> {
+        let other_slot = match self.end.slot {
+            LogSlot::First => LogSlot::Second,
+            LogSlot::Second => LogSlot::First,
         };
-        let bytes = self.storage.read_slot(slot, length.min(max_bytes))?;
-        Ok(LogRecord::decode_slot(bytes.into())?)
+        let start = match self.entry_slots.values().any(|slot| *slot == other_slot) {
+            true => self.end,
+            false => Position::new(other_slot, record.salt),
+        };
+        (record.generation, record.salt) = (self.next_generation, start.salt);
+        let parts = record.encode_parts();
+        let parts = Vec::from_iter(parts.iter().map(|part| &part[..]));
+        self.storage.write_slot(start.slot, start.offset, &parts)?;
+        let length = parts.iter().map(|part| part.len()).sum();
+        self.apply_record(&record, start.skip_record(length));
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: &LogRecord, end: Position) {
+        (self.next_generation, self.end) = (record.generation.wrapping_add(1), end);
+        let state = &record.state;
+        let sequences = state.entries.iter().map(|entry| entry.header.sequence);
+        (self.entry_slots).extend(sequences.map(|sequence| (sequence, end.slot)));
+        let pending_sequences = state.next_sequence()..state.end_sequence;
+        (self.entry_slots).retain(|sequence, _| pending_sequences.contains(sequence));
     }
 }

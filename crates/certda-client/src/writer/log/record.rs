@@ -1,9 +1,11 @@
 //! The format of one log record.
 //!
 //! ```text
-//! envelope: "certdwal" | payload length: u64 | BLAKE3 of the payload: 32 bytes
-//! payload:  version: u32 | generation: u64 | network id | app id | optional head certificate
-//!           | optional pending header | has block: bool | block, to the end
+//! envelope:  "certdwal" | payload length: u64 | BLAKE3 of the payload: 32 bytes
+//! payload:   version: u32 | generation: u64 | network id | app id | optional head certificate | body
+//! version 2: salt: 32 bytes | end sequence: u64 | replacement end: u64
+//!            | list of (header, optional denials, optional block length: u64) | the blocks
+//! version 1: optional pending header | has block: bool | block, to the end
 //! ```
 //!
 //! Fields are in Borsh. The envelope is the same in every version, so a torn record is never
@@ -12,6 +14,7 @@
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use certda_core::{AppId, Certificate, Denials, NetworkId, StateHeader, decode, encode};
+use std::io;
 
 const MAGIC: [u8; 8] = *b"certdwal";
 const VERSION: u32 = 2;
@@ -19,52 +22,84 @@ pub(super) const ENVELOPE_BYTES: usize = size_of::<Envelope>();
 
 /// The magic, the payload's length and its checksum.
 type Envelope = ([u8; 8], u64, [u8; 32]);
+/// An entry, with the length of its block.
+type EntryFields = (StateHeader, Option<Denials>, Option<u64>);
 
-/// Everything that a writer needs after a restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
-    /// Counts the records. Its parity selects the slot.
+    /// Counts the records.
     pub generation: u64,
     pub network_id: NetworkId,
     pub app_id: AppId,
+    /// Random, and equal for the records of a slot, so that the remains of an overwritten block are
+    /// never taken for one. `None` in format version 1, whose slots hold one record.
+    pub salt: Option<[u8; 32]>,
+    /// With only the entries that no earlier record has.
+    pub state: LogState,
+}
+
+/// Everything that a writer needs after a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogState {
     pub head: Option<Certificate>,
-    /// The successor of `head` that may have been signed and sent.
-    pub pending: Option<StateHeader>,
-    /// Set if `pending` is a replacement.
+    /// Each header between `head` and this sequence may have been signed and sent.
+    pub end_sequence: u64,
+    /// A lost log may have signed headers below this sequence.
+    pub replacement_end: u64,
+    pub entries: Vec<LogEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    pub header: StateHeader,
+    /// Set for a replacement.
     pub denials: Option<Denials>,
-    /// The blob of `pending`, unless the validators keep it for ever.
+    /// The header's blob, unless the validators keep it for ever.
     pub block: Option<Bytes>,
 }
 
 /// A record that has a valid checksum and still cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum LogRecordError {
-    #[error("expected format version {VERSION}, found {0}")]
+    #[error("expected format version 1 or {VERSION}, found {0}")]
     UnsupportedVersion(u32),
     #[error("malformed record: {0}")]
-    Malformed(#[from] std::io::Error),
+    Malformed(#[from] io::Error),
+}
+
+impl LogState {
+    pub(super) fn next_sequence(&self) -> u64 {
+        let header = (self.head.as_ref()).and_then(|head| head.subject.state_header());
+        header.map_or(0, |header| header.sequence.saturating_add(1))
+    }
 }
 
 impl LogRecord {
-    /// The record's bytes in two parts, so that the block is not copied.
-    pub fn encode_parts(&self) -> (Vec<u8>, &[u8]) {
-        let ids = (self.generation, self.network_id, self.app_id);
+    /// The record's bytes in the current version, in parts, so that no block is copied.
+    pub fn encode_parts(&self) -> Vec<Bytes> {
+        let state = &self.state;
+        let get_fields = |entry: &LogEntry| -> EntryFields {
+            let block_length = entry.block.as_ref().map(|block| block.len() as u64);
+            (entry.header, entry.denials.clone(), block_length)
+        };
         let fields = encode(&(
-            VERSION,
-            ids,
-            &self.head,
-            self.pending,
-            self.block.is_some(),
-            &self.denials,
+            (VERSION, self.generation, self.network_id, self.app_id),
+            (&state.head, self.salt.unwrap_or_default()),
+            (state.end_sequence, state.replacement_end),
+            Vec::from_iter(state.entries.iter().map(get_fields)),
         ));
-        let block = self.block.as_deref().unwrap_or_default();
+        let blocks = state.entries.iter().filter_map(|entry| entry.block.clone());
         let mut hasher = blake3::Hasher::new();
-        let checksum = hasher.update(&fields).update(block).finalize();
-        let envelope: Envelope = (MAGIC, hasher.count(), checksum.into());
-        ([encode(&envelope), fields].concat(), block)
+        hasher.update(&fields);
+        for block in blocks.clone() {
+            hasher.update(&block);
+        }
+        let envelope: Envelope = (MAGIC, hasher.count(), hasher.finalize().into());
+        let prefix = Bytes::from([encode(&envelope), fields].concat());
+        std::iter::once(prefix).chain(blocks).collect()
     }
 
-    /// Decodes the record at the start of `bytes`. `None` if the slot is empty, torn or damaged.
+    /// Decodes the record at the start of `bytes`. `None` if it is absent, torn or damaged.
     pub fn decode_slot(bytes: Bytes) -> Result<Option<Self>, LogRecordError> {
         let payload = parse_envelope(&bytes).and_then(|(length, checksum)| {
             let payload = bytes.get(ENVELOPE_BYTES..length)?;
@@ -80,20 +115,44 @@ impl LogRecord {
         if !(1..=VERSION).contains(&version) {
             return Err(LogRecordError::UnsupportedVersion(version));
         }
-        let (generation, network_id, app_id, head, pending, has_block) =
-            BorshDeserialize::deserialize(&mut remaining)?;
-        let denials = match version {
-            1 => None,
-            _ => BorshDeserialize::deserialize(&mut remaining)?,
+        let (generation, network_id, app_id, head) = BorshDeserialize::deserialize(&mut remaining)?;
+        let mut state = LogState {
+            head,
+            ..LogState::default()
         };
+        let (salt, entries): (_, Vec<EntryFields>);
+        if version == 1 {
+            let (pending, has_block): (Option<_>, bool) =
+                BorshDeserialize::deserialize(&mut remaining)?;
+            let block_length = has_block.then_some(remaining.len() as u64);
+            entries = Vec::from_iter(pending.map(|header| (header, None, block_length)));
+            state.end_sequence = state.next_sequence().saturating_add(entries.len() as u64);
+            salt = None;
+        } else {
+            salt = Some(BorshDeserialize::deserialize(&mut remaining)?);
+            (state.end_sequence, state.replacement_end, entries) =
+                BorshDeserialize::deserialize(&mut remaining)?;
+        }
+        for (header, denials, block_length) in entries {
+            let take_block = |length| {
+                let length = usize::try_from(length).unwrap_or(usize::MAX);
+                let block = remaining.split_off(..length);
+                let block = block.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
+                Ok::<_, io::Error>(payload.slice_ref(block))
+            };
+            let block = block_length.map(take_block).transpose()?;
+            state.entries.push(LogEntry {
+                header,
+                denials,
+                block,
+            });
+        }
         Ok(Self {
-            denials,
             generation,
             network_id,
             app_id,
-            head,
-            pending,
-            block: bool::then(has_block, || payload.slice_ref(remaining)),
+            salt,
+            state,
         })
     }
 }

@@ -1,0 +1,205 @@
+//! When a write may start: within the app's quota, and within a concurrency limit that follows the
+//! latency. A write that cannot start in time is refused before anything is signed or sent.
+//!
+//! See journal/writer-window.md.
+
+use super::WriteError;
+use certda_core::Quota;
+use certda_net::{RateLimiter, sleep_unless_zero};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+/// The share of the quota that an idle app saves. It is less than the validators allow, since
+/// writes do not arrive there evenly.
+const BYTE_BURST: Duration = Duration::from_secs(6);
+const REQUEST_BURST: Duration = Duration::from_secs(3);
+/// A full window of states, and as many blobs for the next ones.
+const MAX_CONCURRENCY: u64 = 2 * super::chain::WINDOW_LENGTH;
+/// A slower write lowers the concurrency limit. Validators start to complete a proposal after 4 s.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
+
+pub(super) struct Admission {
+    state: Mutex<AdmissionState>,
+    /// Orders the waiting uploads.
+    queue: tokio::sync::Mutex<()>,
+    permit_released: Notify,
+}
+
+struct AdmissionState {
+    quota: Quota,
+    bytes: RateLimiter,
+    requests: RateLimiter,
+    waiting_count: u64,
+    waiting_bytes: u64,
+    running_count: u64,
+    concurrency_limit: u64,
+}
+
+/// A write that has not started.
+pub(super) struct Reservation {
+    admission: Arc<Admission>,
+    /// `None` for the state of a certified blob.
+    upload_bytes: Option<u64>,
+    /// Half of the call's timeout is left by then.
+    pub start_deadline: Instant,
+}
+
+/// A write that has started. Dropping it reports its latency.
+pub(super) struct Permit {
+    admission: Arc<Admission>,
+    started_at: Instant,
+}
+
+impl AdmissionState {
+    fn get_quota_delay(&self) -> Duration {
+        let now = Instant::now();
+        self.bytes.get_delay(now).max(self.requests.get_delay(now))
+    }
+
+    /// A lower bound on the time until the quota has admitted all waiting writes.
+    fn estimate_queue_delay(&self) -> Duration {
+        let estimate = |units: u64, units_per_second: u64, burst| {
+            let delay_ms = units.saturating_mul(1000) / units_per_second.max(1);
+            Duration::from_millis(delay_ms).saturating_sub(burst)
+        };
+        let request_rate = self.quota.requests_per_second.into();
+        let byte_delay = estimate(self.waiting_bytes, self.quota.bytes_per_second, BYTE_BURST);
+        let request_delay = estimate(self.waiting_count, request_rate, REQUEST_BURST);
+        self.get_quota_delay().max(byte_delay).max(request_delay)
+    }
+
+    /// Returns the delay that was due before the charge.
+    fn charge_write(&mut self, upload_bytes: u64) -> Duration {
+        let now = Instant::now();
+        (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
+    }
+
+    fn create_error(&self) -> WriteError {
+        let cause = if self.running_count >= self.concurrency_limit {
+            format!("{} earlier writes await a quorum", self.running_count)
+        } else {
+            format!(
+                "the app's quota of {} bytes and {} requests a second is exhausted",
+                self.quota.bytes_per_second, self.quota.requests_per_second
+            )
+        };
+        WriteError::Overloaded { cause }
+    }
+}
+
+impl Admission {
+    pub fn new(quota: Quota) -> Arc<Self> {
+        let state = Mutex::new(AdmissionState {
+            quota,
+            bytes: RateLimiter::new(quota.bytes_per_second, BYTE_BURST),
+            requests: RateLimiter::new(quota.requests_per_second.into(), REQUEST_BURST),
+            waiting_count: 0,
+            waiting_bytes: 0,
+            running_count: 0,
+            concurrency_limit: MAX_CONCURRENCY,
+        });
+        Arc::new(Self {
+            state,
+            queue: tokio::sync::Mutex::default(),
+            permit_released: Notify::new(),
+        })
+    }
+
+    pub fn set_quota(&self, quota: Quota) {
+        let mut state = self.state.lock();
+        state.quota = quota;
+        state.bytes.set_rate(quota.bytes_per_second);
+        state.requests.set_rate(quota.requests_per_second.into());
+    }
+
+    /// Refuses an upload that the quota cannot admit in the first half of the time until `deadline`.
+    pub fn reserve_write(
+        self: &Arc<Self>,
+        upload_bytes: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Reservation, WriteError> {
+        let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
+        let mut state = self.state.lock();
+        if upload_bytes.is_some() && state.estimate_queue_delay() > max_delay {
+            return Err(state.create_error());
+        }
+        state.waiting_count += 1;
+        state.waiting_bytes += upload_bytes.unwrap_or(0);
+        Ok(Reservation {
+            admission: self.clone(),
+            upload_bytes,
+            start_deadline: deadline - max_delay,
+        })
+    }
+
+    fn create_permit(self: &Arc<Self>) -> Permit {
+        self.state.lock().running_count += 1;
+        Permit {
+            admission: self.clone(),
+            started_at: Instant::now(),
+        }
+    }
+}
+
+impl Reservation {
+    /// The state of a certified blob finishes a block. It takes its share of the quota before all
+    /// waiting uploads, and counts toward the concurrency limit without waiting for it.
+    pub async fn acquire_permit(&self) -> Result<Permit, WriteError> {
+        let admission = &self.admission;
+        let wait_for_admission = async {
+            match self.upload_bytes {
+                Some(upload_bytes) => self.wait_for_upload(upload_bytes).await,
+                None => {
+                    let delay = admission.state.lock().charge_write(0);
+                    sleep_unless_zero(delay).await;
+                    admission.create_permit()
+                }
+            }
+        };
+        let result = timeout_at(self.start_deadline, wait_for_admission).await;
+        result.map_err(|_| admission.state.lock().create_error())
+    }
+
+    async fn wait_for_upload(&self, upload_bytes: u64) -> Permit {
+        let admission = &self.admission;
+        let _queue_guard = admission.queue.lock().await;
+        loop {
+            let (is_at_limit, delay) = {
+                let state = admission.state.lock();
+                let is_at_limit = state.running_count >= state.concurrency_limit;
+                (is_at_limit, state.get_quota_delay())
+            };
+            if is_at_limit {
+                admission.permit_released.notified().await;
+            } else if delay.is_zero() {
+                admission.state.lock().charge_write(upload_bytes);
+                return admission.create_permit();
+            } else {
+                tokio::time::sleep(delay).await;
+            }
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut state = self.admission.state.lock();
+        state.waiting_count -= 1;
+        state.waiting_bytes -= self.upload_bytes.unwrap_or(0);
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.admission.state.lock();
+        state.running_count -= 1;
+        state.concurrency_limit = match self.started_at.elapsed() > TARGET_LATENCY {
+            true => state.concurrency_limit.min(state.running_count).max(1),
+            false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
+        };
+        self.admission.permit_released.notify_one();
+    }
+}

@@ -1,0 +1,224 @@
+//! The chain's task. It prepares, logs and disperses consecutive headers at the same time, and
+//! returns their certificates in order. See journal/writer-window.md.
+
+use super::WriteError;
+use super::chain::{Chain, Progress, WINDOW_LENGTH};
+use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
+use super::preparation::Preparation;
+use super::state_post::Call;
+use certda_core::{Certificate, Refusal, Subject, Verified};
+use futures::StreamExt;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
+use futures::stream::FuturesUnordered;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+/// How long a call waits for the call with the sequence that the window needs next.
+const GAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+type DispersalResult = (Dispersal, Result<Verified<Certificate>, WriteError>);
+
+impl Chain {
+    /// Never returns, and may be dropped at any point.
+    pub async fn serve_calls(&mut self) {
+        loop {
+            self.receive_calls();
+            let Some(deadline) = self.calls.iter().map(|call| call.deadline).min() else {
+                let mut changes = self.queue.state.subscribe();
+                let _ = changes.wait_for(|state| !state.new_calls.is_empty()).await;
+                continue;
+            };
+            if let Err(error) = self.recover_chain(deadline).await {
+                self.answer_calls();
+                let deadline = deadline.max(Instant::now());
+                self.fail_calls(&error, |call| call.deadline <= deadline);
+            } else if let Err(error) = self.run_pipeline().await {
+                self.fail_calls(&error, |_| true);
+            }
+            self.suspend_entries();
+        }
+    }
+
+    /// Returns when recovery is due, or with an error that concerns every call.
+    async fn run_pipeline(&mut self) -> Result<(), WriteError> {
+        let mut changes = self.queue.state.subscribe();
+        let permit_count = usize::try_from(WINDOW_LENGTH).unwrap_or(usize::MAX);
+        let window_permits = Arc::new(Semaphore::new(permit_count));
+        let mut preparation: Option<Preparation> = None;
+        let mut log_write: Option<BoxFuture<'static, _>> = None;
+        let mut dispersals = FuturesUnordered::new();
+        let mut appended_at = None;
+        loop {
+            while let Some(mut dispersal) = self.create_next_dispersal() {
+                // The first requests are queued here, so that each validator gets them in order.
+                dispersal.send_due_requests().await;
+                dispersals.push(async move {
+                    let result = dispersal.collect_quorum(None).await;
+                    (dispersal, result)
+                });
+            }
+            if log_write.is_none() && self.window.iter().any(|entry| !entry.is_logged) {
+                log_write = Some(self.write_log().boxed());
+            }
+            self.receive_calls();
+            self.answer_calls();
+            self.answer_synchronizations();
+            let has_call = |id| self.calls.iter().any(|call| call.id.ptr_eq(id));
+            if !(preparation.as_ref()).is_some_and(|running| has_call(&running.call_id)) {
+                preparation = None;
+            }
+            let wake_at = self.expire_calls(preparation.as_ref(), appended_at);
+            if self.is_recovery_due() {
+                return Ok(());
+            }
+            preparation = preparation.or_else(|| self.start_preparation(&window_permits));
+            let prepared = preparation.as_mut().map(|running| &mut running.result);
+            tokio::select! {
+                biased;
+                Some(result) = dispersals.next() => self.handle_dispersal_result(result)?,
+                Some(result) = OptionFuture::from(log_write.as_mut()) => {
+                    let end_sequence = result?;
+                    for entry in &mut self.window {
+                        entry.is_logged |= entry.header.sequence < end_sequence;
+                    }
+                    log_write = None;
+                }
+                Some(result) = OptionFuture::from(prepared) => {
+                    let call_id = preparation.take().map(|ended| ended.call_id).unwrap_or_default();
+                    match result {
+                        Ok(prepared) => {
+                            self.handle_prepared_call(call_id, prepared);
+                            appended_at = Some(Instant::now());
+                        }
+                        Err(error) => self.handle_failed_preparation(&call_id, error),
+                    }
+                }
+                _ = changes.changed() => {}
+                Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
+            }
+        }
+    }
+
+    /// Signs the first unsent entry, once it is logged. It waits behind a replacement, and a header
+    /// with a known rival waits for recovery to choose it.
+    fn create_next_dispersal(&mut self) -> Option<Dispersal> {
+        let mut entries = self.window.iter();
+        let index = entries.position(|entry| matches!(entry.progress, Progress::Unsent))?;
+        let entry = &self.window[index];
+        let is_chosen = index == 0 && self.contention.is_resolved;
+        if !entry.is_logged
+            || (self.window.range(..index)).any(|earlier| earlier.denials.is_some())
+            || (self.has_rival_lock(&entry.header) && !is_chosen)
+        {
+            return None;
+        }
+        // The validators probably have the fragments of a header that recovery has taken over.
+        let upload = (entry.permits.as_ref()).map_or(Upload::OnRequest, |_| entry.upload);
+        let (subject, blob) = (Subject::State(entry.header), entry.blob.clone());
+        let dispersal = Dispersal::new(&self.context, subject, blob, upload, entry.denials.clone());
+        self.window[index].progress = Progress::InFlight(dispersal.requests.clone());
+        Some(dispersal)
+    }
+
+    fn handle_dispersal_result(
+        &mut self,
+        (dispersal, result): DispersalResult,
+    ) -> Result<(), WriteError> {
+        let mut entries = self.window.iter_mut();
+        let Some(entry) = entries.find(|entry| Subject::State(entry.header) == dispersal.subject)
+        else {
+            return Ok(());
+        };
+        match result {
+            Ok(certificate) => {
+                entry.progress = Progress::Certified(Box::new((dispersal, certificate)));
+                self.confirmed_at = Some(Instant::now());
+                self.release_certified_entries();
+            }
+            // Validators hold another header, or have completed this one and a later one themselves.
+            Err(WriteError::Refused {
+                reason_code: CONTENDED_REASON_CODE,
+                ..
+            }) => {
+                let is_locked = |refusal: &Refusal| matches!(refusal, Refusal::Locked { .. });
+                if dispersal.requests.has_honest_refusal(is_locked) {
+                    self.contention.refused_headers.insert(entry.header);
+                }
+                self.confirmed_at = None;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// `synchronize` takes its turn like a post, and then waits for an empty window and a new view.
+    fn answer_synchronizations(&mut self) {
+        while self.window.is_empty()
+            && !self.is_recovery_due()
+            && let Some(call) = self.find_next_call().filter(|call| call.content.is_none())
+        {
+            if !call.has_current_view {
+                self.confirmed_at = None;
+                return;
+            }
+            let call_id = call.id.clone();
+            for call in self.take_calls(|call| call.id.ptr_eq(&call_id)) {
+                let _ = call.answer.send(Ok((self.next_sequence(), None)));
+            }
+        }
+    }
+
+    /// Fails the calls whose time is up, and returns when that of the next one is. The call in
+    /// `preparation` reports its own timeout.
+    fn expire_calls(
+        &mut self,
+        preparation: Option<&Preparation>,
+        appended_at: Option<Instant>,
+    ) -> Option<Instant> {
+        let (now, next_sequence) = (Instant::now(), self.end_sequence());
+        let has_gap = self.find_next_call().is_none() && !self.is_recovery_due();
+        let is_after_gap = move |call: &Call| has_gap && call.sequence > Some(next_sequence);
+        let get_expiry = |call: &Call| {
+            if preparation.is_some_and(|running| running.call_id.ptr_eq(&call.id)) {
+                return None;
+            }
+            if !is_after_gap(call) {
+                return Some(call.deadline);
+            }
+            let waiting_since = call.arrived_at.max(appended_at.unwrap_or(call.arrived_at));
+            let timeout = GAP_TIMEOUT.min((call.deadline - call.arrived_at) / 2);
+            Some(call.deadline.min(waiting_since + timeout))
+        };
+        let is_expired = |call: &Call| get_expiry(call).is_some_and(|expiry| expiry <= now);
+        // Another copy of the app may have filled the gap.
+        let needs_view = |call: &Call| is_after_gap(call) && !call.has_current_view;
+        let mut calls = self.calls.iter();
+        if self.window.is_empty() && calls.any(|call| is_expired(call) && needs_view(call)) {
+            self.confirmed_at = None;
+            return None;
+        }
+        for call in self.take_calls(is_expired) {
+            let error = match call.sequence.filter(|_| is_after_gap(&call)) {
+                Some(sequence) => WriteError::SequenceGap {
+                    sequence,
+                    next_sequence,
+                },
+                None => self.create_timeout_error(),
+            };
+            let _ = call.answer.send(Err(error));
+        }
+        self.calls.iter().filter_map(get_expiry).min()
+    }
+
+    /// Names what the first entry waits for, which every call then waits for too.
+    fn create_timeout_error(&self) -> WriteError {
+        let stage = match self.window.front().map(|entry| &entry.progress) {
+            Some(Progress::InFlight(requests)) => return requests.create_error(None),
+            Some(_) => "the write-ahead log's disk",
+            None => "the app's earlier state posts",
+        };
+        WriteError::Timeout { stage }
+    }
+}

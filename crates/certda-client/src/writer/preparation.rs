@@ -1,0 +1,165 @@
+//! From a waiting call to an entry of the window: admission, the blob, and any denials.
+//!
+//! One call is prepared at a time, which gives the calls their order.
+
+use super::WriteError;
+use super::admission::Permit;
+use super::chain::{Chain, Entry, WINDOW_LENGTH};
+use super::dispersal::{CONTENDED_REASON_CODE, Upload};
+use super::replacement::{describe_denial_error, prepare_replacement};
+use super::state_post::{BlobSource, Call, CallId, Content};
+use certda_core::{Denials, EncodedBlob, StateHeader, StateRoot};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+/// An entry takes one of the window's permits for each started unit of its blob, so the window
+/// holds 32 MiB, or one larger blob.
+const BYTES_PER_PERMIT: u64 = 512 << 10;
+
+pub(super) struct Preparation {
+    pub call_id: CallId,
+    pub result: BoxFuture<'static, Result<PreparedCall, WriteError>>,
+}
+
+pub(super) struct PreparedCall {
+    blob: EncodedBlob,
+    state_root: StateRoot,
+    upload: Upload,
+    denials: Option<Denials>,
+    permits: (Permit, OwnedSemaphorePermit),
+}
+
+impl Chain {
+    /// The first call that can take the next sequence.
+    pub fn find_next_call(&self) -> Option<&Call> {
+        let end_sequence = self.end_sequence();
+        let is_next = |call: &&Call| call.sequence.is_none_or(|own| own == end_sequence);
+        self.calls.iter().find(is_next)
+    }
+
+    /// Starts to prepare the next call, if a new header may follow the window.
+    pub fn start_preparation(&self, window_permits: &Arc<Semaphore>) -> Option<Preparation> {
+        let (call, sequence) = (self.find_next_call()?, self.end_sequence());
+        let is_replacement = sequence < self.replacement_end;
+        let is_blocking =
+            |entry: &Entry| is_replacement || entry.denials.is_some() || entry.permits.is_none();
+        if self.window.iter().any(is_blocking) {
+            return None;
+        }
+        let (content, deadline) = (call.content.clone()?, call.deadline);
+        let (context, window_permits) = (self.context.clone(), window_permits.clone());
+        let result = async move {
+            let (source, state_root) = (content.source, content.state_root);
+            let size = match source {
+                BlobSource::New { size } => size,
+                // A header is signed only with its blob at hand, so that it can always be finished.
+                BlobSource::Certified(_) => content.blob.clone().await?.header().size,
+            };
+            let reservation = match content.reservation {
+                Some(reservation) => reservation,
+                None => context.admission.reserve_write(None, deadline)?.into(),
+            };
+            let window_permit =
+                acquire_window_permit(window_permits, size, reservation.start_deadline).await?;
+            let permits = (reservation.acquire_permit().await?, window_permit);
+            let blob = content.blob.await?;
+            let mut upload = match source {
+                BlobSource::New { .. } => Upload::Eager,
+                BlobSource::Certified(_) => Upload::OnRequest,
+            };
+            let mut denials = None;
+            if is_replacement {
+                let new_blob = (upload == Upload::Eager).then(|| blob.clone());
+                denials = Some(prepare_replacement(&context, sequence, new_blob, deadline).await?);
+                upload = Upload::OnRequest;
+            }
+            Ok(PreparedCall {
+                blob,
+                state_root,
+                upload,
+                denials,
+                permits,
+            })
+        };
+        Some(Preparation {
+            call_id: call.id.clone(),
+            result: result.boxed(),
+        })
+    }
+
+    /// Appends the call's header, unless the call is a retry or has ended.
+    pub fn handle_prepared_call(&mut self, call_id: CallId, prepared: PreparedCall) {
+        let previous = (self.window.back().map(|entry| &entry.header)).or(self.head_header());
+        let (app_id, blob_id) = (self.context.app_id, prepared.blob.blob_id());
+        let header = StateHeader::new_successor(app_id, previous, blob_id, prepared.state_root);
+        let next_sequence = self.next_sequence();
+        let Some(call) = self.calls.iter_mut().find(|call| call.id.ptr_eq(&call_id)) else {
+            return;
+        };
+        if let Some(Content { reservation, .. }) = &mut call.content {
+            *reservation = None;
+        }
+        let mut unreturned = self.queue.unreturned.lock();
+        let is_retried = |(earlier, waiting_call): &&mut (StateHeader, CallId)| {
+            (earlier.blob_id, earlier.state_root) == (blob_id, header.state_root)
+                && waiting_call.strong_count() == 0
+        };
+        if call.sequence.is_none()
+            && let Some((earlier, waiting_call)) = unreturned.values_mut().find(is_retried)
+        {
+            (call.sequence, *waiting_call) = (Some(earlier.sequence), call_id);
+            return;
+        }
+        unreturned.retain(|sequence, (_, waiting_call)| {
+            *sequence >= next_sequence || waiting_call.strong_count() > 0
+        });
+        drop(unreturned);
+        call.sequence = Some(header.sequence);
+        if prepared.denials.is_some() {
+            self.shorten_replacement_range(&header);
+        }
+        let entry = Entry {
+            upload: prepared.upload,
+            permits: Some(prepared.permits),
+            ..Entry::new(header, prepared.denials, Some(prepared.blob))
+        };
+        self.append_entry(entry, call_id);
+    }
+
+    /// Refused denials show a header that recovery has yet to finish, so the call keeps waiting.
+    pub fn handle_failed_preparation(&mut self, call_id: &CallId, error: WriteError) {
+        let error = match error {
+            WriteError::Refused {
+                reason_code: CONTENDED_REASON_CODE,
+                ..
+            } => {
+                (self.confirmed_at, self.contention.is_denial_refused) = (None, true);
+                return;
+            }
+            WriteError::NoQuorum { .. } => {
+                self.confirmed_at = None;
+                describe_denial_error(self.contention.lost_header, error)
+            }
+            error => error,
+        };
+        self.fail_calls(&error, |call| call.id.ptr_eq(call_id));
+    }
+}
+
+async fn acquire_window_permit(
+    window_permits: Arc<Semaphore>,
+    size: u64,
+    deadline: Instant,
+) -> Result<OwnedSemaphorePermit, WriteError> {
+    let permit_count = size.div_ceil(BYTES_PER_PERMIT).clamp(1, WINDOW_LENGTH);
+    let permit = window_permits.acquire_many_owned(u32::try_from(permit_count).unwrap_or(u32::MAX));
+    match timeout_at(deadline, permit).await {
+        Ok(Ok(permit)) => Ok(permit),
+        _ => Err(WriteError::Overloaded {
+            cause: "the window is full of earlier states that await a quorum".to_owned(),
+        }),
+    }
+}

@@ -1,0 +1,110 @@
+//! Apps that offer more than their quota, or than the validators certify.
+
+use crate::cluster::*;
+use assert_matches::assert_matches;
+use certda_client::WriteError;
+use certda_core::*;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const REQUESTS_PER_SECOND: u32 = 10;
+const DURATION_SECONDS: u32 = 30;
+
+#[tokio::test(start_paused = true)]
+async fn an_app_that_offers_a_multiple_of_its_quota_gets_its_quota() {
+    for (is_two_call, factor) in [(false, 4), (false, 10), (true, 4), (true, 10)] {
+        let quota = Quota {
+            requests_per_second: REQUESTS_PER_SECOND,
+            ..Quota::default()
+        };
+        let cluster = Cluster::with_quota(Parameters::default(), quota);
+        let writer = cluster.start_writer().await;
+        cluster.set_round_trip(Duration::from_millis(150));
+        let request_count = 1 + u32::from(is_two_call);
+        let blocks_per_second = REQUESTS_PER_SECOND / request_count;
+        let interval = Duration::from_secs(1) / (factor * blocks_per_second);
+        let offered_count = factor * blocks_per_second * DURATION_SECONDS;
+        let results = offer_blocks(&writer, is_two_call, offered_count, interval).await;
+
+        let mut certified_count = 0;
+        for (result, latency) in results {
+            assert!(
+                latency <= TIMEOUT / 2 + Duration::from_secs(1),
+                "{latency:?}"
+            );
+            assert_matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }));
+            certified_count += u32::from(result.is_ok());
+        }
+        // The burst adds 3 s of the quota, and the queue at the end up to 5 s.
+        let seconds = certified_count / blocks_per_second;
+        assert!(
+            (DURATION_SECONDS..=DURATION_SECONDS + 8).contains(&seconds),
+            "{seconds}"
+        );
+        let proposal_count = cluster.get_validator(0).list_proposals().count();
+        assert_eq!(proposal_count, (certified_count * request_count) as usize);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_the_quota_cannot_admit_in_time_is_refused_at_once() {
+    let quota = Quota {
+        bytes_per_second: 100,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    let writer = cluster.start_writer().await;
+    post_block(&writer, 0).await.unwrap();
+    let (result, latency) = offer_blocks(&writer, false, 1, Duration::ZERO)
+        .await
+        .remove(0);
+    assert_matches!(result, Err(error @ WriteError::Overloaded { .. }) if error.is_retryable());
+    assert_eq!(latency, Duration::ZERO);
+    assert_eq!(cluster.list_signed_headers().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_grant_at_the_validators_replaces_the_quota() {
+    let quota = Quota {
+        requests_per_second: 1,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    let (admin_key, app_id) = (testing::create_admin_key(), cluster.key.app_id());
+    let grant = AppGrant::sign(
+        &admin_key,
+        cluster.network.id(),
+        app_id,
+        String::new(),
+        1,
+        Quota::default(),
+    );
+    cluster.map_validators(ALL, |validator| {
+        validator.app_state.grant = Some(grant.clone())
+    });
+    let results = offer_blocks(&cluster.start_writer().await, false, 50, Duration::ZERO).await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_quorums_lower_the_concurrency_and_fast_ones_restore_it() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(Duration::from_secs(2));
+    offer_blocks(&writer, false, 20, Duration::ZERO).await;
+    cluster.clear_requests();
+    let restore_latency = async {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.list_signed_headers().len(), 1);
+        cluster.set_round_trip(Duration::from_millis(100));
+    };
+    let (results, ()) = tokio::join!(
+        offer_blocks(&writer, false, 127, Duration::ZERO),
+        restore_latency
+    );
+    let (last, latency) = results.last().unwrap();
+    assert!(
+        last.is_ok() && *latency <= Duration::from_millis(2700),
+        "{latency:?}"
+    );
+}

@@ -1,0 +1,154 @@
+//! Headers that a lost log left behind, and whose blobs are lost too.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::*;
+use certda_core::*;
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::Instant;
+
+#[tokio::test(start_paused = true)]
+async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
+    // The holder is slow, or learns of the replacement only from a later proposal.
+    for is_holder_reachable in [true, false] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+        let lock = cluster.get_validator(0).app_state.clone();
+        cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
+        if !is_holder_reachable {
+            cluster.set_fault(0..1, Fault::Unreachable);
+        }
+        let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);
+        assert_eq!(
+            (header.sequence, header.blob_id),
+            (1, cluster.compute_blob_id(2))
+        );
+        let replacement = cluster.get_validator(1).app_state.locks[0].proposal.clone();
+        assert_eq!(lock.find_equivocation(&replacement), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_header_on_more_than_f_minus_c_validators_waits_with_a_retryable_error() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    let writer = cluster.open_writer(&MemoryLog::default());
+    cluster.set_fault(5..7, Fault::Unreachable);
+    let error = post_block(&writer, 2).await.unwrap_err();
+    assert_matches!(error, WriteError::PendingUnrecoverable { .. });
+    assert!(error.is_retryable());
+    let message = error.to_string();
+    assert!(
+        message.contains("4 of 5 votes") && message.contains("validators 5-6: unreachable"),
+        "{message}"
+    );
+    assert_eq!(cluster.list_signed_headers().len(), 2);
+    cluster.clear_faults();
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_lost_log_finishes_the_replacement_with_its_denials() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..2).await;
+    crash_during_posts(&cluster, cluster.start_writer().await, 2..3, 2..3).await;
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(get_header(post_block(&writer, 3).await).sequence, 2);
+    assert_eq!(
+        cluster.get_validator(6).states[&1].subject.blob_id(),
+        cluster.compute_blob_id(2)
+    );
+    cluster.assert_no_fork_attempt();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_keeps_the_denials_and_a_successor_waits_for_the_replacement() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    let writer = cluster.open_writer(&log);
+    writer.synchronize().await.unwrap();
+    crash_during_posts(&cluster, writer, 2..5, 0..0).await;
+    let sent = cluster
+        .get_validator(6)
+        .list_state_proposals()
+        .pop()
+        .unwrap();
+    assert_eq!(sent.header().sequence, 1);
+
+    cluster.clear_requests();
+    assert_eq!(cluster.open_writer(&log).synchronize().await.unwrap(), 2);
+    let resent = cluster
+        .get_validator(6)
+        .list_state_proposals()
+        .pop()
+        .unwrap();
+    assert!(sent.denials.is_some());
+    assert_eq!(
+        (resent.header(), &resent.denials),
+        (sent.header(), &sent.denials)
+    );
+}
+
+/// The first new headers equal the lost ones, so each of them has a lost successor.
+#[tokio::test(start_paused = true)]
+async fn unseen_descendants_of_a_repeated_header_cause_no_equivocation() {
+    for repeated_count in [0, 1, 63] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..65, 0..1).await;
+        cluster.set_fault(0..1, Fault::Unreachable);
+        for block_number in (1..=repeated_count).chain(100..170) {
+            post_block(&cluster.open_writer(&log), block_number)
+                .await
+                .unwrap();
+        }
+        cluster.assert_no_fork_attempt();
+        let last = cluster
+            .get_validator(6)
+            .list_state_proposals()
+            .pop()
+            .unwrap();
+        assert_eq!(last.denials, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_window_reopens_after_replacing_a_known_header_with_another() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..65, 0..2).await;
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(get_header(post_block(&writer, 100).await).sequence, 1);
+    let started_at = Instant::now();
+    let results = join_all((101..110).map(|block_number| post_block(&writer, block_number))).await;
+    assert!(results.iter().all(Result::is_ok));
+    assert_eq!(started_at.elapsed(), ROUND_TRIP);
+    cluster.assert_no_fork_attempt();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_app_asks_for_no_denials() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let is_denial = |request: &Request| matches!(request, Request::Deny { .. });
+    assert!(!cluster.get_validator(0).requests.iter().any(is_denial));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_in_the_future_is_passed_with_a_later_timestamp() {
+    // With one fenced validator, two silent ones make its vote necessary.
+    for (fenced, silent) in [(0..7, 0..0), (0..1, 5..7)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let fence = cluster.create_client().environment.now() + Duration::from_secs(4);
+        cluster.map_validators(fenced, |validator| validator.app_state.fence = Some(fence));
+        cluster.set_fault(silent, Fault::Silent);
+        assert!(post_block(&writer, 1).await.unwrap().timestamp > fence);
+    }
+}

@@ -1,0 +1,251 @@
+//! Several states in flight.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::*;
+use certda_core::*;
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(150);
+
+#[tokio::test(start_paused = true)]
+async fn a_hundred_blocks_a_second_take_one_round_trip_for_each_call() {
+    for is_two_call in [false, true] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.set_round_trip(LONG_ROUND_TRIP);
+        cluster.set_fault(0..1, Fault::Silent);
+        let results = offer_blocks(&writer, is_two_call, 200, Duration::from_millis(10)).await;
+        for (sequence, (result, latency)) in (0..).zip(results) {
+            assert_eq!(get_header(result).sequence, sequence);
+            assert_eq!(latency, LONG_ROUND_TRIP * (1 + u32::from(is_two_call)));
+        }
+        sleep(TIMEOUT).await;
+        let validator = cluster.get_validator(3);
+        let proposals = validator.list_state_proposals();
+        assert!(
+            proposals
+                .iter()
+                .map(|sent| sent.header().sequence)
+                .eq(0..200)
+        );
+        let certificates = validator.list_received_certificates();
+        let headers = certificates
+            .iter()
+            .filter_map(|sent| sent.subject.state_header());
+        assert!(headers.map(|header| header.sequence).eq(0..200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_window_holds_64_headers_or_32_mib() {
+    for (size, expected_count) in [(100, 64), (MAX_BLOB_BYTES, 32)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.set_fault(ALL, Fault::Unreachable);
+        let block = bytes::Bytes::from(vec![1; size]);
+        let results = join_all((0..70).map(|_| writer.post_block(block.clone(), ROOT, None))).await;
+        assert_eq!(cluster.list_signed_headers().len(), expected_count);
+        let (sent, refused) = results.split_at(expected_count);
+        assert!(
+            sent.iter()
+                .all(|result| matches!(result, Err(WriteError::NoQuorum { .. })))
+        );
+        assert!(
+            refused
+                .iter()
+                .all(|result| matches!(result, Err(WriteError::Overloaded { .. })))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn explicit_sequences_succeed_in_any_order_of_arrival_and_return_in_order() {
+    for (is_two_call, seed) in [(false, 0), (false, 1), (true, 2)] {
+        let cluster = Cluster::new();
+        let writer = &cluster.open_writer(&MemoryLog::default());
+        let mut block_numbers = Vec::from_iter(0..64);
+        fastrand::Rng::with_seed(seed).shuffle(&mut block_numbers);
+        let post_later = async |(index, block_number): (u32, u8)| {
+            sleep(ROUND_TRIP * index).await;
+            let (block, sequence) = (create_block(block_number), Some(block_number.into()));
+            get_header(post_in_flow(writer, is_two_call, block, sequence).await).blob_id
+        };
+        let posts: FuturesUnordered<_> = (0..).zip(block_numbers).map(post_later).collect();
+        let expected = Vec::from_iter((0..64).map(|number| cluster.compute_blob_id(number)));
+        assert_eq!(posts.collect::<Vec<_>>().await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_wrong_sequence_is_a_gap_after_two_seconds_unless_another_copy_filled_it() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let started_at = Instant::now();
+    let result = writer.post_block(create_block(2), ROOT, Some(2)).await;
+    assert_matches!(
+        result,
+        Err(WriteError::SequenceGap {
+            next_sequence: 1,
+            ..
+        })
+    );
+    assert_eq!(started_at.elapsed(), Duration::from_secs(2) + ROUND_TRIP);
+    post_block(&cluster.start_writer().await, 1).await.unwrap();
+    writer
+        .post_block(create_block(2), ROOT, Some(2))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_waits_for_that_of_its_predecessor() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(ALL, Fault::LosesVotes);
+    let post_second = async {
+        sleep(ROUND_TRIP).await;
+        cluster.clear_faults();
+        post_block(&writer, 1).await.unwrap();
+        Instant::now()
+    };
+    let post_first = async {
+        post_block(&writer, 0).await.unwrap();
+        Instant::now()
+    };
+    let (first_time, second_time) = join(post_first, post_second).await;
+    assert_eq!(first_time, second_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_shares_log_syncs() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    *cluster.log_delay.lock() = Duration::from_millis(20);
+    cluster.log_job_count.store(0, Ordering::Relaxed);
+    let results = offer_blocks(&writer, false, 100, Duration::from_millis(1)).await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
+    assert_eq!(cluster.log_job_count.load(Ordering::Relaxed), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_after_a_crash_with_a_full_window_return_the_same_states() {
+    for receiver_count in [0, 2, 3, 7] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
+        assert_eq!(cluster.list_signed_headers().len(), 65);
+        let writer = cluster.open_writer(&log.create_copy());
+        let results = join_all((1..70).map(|block_number| post_block(&writer, block_number))).await;
+        assert!(
+            results
+                .into_iter()
+                .map(|result| get_header(result).sequence)
+                .eq(1..70)
+        );
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_with_a_full_window_finishes_every_retrievable_header() {
+    for (receiver_count, expected_sequence) in [(0, 1), (2, 1), (3, 65), (7, 65)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
+        let writer = cluster.open_writer(&MemoryLog::default());
+        assert_eq!(
+            get_header(post_block(&writer, 100).await).sequence,
+            expected_sequence
+        );
+        cluster.assert_no_fork_attempt();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_write_at_any_point_of_a_pipeline_loses_no_signed_header() {
+    for (crash_ms, sector_mask) in (0..60).zip([0, 1, !1, 0x5555, u64::MAX].into_iter().cycle()) {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        cluster.set_round_trip(3 * ROUND_TRIP);
+        *cluster.log_delay.lock() = Duration::from_millis(3);
+        let cut_power = async {
+            sleep(Duration::from_millis(crash_ms)).await;
+            log.crash_during_next_write(sector_mask);
+        };
+        join(
+            offer_blocks(&writer, false, 32, Duration::from_millis(2)),
+            cut_power,
+        )
+        .await;
+        assert!(log.has_crashed());
+        cluster.kill_writers();
+        // Only the log has the uncertified headers now.
+        cluster.map_validators(ALL, |validator| validator.app_state.locks = Locks::EMPTY);
+        let signed_count = cluster.list_signed_headers().len() as u64;
+        let header = get_header(post_block(&cluster.open_writer(&log.create_copy()), 9).await);
+        assert!(header.sequence >= signed_count, "{crash_ms}");
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn states_that_the_validators_complete_themselves_are_a_success() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    cluster.set_fault(ALL, Fault::LosesVotes);
+    let complete_headers = async {
+        sleep(Duration::from_secs(4)).await;
+        let headers = cluster.list_signed_headers();
+        cluster.complete_header(headers[3]);
+        cluster.clear_faults();
+        // The ancestors' certificates follow the head's.
+        sleep(Duration::from_secs(5)).await;
+        headers[1..3]
+            .iter()
+            .for_each(|header| cluster.complete_header(*header));
+    };
+    let posts = join_all((1..6).map(|block_number| post_block(&writer, block_number)));
+    let (results, ()) = join(posts, complete_headers).await;
+    assert!(
+        results
+            .into_iter()
+            .map(|result| get_header(result).sequence)
+            .eq(1..6)
+    );
+    post_block(&writer, 6).await.unwrap();
+    let last = cluster
+        .get_validator(0)
+        .list_state_proposals()
+        .pop()
+        .unwrap();
+    assert_eq!((last.header().sequence, &last.denials), (6, &None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_call_in_the_window_keeps_its_sequence_for_the_retry() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let drop_and_retry = async {
+        tokio::time::timeout(ROUND_TRIP / 2, post_block(&writer, 1))
+            .await
+            .unwrap_err();
+        post_block(&writer, 1).await
+    };
+    let (first, second, third) = futures::join!(
+        post_block(&writer, 0),
+        drop_and_retry,
+        post_block(&writer, 2)
+    );
+    assert_eq!(
+        [first, second, third].map(|result| get_header(result).sequence),
+        [0, 1, 2]
+    );
+    assert_eq!(cluster.list_signed_headers().len(), 3);
+}
