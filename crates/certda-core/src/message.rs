@@ -94,7 +94,7 @@ pub enum Request {
     },
     /// `Fragments` of the proof that the validator is proposing, a prefix of those from `offset` on.
     GetProofFragments { proof_blob_id: BlobId, offset: u16 },
-    /// `Vote`, or `Certificates` with one that makes the completion needless.
+    /// `Vote`, or `Done` if a stored certificate makes the completion needless.
     Complete(Box<Completion>),
     /// `Vote` for `denial`. Needs the app's authentication instead of a validator's.
     Deny {

@@ -201,6 +201,16 @@ pub enum ProposalBody {
 }
 
 impl ProposalBody {
+    /// Whether verifying it costs a pairing.
+    pub fn has_denials(&self) -> bool {
+        match self {
+            Self::State(state) => state.denials.is_some(),
+            Self::Blob(blob) => {
+                matches!(&blob.authorization, Authorization::State(state) if state.denials.is_some())
+            }
+        }
+    }
+
     pub fn subject(&self) -> Subject {
         match self {
             Self::Blob(blob) => blob.subject(),

@@ -5,6 +5,8 @@ use tokio::time::Instant;
 
 /// Debt beyond this is discarded, so that a burst of invalid requests does not block a client for long.
 const MAX_DEBT: Duration = Duration::from_secs(60);
+/// Ten years, which only keeps an `Instant` from overflowing.
+const MAX_STRICT_DEBT: Duration = Duration::from_secs(10 * 366 * 86_400);
 
 /// A request of any cost is admitted once the bucket is out of debt, so none is too large for it.
 #[derive(Debug)]
@@ -14,6 +16,7 @@ pub struct RateLimiter {
     burst: Duration,
     /// When the bucket will be full again.
     full_at: Instant,
+    max_debt: Duration,
 }
 
 impl RateLimiter {
@@ -22,6 +25,15 @@ impl RateLimiter {
             units_per_second,
             burst,
             full_at: Instant::now(),
+            max_debt: MAX_DEBT,
+        }
+    }
+
+    /// A bucket whose debt is never discarded.
+    pub fn new_strict(units_per_second: u64, burst: Duration) -> Self {
+        Self {
+            max_debt: MAX_STRICT_DEBT,
+            ..Self::new(units_per_second, burst)
         }
     }
 
@@ -40,7 +52,10 @@ impl RateLimiter {
     /// Takes `units`, and returns the delay that was due before it took them.
     pub fn charge(&mut self, units: u64, now: Instant) -> Duration {
         let delay = self.get_delay(now);
-        let max_cost = self.burst + MAX_DEBT;
+        if self.units_per_second == 0 {
+            return delay;
+        }
+        let max_cost = self.burst + self.max_debt;
         let cost = Duration::try_from_secs_f64(units as f64 / self.units_per_second as f64)
             .map_or(max_cost, |cost| cost.min(max_cost));
         self.full_at = (self.full_at.max(now) + cost).min(now + max_cost);

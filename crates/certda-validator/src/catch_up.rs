@@ -3,8 +3,7 @@
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppState, BootId, CatchUp, MAX_LIST_LENGTH, Record, Refusal, Request, Response,
-    ValidatorIndex,
+    AppId, AppState, BootId, CatchUp, LockKind, Record, Refusal, Request, Response, ValidatorIndex,
 };
 use certda_net::JobClass;
 use certda_store::Store;
@@ -117,6 +116,10 @@ impl Validator {
             initial.has_lost_locks,
         );
         let full_pass_at = started_at + rules.full_pass_delay() + Duration::from_millis(1);
+        let kind = match initial.has_lost_locks {
+            true => LockKind::Loss,
+            false => LockKind::Restart,
+        };
         // Peers mostly report the same heads. Merging one answer at a time verifies each once.
         let merge_lock = Mutex::new(());
         let mut queries = FuturesUnordered::new();
@@ -152,7 +155,7 @@ impl Validator {
                             let merge_lock = &merge_lock;
                             queries.push(async move {
                                 sleep_until(send_at).await;
-                                (round, peer, self.merge_peer_state(peer, after, merge_lock).await)
+                                (round, peer, self.merge_peer_state(peer, after, kind, merge_lock).await)
                             });
                             send_at += if is_probe { PROBE_SPACING } else { spacing };
                         }
@@ -200,11 +203,12 @@ impl Validator {
         });
     }
 
-    /// Merges the peer's apps after `after` durably, and returns the boot id that they came from.
+    /// Merges the peer's apps after `after` durably, with locks of `kind`, and returns the boot id that they came from.
     pub(crate) async fn merge_peer_state(
         &self,
         peer: ValidatorIndex,
         mut after: Option<AppId>,
+        kind: LockKind,
         merge_lock: &Mutex<()>,
     ) -> Result<BootId, PeerError> {
         let mut first_boot_id = None;
@@ -219,22 +223,26 @@ impl Validator {
                 .into_iter()
                 .chain(app_ids())
                 .is_sorted_by(|left, right| left < right);
-            if !is_ascending || *first_boot_id.get_or_insert(page.boot_id) != page.boot_id {
+            let is_stalled = page.has_more && apps.is_empty();
+            if !is_ascending
+                || is_stalled
+                || *first_boot_id.get_or_insert(page.boot_id) != page.boot_id
+            {
                 return Err(PeerError::UnexpectedResponse);
             }
             after = app_ids().next_back().flatten();
-            let is_last_page = apps.len() < MAX_LIST_LENGTH;
-            self.remove_known_apps(&mut apps);
+            let is_last_page = !page.has_more;
+            self.remove_known_apps(&mut apps, kind);
             for _ in 0..MAX_MERGE_DELAY_STEP_COUNT {
                 if apps.is_empty() || !self.can_vote() {
                     break;
                 }
                 sleep(MERGE_DELAY_STEP).await;
-                self.remove_known_apps(&mut apps);
+                self.remove_known_apps(&mut apps, kind);
             }
             if !apps.is_empty() {
                 let _guard = merge_lock.lock().await;
-                self.merge_apps(&apps).await?;
+                self.merge_apps(&apps, kind).await?;
             }
             if is_last_page {
                 self.log.write(&[]).await?;
@@ -243,7 +251,7 @@ impl Validator {
         }
     }
 
-    fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>) {
+    fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>, kind: LockKind) {
         let own_apps = self.log.lock_apps();
         apps.retain(|(app_id, state)| {
             own_apps.get(app_id).is_none_or(|own| {
@@ -251,7 +259,7 @@ impl Validator {
                     .head
                     .as_ref()
                     .is_some_and(|head| own.is_new_head(head))
-                    || !list_new_records(own, state).is_empty()
+                    || !list_new_records(own, state, kind).is_empty()
             })
         });
         drop(own_apps);
@@ -259,7 +267,11 @@ impl Validator {
     }
 
     /// Verifies and adopts whatever `apps` adds to this validator's state.
-    async fn merge_apps(&self, apps: &[(AppId, AppState)]) -> Result<(), PeerError> {
+    async fn merge_apps(
+        &self,
+        apps: &[(AppId, AppState)],
+        kind: LockKind,
+    ) -> Result<(), PeerError> {
         let new_heads = {
             let own = self.log.lock_apps();
             let heads = apps.iter().filter_map(|(_, state)| state.head.as_ref());
@@ -275,14 +287,10 @@ impl Validator {
         {
             let own_apps = self.log.lock_apps();
             for (app_id, state) in apps {
-                let added = list_new_records(own_apps.get_state(*app_id), state);
+                let added = list_new_records(own_apps.get_state(*app_id), state, kind);
                 // Only admitted apps count, which bounds the length of an answer.
                 let is_admitted = own_apps.contains_key(app_id) || state.grant.is_some();
-                if !is_admitted
-                    || added
-                        .iter()
-                        .any(|record| record.state_app_id() != Some(*app_id))
-                {
+                if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
                     return Err(PeerError::UnexpectedResponse);
                 }
                 records.extend(added);
@@ -295,7 +303,7 @@ impl Validator {
         let verify_records = move || {
             let is_valid = records.iter().all(|record| match record {
                 Record::Grant(grant) => grant.verify(&network).is_ok(),
-                Record::Lock(lock) => lock.verify(network.id()).is_ok(),
+                Record::Lock(lock) => lock.proposal.clone().verify(&network).is_ok(),
                 Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
                 _ => false,
             });
@@ -313,18 +321,16 @@ impl Validator {
 }
 
 /// The unverified grant, locks and equivocation proof that `reported` adds to `own`.
-fn list_new_records(own: &AppState, reported: &AppState) -> Vec<Record> {
+fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<Record> {
     let grant = reported
         .grant
         .iter()
         .filter(|grant| own.is_new_grant(grant));
-    let locks = reported
-        .locks
-        .iter()
-        .filter(|lock| own.is_new_lock(&lock.header));
-    let equivocation = reported.equivocation.filter(|_| own.equivocation.is_none());
+    let locks = own.list_adoptable_locks(&reported.locks, kind);
+    let equivocation = (reported.equivocation)
+        .filter(|proof| own.equivocation.is_none() && proof.is_fork_attempt());
     (grant.cloned().map(Record::Grant))
-        .chain(locks.copied().map(Record::Lock))
+        .chain(locks.into_iter().map(Record::Lock))
         .chain(equivocation.map(Record::Equivocation))
         .collect()
 }

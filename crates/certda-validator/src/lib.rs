@@ -5,10 +5,10 @@
 //! only through `certda_net`'s traits and `certda_store::Disk`.
 
 mod admission;
-mod batch_pacing;
 mod catch_up;
 mod certificates;
 mod clock_monitor;
+mod completion;
 mod config;
 mod disk_monitor;
 mod forced_recovery;
@@ -19,11 +19,13 @@ mod metrics;
 mod monitoring;
 mod peers;
 mod process;
+mod promises;
 mod reads;
 mod repair;
 mod session;
 mod status;
 mod submission_queue;
+mod tuning;
 mod validator;
 mod voting;
 

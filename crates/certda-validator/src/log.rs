@@ -2,7 +2,7 @@
 
 use crate::group_commit::GroupCommit;
 use crate::validator::to_refusal;
-use certda_core::{AppId, AppState, Record, Refusal};
+use certda_core::{AppId, AppState, Record, Refusal, apply_to_apps};
 use certda_net::SharedEnvironment;
 use certda_store::{LogPosition, Store};
 use parking_lot::{Mutex, MutexGuard};
@@ -33,12 +33,7 @@ impl std::ops::Deref for Apps {
 impl Apps {
     /// The state of `app_id`, which is empty for an app that has never been seen.
     pub fn get_state(&self, app_id: AppId) -> &AppState {
-        static EMPTY: AppState = AppState {
-            grant: None,
-            head: None,
-            locks: Vec::new(),
-            equivocation: None,
-        };
+        static EMPTY: AppState = AppState::EMPTY;
         self.states.get(&app_id).unwrap_or(&EMPTY)
     }
 }
@@ -76,9 +71,7 @@ impl Log {
             apps.appended = self.store.append(records).map_err(to_refusal)?;
         }
         for record in records {
-            if let Some(app_id) = record.state_app_id() {
-                apps.states.entry(app_id).or_default().apply_record(record);
-            }
+            apply_to_apps(&mut apps.states, record);
         }
         Ok(apps.appended)
     }

@@ -27,6 +27,7 @@ pub(crate) struct Metrics {
     pub checked_certificates: Counter,
     pub invalid_certificates: Counter,
     pub certificate_batches: Counter,
+    pub completions: Counter,
     pub equivocations: Counter,
     pub invalid_encodings: Counter,
     pub repaired_certificates: Counter,
@@ -56,6 +57,7 @@ impl Default for Metrics {
             checked_certificates: Counter::default(),
             invalid_certificates: Counter::default(),
             certificate_batches: Counter::default(),
+            completions: Counter::default(),
             equivocations: Counter::default(),
             invalid_encodings: Counter::default(),
             repaired_certificates: Counter::default(),
@@ -165,6 +167,11 @@ impl Validator {
                 metrics.evicted_connections.get(),
             ),
             (
+                "completions",
+                "Unfinished proposals certified in their app's place",
+                metrics.completions.get(),
+            ),
+            (
                 "equivocations",
                 "Apps seen to sign two headers for one sequence",
                 metrics.equivocations.get(),
@@ -244,6 +251,11 @@ impl Validator {
                 "voting",
                 "1 if the validator has caught up",
                 f64::from(status.state != ValidatorState::CatchingUp),
+            ),
+            (
+                "overdue_votes",
+                "Votes whose certificate is overdue",
+                self.completion.get_overdue_count() as f64,
             ),
             (
                 "accepting_writes",

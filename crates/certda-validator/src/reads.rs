@@ -4,12 +4,15 @@ use crate::admission::{ReadLimits, ReadOutput};
 use crate::validator::Validator;
 use certda_core::{
     AppId, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
-    Refusal, Response, StatesAnswer, Timestamp,
+    Refusal, Response, StatesAnswer, Timestamp, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
 use std::ops::Bound;
 use std::sync::Arc;
+
+/// A page of apps ends with the app that takes it past this size.
+const APPS_PAGE_BYTES: usize = 1 << 20;
 
 impl Validator {
     /// Answers for the prefix of `blob_ids` that fits in `limits`.
@@ -51,9 +54,12 @@ impl Validator {
         store: &Store,
         blob_id: BlobId,
     ) -> Result<FragmentAnswer, StoreError> {
-        // Sampled before the lookups, because repair moves a blob from this list to the store.
-        let could_deny =
-            self.is_inventory_scanned() && !self.repair.uncertified.may_need_blob(blob_id);
+        // Sampled before the lookups, because a completion moves a blob from that list to the store.
+        let damage_count = store.get_statistics().damage_count;
+        let could_deny = self.is_inventory_scanned()
+            && !self
+                .completion
+                .may_lack_fragment(Some(blob_id), damage_count);
         if let Some((fragment, _)) = store.read_fragment(blob_id)? {
             return Ok(FragmentAnswer::Found(fragment));
         }
@@ -94,7 +100,7 @@ impl Validator {
         let count = count.min(u16::try_from(MAX_LIST_LENGTH).unwrap_or(u16::MAX));
         let is_app_state_current = self.can_vote();
         let was_compared = self.is_history_compared();
-        let app_state = self.log.lock_apps().get_state(app_id).clone();
+        let app_state = self.log.lock_apps().get_state(app_id).create_report();
         // A head needs a quorum of answers, so it must not queue behind the slowest one's disk.
         let (certificates, last_expired) = if count == 0 {
             (Vec::new(), None)
@@ -121,19 +127,20 @@ impl Validator {
 
     pub(crate) fn list_apps(&self, after: Option<AppId>) -> Response {
         let apps = self.log.lock_apps();
-        let page = apps
-            .range((
-                after.map_or(Bound::Unbounded, Bound::Excluded),
-                Bound::Unbounded,
-            ))
-            .take(MAX_LIST_LENGTH);
-        let apps = List(
-            page.map(|(app_id, state)| (*app_id, state.clone()))
-                .collect(),
-        );
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut remaining = apps.range((start, Bound::Unbounded));
+        let (mut page, mut byte_count) = (Vec::new(), 0);
+        while page.len() < MAX_LIST_LENGTH
+            && byte_count < APPS_PAGE_BYTES
+            && let Some((app_id, state)) = remaining.next()
+        {
+            byte_count += borsh::object_length(state).unwrap_or(APPS_PAGE_BYTES);
+            page.push((*app_id, state.create_report()));
+        }
         Response::Apps(AppsPage {
             boot_id: self.boot_id,
-            apps,
+            apps: List(page),
+            has_more: remaining.next().is_some(),
         })
     }
 
@@ -146,7 +153,7 @@ impl Validator {
     }
 
     /// A peer's comparison starts at the root, and must find every committed certificate: that is
-    /// what took a blob off the uncertified list. Clients cannot cause the update, which locks the index.
+    /// what resolved a vote. Clients cannot cause the update, which locks the index.
     pub(crate) async fn read_summaries(
         &self,
         parent: Bucket,
@@ -186,14 +193,11 @@ impl Validator {
         )))
     }
 
-    pub(crate) async fn list_uncertified(&self, after_position: u64) -> Result<Response, Refusal> {
-        let blobs = self.run_on_store(JobClass::Read, move |store| {
-            store.list_uncertified(after_position, MAX_LIST_LENGTH)
-        });
-        Ok(Response::Uncertified {
-            boot_id: self.boot_id,
-            blobs: List(blobs.await?),
-        })
+    /// The peer compares certificates next, so those that resolved the votes are committed first.
+    pub(crate) async fn read_unresolved_age(&self) -> Result<Response, Refusal> {
+        let age_ms = to_milliseconds(self.completion.get_unresolved_age()).saturating_add(1);
+        self.log.write(&[]).await?;
+        Ok(Response::UnresolvedAge { age_ms })
     }
 
     pub(crate) async fn read_promises(&self, blob_ids: Vec<BlobId>) -> Result<Response, Refusal> {

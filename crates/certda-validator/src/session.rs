@@ -5,8 +5,7 @@ use crate::admission::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    AppId, Authentication, ChannelBinding, Principal, Record, Refusal, Request, Response,
-    ValidatorIndex,
+    AppId, Authentication, ChannelBinding, Principal, Refusal, Request, Response, ValidatorIndex,
 };
 use certda_net::{
     ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session, sleep_unless_zero,
@@ -89,6 +88,11 @@ impl Session for ValidatorSession {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
         let reservation = std::mem::take(&mut self.state.lock().reservation);
+        // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
+        let is_completion = matches!(
+            request,
+            Request::Complete(_) | Request::SubmitCertificate { .. }
+        );
         Box::pin(async move {
             self.dispatch_request(request, is_one_way, &reservation)
                 .await
@@ -98,7 +102,7 @@ impl Session for ValidatorSession {
                     if let Some(account) = &state.owner_account {
                         account.charge_refusal(&refusal, reservation.frame_bytes);
                     }
-                    if let Some(peer) = state.peer {
+                    if let Some(peer) = state.peer.filter(|_| !is_completion) {
                         self.validator.admission.charge_peer_penalty(peer);
                     }
                     Response::Refused(refusal)
@@ -179,9 +183,7 @@ impl ValidatorSession {
             }
             Request::Propose(proposal) => {
                 let account = self.get_account(proposal.body.subject().app_id()).await?;
-                let vote = validator.handle_proposal(&account, proposal).await?;
-                let is_congested = validator.certificates.is_congested();
-                Ok(Response::Vote { vote, is_congested })
+                (validator.handle_proposal(&account, proposal).await).map(Response::Vote)
             }
             Request::SubmitCertificate {
                 certificate,
@@ -189,18 +191,16 @@ impl ValidatorSession {
             } => {
                 let peer = self.state.lock().peer;
                 if let Some(peer) = peer {
-                    // Honest peers submit only invalid encodings, and a replay costs a pairing too.
-                    validator.admission.charge_peer_penalty(peer);
-                    let _order_guard = self.repair_order.lock().await;
-                    validator.accept_peer_certificate(certificate).await?;
+                    Box::pin(validator.accept_peer_certificate(peer, certificate)).await?;
                 } else {
                     let account = self.get_account(certificate.subject.app_id()).await?;
-                    account.remember_hint(&certificate, signature_hint);
-                    if is_one_way {
-                        validator.enqueue_certificate(&account, certificate)?;
-                    } else {
-                        validator.accept_certificate(&account, certificate).await?;
-                    }
+                    (validator.accept_certificate(
+                        account,
+                        certificate,
+                        signature_hint,
+                        is_one_way,
+                    ))
+                    .await?;
                 }
                 Ok(Response::Done)
             }
@@ -217,6 +217,13 @@ impl ValidatorSession {
         let validator = &self.validator;
         (validator.admission.backlog).admit_read(&self.reserved_frames, reservation)?;
         match request {
+            Request::Deny { denial, timestamp } => {
+                let account = self.get_account(denial.app_id).await?;
+                (validator.handle_denial(&account, denial, timestamp).await).map(Response::Vote)
+            }
+            Request::Complete(completion) => {
+                (validator.handle_completion(self.get_peer().await?, *completion)).await
+            }
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
                 let _order_guard = self.repair_order.lock().await;
@@ -321,9 +328,7 @@ impl ValidatorSession {
                 self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
-                    Request::ListUncertified { after_position } => {
-                        validator.list_uncertified(after_position).await
-                    }
+                    Request::GetUnresolvedAge => validator.read_unresolved_age().await,
                     Request::GetProofFragments {
                         proof_blob_id,
                         offset,
@@ -354,26 +359,7 @@ impl ValidatorSession {
             Principal::App(grant) => grant,
         };
         let app_id = grant.app_id;
-        if validator.log.lock_apps().get_state(app_id).grant.as_ref() != Some(&grant) {
-            grant.verify(&validator.network)?;
-        }
-        let account = {
-            let mut apps = validator.log.lock_apps();
-            let stored = apps.get_state(app_id);
-            let quota = stored
-                .grant
-                .as_ref()
-                .filter(|_| !stored.is_new_grant(&grant))
-                .unwrap_or(&grant)
-                .quota;
-            if stored.is_new_grant(&grant) {
-                // A full disk must not fail the connection; the first vote appends the grant then.
-                let _ = validator
-                    .log
-                    .append(&mut apps, &[Record::Grant(grant.clone())]);
-            }
-            validator.admission.open_account(grant, quota)
-        };
+        let account = validator.open_account(grant)?;
         let mut state = self.state.lock();
         if state.apps.len() >= MAX_APP_COUNT {
             return Err(Refusal::Overloaded);

@@ -1,159 +1,140 @@
-//! The certificates that apps have submitted one-way, until a batch has verified them.
+//! The certificates that apps have submitted, until a batch has verified them.
+//!
+//! A certificate costs less in a longer batch, and no healthy write waits for one. So a batch starts
+//! late, unless a reader or a lagging proposal needs it.
 
 use crate::admission::AppAccount;
-use certda_core::{AppId, BlsSignature, Certificate, Refusal};
+use crate::tuning::{BATCH_DELAY, MAX_BATCH_LENGTH, MAX_QUEUED_CERTIFICATE_COUNT};
+use certda_core::{AppId, BatchItem, LOCK_WINDOW, Refusal};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use std::time::Duration;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::timeout;
 
-/// Further submissions are dropped; anti-entropy fetches them later.
-const MAX_QUEUED_COUNT: usize = 16_384;
-/// A batch starts early by at most the reciprocal of this of its wait.
-const JITTER_DIVISOR: u32 = 5;
+pub(crate) struct Submission {
+    pub account: Arc<AppAccount>,
+    pub item: BatchItem,
+    /// Set if the app waits for the result.
+    pub reply: Option<oneshot::Sender<Result<(), Refusal>>>,
+}
 
-pub(crate) type Submission = (Arc<AppAccount>, Certificate);
+/// Everything that was queued at one time.
+pub(crate) struct Round {
+    number: u64,
+    pub batches: Vec<Vec<Submission>>,
+    /// Whether a request waits for the round.
+    pub is_urgent: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct SubmissionQueue {
     state: Mutex<State>,
-    has_earlier_deadline: Notify,
-    has_finished_batch: Notify,
+    has_submission: Notify,
+    has_urgent_request: Notify,
+    finished_round_count: watch::Sender<u64>,
 }
 
 #[derive(Default)]
 struct State {
     queued: BTreeMap<AppId, Vec<Submission>>,
-    /// Those that a batch has taken and not finished.
-    running: BTreeSet<(AppId, BlsSignature)>,
-    /// When the next batch starts.
-    deadline: Option<Instant>,
-}
-
-fn get_key(certificate: &Certificate) -> (AppId, BlsSignature) {
-    (certificate.subject.app_id(), certificate.signature)
+    /// The round with each app's latest unverified state certificate.
+    state_rounds: BTreeMap<AppId, u64>,
+    next_round: u64,
+    is_urgent: bool,
 }
 
 impl SubmissionQueue {
-    pub fn push_certificate(
-        &self,
-        account: &Arc<AppAccount>,
-        certificate: Certificate,
-    ) -> Result<(), Refusal> {
-        let deadline = account.compute_batch_deadline();
-        let mut state = self.state.lock();
-        let share = MAX_QUEUED_COUNT / (state.queued.len() + 1);
-        let submissions = state.queued.entry(account.app_id).or_default();
-        if submissions.len() > share {
+    pub fn push_submission(&self, submission: Submission) -> Result<(), Refusal> {
+        let (mut state, app_id) = (self.state.lock(), submission.account.app_id);
+        let (is_first, round) = (state.queued.is_empty(), state.next_round);
+        let share = MAX_QUEUED_CERTIFICATE_COUNT / (state.queued.len() + 1);
+        let queued_count = state.queued.get(&app_id).map_or(0, Vec::len);
+        if queued_count > share {
             return Err(Refusal::Overloaded);
         }
-        submissions.push((account.clone(), certificate));
-        drop(state);
-        self.limit_deadline(deadline);
+        if submission.item.certificate.subject.state_header().is_some() {
+            state.state_rounds.insert(app_id, round);
+        }
+        // A fast app must not reach the end of its window.
+        if submission.reply.is_some() || queued_count as u64 >= LOCK_WINDOW / 4 {
+            self.request_round(&mut state);
+        }
+        state.queued.entry(app_id).or_default().push(submission);
+        if is_first {
+            self.has_submission.notify_one();
+        }
         Ok(())
     }
 
-    /// Takes `certificate` as a batch of its own, which is empty unless it was queued.
-    pub fn take_certificate(&self, certificate: &Certificate) -> Vec<Submission> {
-        let (mut state, key) = (self.state.lock(), get_key(certificate));
-        let batch: Vec<_> = (state.queued.get_mut(&key.0).into_iter())
-            .flat_map(|submissions| submissions.extract_if(.., |(_, queued)| queued == certificate))
-            .collect();
-        if !batch.is_empty() {
-            state.running.insert(key);
-        }
-        batch
-    }
-
-    /// Takes the submissions of whole apps, up to `max_count`, that may share a batch. An app that
-    /// has sent an invalid certificate may not, so that it never makes others' batches bisect again.
-    pub fn take_shared_batch(&self, max_count: usize) -> Vec<Submission> {
-        let mut remaining_count = max_count;
-        let batches = self.take_batches(|submissions| {
-            let is_taken = submissions.len() <= remaining_count
-                && !(submissions.iter()).any(|(account, _)| account.has_sent_invalid_certificate());
-            remaining_count -= if is_taken { submissions.len() } else { 0 };
-            is_taken
-        });
-        batches.concat()
-    }
-
-    /// Takes everything: the shared batches, then one batch for each remaining app.
-    pub fn take_all_batches(&self, max_count: usize) -> Vec<Vec<Submission>> {
-        self.state.lock().deadline = None;
-        let mut batches: Vec<_> = std::iter::repeat_with(|| self.take_shared_batch(max_count))
-            .take_while(|batch| !batch.is_empty())
-            .collect();
-        batches.extend(self.take_batches(|_| true));
-        batches
-    }
-
-    fn take_batches(
-        &self,
-        mut is_taken: impl FnMut(&[Submission]) -> bool,
-    ) -> Vec<Vec<Submission>> {
-        let State {
-            queued, running, ..
-        } = &mut *self.state.lock();
-        let taken = queued.extract_if(.., |_, submissions| is_taken(submissions));
-        let batches: Vec<_> = taken.map(|(_, submissions)| submissions).collect();
-        running.extend((batches.iter().flatten()).map(|(_, certificate)| get_key(certificate)));
-        batches
-    }
-
-    /// Called once the valid certificates of a taken `batch` are appended.
-    pub fn finish_batch(&self, batch: &[Submission]) {
-        let running = &mut self.state.lock().running;
-        for (_, certificate) in batch {
-            running.remove(&get_key(certificate));
-        }
-        self.has_finished_batch.notify_waiters();
-    }
-
-    /// Returns once no batch holds `certificate`, and it is not queued for one.
-    pub async fn wait_for_certificate(&self, certificate: &Certificate) {
-        let key = get_key(certificate);
-        loop {
-            let has_finished_batch = self.has_finished_batch.notified();
-            let (is_queued, is_running) = {
-                let state = self.state.lock();
-                let mut queued = state.queued.get(&key.0).into_iter().flatten();
-                let is_queued = queued.any(|(_, queued)| queued == certificate);
-                (is_queued, state.running.contains(&key))
-            };
-            if is_queued {
-                self.limit_deadline(Instant::now());
-            } else if !is_running {
-                return;
-            }
-            has_finished_batch.await;
+    fn request_round(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_urgent, true) {
+            self.has_urgent_request.notify_waiters();
         }
     }
 
-    fn limit_deadline(&self, deadline: Instant) {
-        let current = &mut self.state.lock().deadline;
-        if current.is_none_or(|current| deadline < current) {
-            *current = Some(deadline);
-            self.has_earlier_deadline.notify_one();
+    /// Starts the round with the app's submitted state certificates, if any, and returns its number.
+    pub fn expedite_states(&self, app_id: AppId) -> Option<u64> {
+        let mut state = self.state.lock();
+        let round = *state.state_rounds.get(&app_id)?;
+        if round == state.next_round {
+            self.request_round(&mut state);
+        }
+        Some(round)
+    }
+
+    /// Returns once the state certificates that the app has submitted so far are appended or refused.
+    pub async fn wait_for_states(&self, app_id: AppId) {
+        if let Some(round) = self.expedite_states(app_id) {
+            let mut finished_count = self.finished_round_count.subscribe();
+            let _ = finished_count.wait_for(|count| *count > round).await;
         }
     }
 
-    /// Returns when the next batch is due. All validators receive the same certificates, so without
+    /// Returns when the next round is due. All validators receive the same certificates, so without
     /// `jitter` they would all be busy with a batch at the same time.
-    pub async fn wait_for_deadline(&self, jitter: u8) {
-        loop {
-            let deadline = self.state.lock().deadline;
-            let has_earlier_deadline = self.has_earlier_deadline.notified();
-            let Some(deadline) = deadline else {
-                has_earlier_deadline.await;
+    pub async fn wait_for_deadline(&self, jitter: Duration) {
+        while self.state.lock().queued.is_empty() {
+            self.has_submission.notified().await;
+        }
+        let has_urgent_request = self.has_urgent_request.notified();
+        if !self.state.lock().is_urgent {
+            let _ = timeout(BATCH_DELAY - jitter, has_urgent_request).await;
+        }
+    }
+
+    /// The caller finishes one round before it takes the next. An app that has sent an invalid
+    /// certificate gets a batch of its own, so that it never makes others' batches bisect again.
+    pub fn take_round(&self) -> Round {
+        let mut state = self.state.lock();
+        let (number, queued) = (state.next_round, std::mem::take(&mut state.queued));
+        state.next_round += 1;
+        let is_urgent = std::mem::take(&mut state.is_urgent);
+        drop(state);
+        let (mut batches, mut shared) = (Vec::new(), Vec::new());
+        for submissions in queued.into_values() {
+            if (submissions.first())
+                .is_some_and(|first| first.account.has_sent_invalid_certificate())
+            {
+                batches.push(submissions);
                 continue;
-            };
-            let wait = deadline.saturating_duration_since(Instant::now());
-            let start_at = deadline - wait / JITTER_DIVISOR * jitter.into() / u8::MAX.into();
-            if timeout_at(start_at, has_earlier_deadline).await.is_err() {
-                return;
+            }
+            shared.extend(submissions);
+            if shared.len() >= MAX_BATCH_LENGTH {
+                batches.push(std::mem::take(&mut shared));
             }
         }
+        batches.extend((!shared.is_empty()).then_some(shared));
+        Round {
+            number,
+            batches,
+            is_urgent,
+        }
+    }
+
+    pub fn finish_round(&self, round: &Round) {
+        (self.state.lock().state_rounds).retain(|_, number| *number > round.number);
+        self.finished_round_count.send_replace(round.number + 1);
     }
 }

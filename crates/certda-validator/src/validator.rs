@@ -1,8 +1,9 @@
 //! The state that all parts of a validator share, and its start.
 
-use crate::admission::Admission;
+use crate::admission::{Admission, AppAccount};
 use crate::catch_up::CatchUpStatus;
 use crate::certificates::CertificateQueue;
+use crate::completion::CompletionState;
 use crate::config::Limits;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::log::Log;
@@ -10,7 +11,10 @@ use crate::metrics::Metrics;
 use crate::repair::Repair;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
-use certda_core::{BootId, Credential, Network, Principal, Refusal, ValidatorIndex, ValidatorKeys};
+use certda_core::{
+    AppGrant, BootId, Credential, Network, Principal, Record, Refusal, ValidatorIndex,
+    ValidatorKeys,
+};
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
 use std::net::SocketAddr;
@@ -70,6 +74,7 @@ pub struct Validator {
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
+    pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
     pub(crate) health: Health,
     pub(crate) metrics: Metrics,
@@ -150,6 +155,7 @@ impl Validator {
             admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
+            completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             health: Health::default(),
             metrics: Metrics::default(),
@@ -165,7 +171,7 @@ impl Validator {
         let environment = &validator.environment;
         environment.spawn(validator.clone().run_catch_up());
         environment.spawn(validator.clone().run_background_verification());
-        environment.spawn(validator.clone().run_urgent_verification());
+        environment.spawn(validator.clone().run_completion());
         environment.spawn(validator.clone().run_maintenance());
         environment.spawn(validator.clone().run_relocation());
         environment.spawn(validator.clone().run_scrubber());
@@ -189,6 +195,22 @@ impl Validator {
     pub async fn flush(self: &Arc<Self>) -> Result<(), Refusal> {
         self.verify_submitted_certificates().await;
         self.run_on_store(JobClass::Commit, Store::flush).await
+    }
+
+    /// Verifies and stores `grant`, and returns its app's account with the latest grant's quota.
+    pub(crate) fn open_account(&self, grant: AppGrant) -> Result<Arc<AppAccount>, Refusal> {
+        if self.log.lock_apps().get_state(grant.app_id).grant.as_ref() != Some(&grant) {
+            grant.verify(&self.network)?;
+        }
+        let mut apps = self.log.lock_apps();
+        let stored = apps.get_state(grant.app_id);
+        let current = (stored.grant.as_ref()).filter(|_| !stored.is_new_grant(&grant));
+        let quota = current.unwrap_or(&grant).quota;
+        if current.is_none() {
+            // A full disk must not fail the connection; the first vote appends the grant then.
+            let _ = self.log.append(&mut apps, &[Record::Grant(grant.clone())]);
+        }
+        Ok(self.admission.open_account(grant, quota))
     }
 
     /// Runs a blocking store operation off the async threads.

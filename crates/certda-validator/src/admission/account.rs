@@ -1,15 +1,15 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
 use super::ByteBudget;
-use crate::batch_pacing::ProposalTiming;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Quota, Refusal, SignatureHint, Subject, Timestamp,
-    VoteMessage, to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, LOCK_WINDOW, Quota, Refusal, SignatureHint, Subject,
+    Timestamp, VoteMessage, to_milliseconds,
 };
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const BYTE_BURST: Duration = Duration::from_secs(8);
@@ -27,7 +27,7 @@ const INVALID_CERTIFICATE_COST: u64 = 20;
 const WASTED_REQUESTS_PER_SECOND: u64 = 100;
 const WASTED_BYTES_PER_REQUEST: usize = 32 << 10;
 /// Enough for the votes whose certificates are on their way.
-const CACHED_MESSAGE_COUNT: usize = 8;
+const CACHED_MESSAGE_COUNT: u64 = LOCK_WINDOW;
 
 pub(crate) struct AppAccount {
     pub app_id: AppId,
@@ -35,6 +35,8 @@ pub(crate) struct AppAccount {
     pub grant: AppGrant,
     /// Held from a proposal's arrival to its decision, so that none overtakes an earlier one.
     pub order: tokio::sync::Mutex<()>,
+    /// Signals a vote or a submission, either of which a waiting proposal may need.
+    pub has_new_predecessor: Notify,
     pub(super) frame_budget: ByteBudget,
     state: Mutex<AccountState>,
 }
@@ -48,9 +50,6 @@ struct AccountState {
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
-    /// The last state certificate submitted. Unverified.
-    submitted_state: Option<Certificate>,
-    proposal_timing: ProposalTiming,
 }
 
 /// What makes the check of a vote's certificate cheaper.
@@ -59,34 +58,30 @@ struct RecentVote {
     subject: Subject,
     timestamp: Timestamp,
     message: VoteMessage,
-    signature_hint: Option<SignatureHint>,
 }
 
 impl AccountState {
-    fn find_vote(&mut self, certificate: &Certificate) -> Option<&mut RecentVote> {
-        self.messages.iter_mut().rfind(|vote| {
-            (vote.timestamp, &vote.subject) == (certificate.timestamp, &certificate.subject)
-        })
+    fn compute_debt(&self, now: Instant) -> Duration {
+        (self.bytes.get_delay(now)).max(self.proposals.get_delay(now))
     }
 }
 
 impl AppAccount {
     pub(super) fn new(grant: AppGrant, frame_budget: ByteBudget) -> Self {
         let state = AccountState {
-            bytes: RateLimiter::new(0, BYTE_BURST),
-            proposals: RateLimiter::new(0, REQUEST_BURST),
+            bytes: RateLimiter::new_strict(0, BYTE_BURST),
+            proposals: RateLimiter::new_strict(0, REQUEST_BURST),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
-            submitted_state: None,
-            proposal_timing: ProposalTiming::default(),
         };
         Self {
             app_id: grant.app_id,
             grant,
             order: tokio::sync::Mutex::default(),
+            has_new_predecessor: Notify::new(),
             frame_budget,
             state: Mutex::new(state),
         }
@@ -106,10 +101,7 @@ impl AppAccount {
     /// Charges a proposal for a blob of `size` bytes, and returns how long it must wait.
     pub fn reserve_proposal(&self, size: u64) -> Result<Duration, Refusal> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let delay = state
-            .bytes
-            .get_delay(now)
-            .max(state.proposals.get_delay(now));
+        let delay = state.compute_debt(now);
         check_delay(delay, MAX_QUOTA_DELAY)?;
         state.bytes.charge(size, now);
         state.proposals.charge(1, now);
@@ -128,12 +120,20 @@ impl AppAccount {
         self.state.lock().bytes.charge(size, Instant::now());
     }
 
+    pub fn charge_requests(&self, count: u64) {
+        self.state.lock().proposals.charge(count, Instant::now());
+    }
+
+    /// How long the app's quota takes to repay its debt.
+    pub fn get_debt(&self) -> Duration {
+        self.state.lock().compute_debt(Instant::now())
+    }
+
     pub fn charge_invalid_certificate(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.proposals.charge(INVALID_CERTIFICATE_COST, now);
         state.certificates.charge(2 * INVALID_CERTIFICATE_COST, now);
         state.has_sent_invalid_certificate = true;
-        state.submitted_state = None;
     }
 
     pub fn has_sent_invalid_certificate(&self) -> bool {
@@ -146,6 +146,7 @@ impl AppAccount {
         if matches!(
             refusal,
             QuotaExceeded { .. }
+                | TooManyUnresolved { .. }
                 | BlobTooLarge { .. }
                 | InvalidAuthentication
                 | InvalidGrant { .. }
@@ -168,51 +169,32 @@ impl AppAccount {
 
     pub fn cache_message(&self, subject: Subject, timestamp: Timestamp, message: VoteMessage) {
         let messages = &mut self.state.lock().messages;
-        if messages.len() == CACHED_MESSAGE_COUNT {
+        if messages.len() as u64 == CACHED_MESSAGE_COUNT {
             messages.pop_front();
         }
         messages.push_back(RecentVote {
             subject,
             timestamp,
             message,
-            signature_hint: None,
         });
     }
 
-    pub fn remember_hint(&self, certificate: &Certificate, signature_hint: Option<SignatureHint>) {
-        if let Some(vote) = self.state.lock().find_vote(certificate) {
-            vote.signature_hint = signature_hint;
-        }
-    }
-
-    pub fn record_state_proposal(&self) {
-        self.state.lock().proposal_timing.record_proposal();
-    }
-
-    pub fn compute_batch_deadline(&self) -> Instant {
-        self.state.lock().proposal_timing.compute_batch_deadline()
-    }
-
-    pub fn create_batch_item(&self, certificate: Certificate) -> BatchItem {
-        let vote = self.state.lock().find_vote(&certificate).copied();
+    /// Certificates are submitted in order, so the messages of earlier votes are dropped too.
+    pub fn create_batch_item(
+        &self,
+        certificate: Certificate,
+        signature_hint: Option<SignatureHint>,
+    ) -> BatchItem {
+        let messages = &mut self.state.lock().messages;
+        let index = messages.iter().position(|vote| {
+            (vote.timestamp, &vote.subject) == (certificate.timestamp, &certificate.subject)
+        });
+        let vote = index.and_then(|index| messages.drain(..=index).next_back());
         BatchItem {
             message: vote.map(|vote| vote.message),
-            signature_hint: vote.and_then(|vote| vote.signature_hint),
+            signature_hint,
             certificate,
         }
-    }
-
-    pub fn record_submitted_state(&self, certificate: &Certificate) {
-        if certificate.subject.state_header().is_some() {
-            self.state.lock().submitted_state = Some(certificate.clone());
-        }
-    }
-
-    pub fn find_submitted_state(
-        &self,
-        predicate: impl FnOnce(&Certificate) -> bool,
-    ) -> Option<Certificate> {
-        self.state.lock().submitted_state.clone().filter(predicate)
     }
 }
 

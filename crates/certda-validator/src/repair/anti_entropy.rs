@@ -4,18 +4,17 @@
 //! holder of anything certified; only then may it deny a blob (S7). Otherwise it compares with one
 //! random peer at a time.
 //!
-//! After its turns, a full comparison waits for unreachable validators that may hold an uncertified
-//! blob. That delays the denial of that blob, and `ready` if this validator may have lost its fragment.
+//! After a loss, a certificate that an app hides may hold a vote that this validator has forgotten.
+//! So it compares a second time, with peers that have resolved all their earlier votes (S11).
 
 use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
-use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{Refusal, ValidatorIndex};
+use certda_core::{Refusal, Request, Response, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -33,21 +32,13 @@ const EXTRA_TURN_INTERVAL: Duration = Duration::from_millis(50);
 const CONCURRENT_PERIODIC_TURN_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-/// How far one turn with a peer got.
-#[derive(Default)]
-struct TurnResult {
-    has_all_certificates: bool,
-    has_all_uncertified_blobs: bool,
-}
-
 impl Validator {
-    /// Whether this validator has the certificates of a full comparison. That comparison may still be
-    /// reading lists of uncertified blobs.
+    /// Whether this validator has the certificates of a full comparison.
     pub(crate) fn is_history_compared(&self) -> bool {
         (self.repair.progress).has_reached(self.get_current_comparison(), Stage::HistoryCompared)
     }
 
-    /// Whether every blob that this validator has lost is listed as missing, expected or undecided.
+    /// Whether every blob that this validator has lost is listed as missing.
     pub(crate) fn is_inventory_scanned(&self) -> bool {
         (self.repair.progress).has_reached(self.get_current_comparison(), Stage::Scanned)
     }
@@ -59,20 +50,18 @@ impl Validator {
         // Sampled first, because a comparison adds to the backlog before it ends.
         let is_scanned = progress.has_reached(current, Stage::Scanned);
         let statistics = self.store.get_statistics();
-        let is_complete = if statistics.is_restored {
-            // Without a loss, this validator lacks no fragment that it promised. Uncertified blobs
-            // must not count then, because one false claim can keep them unrepaired for the whole wait.
-            is_scanned && statistics.missing_count == 0
-        } else {
-            progress.has_reached(current, Stage::HoldersAwaited) && self.get_repair_backlog() == 0
-        };
+        let is_complete = is_scanned
+            && statistics.missing_count == 0
+            && !self
+                .completion
+                .may_lack_fragment(None, current.damage_count);
         if is_complete {
             progress.record_stage(current, Stage::Restored);
         }
         progress.has_reached(current, Stage::Restored)
     }
 
-    /// Lets later starts report `ready` without the wait for holders, until the next loss.
+    /// Lets later starts report `ready` without the second comparison, until the next loss.
     pub(super) async fn persist_restoration(self: &Arc<Self>) {
         if self.store.get_statistics().is_restored || !self.is_inventory_restored() {
             return;
@@ -99,41 +88,54 @@ impl Validator {
             // A comparison before the validator votes gets repair going, but others may still add
             // votes to one that it lost, so it does not count.
             let (comparison, is_final) = (self.get_current_comparison(), self.can_vote());
-            self.compare_with_enough_peers(comparison, is_final).await;
-            if !is_final || self.publish_scan(comparison).await.is_err() {
-                self.compare_periodically().await;
-                continue;
-            }
+            self.compare_with_enough_peers(comparison, is_final, None)
+                .await;
             let finish_comparison = async {
-                self.wait_for_holders().await;
-                tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
-                (self.repair.progress).record_stage(comparison, Stage::HoldersAwaited);
+                while is_final && self.finish_comparison(comparison).await.is_err() {
+                    sleep(CHECKPOINT_INTERVAL).await;
+                }
                 std::future::pending::<()>().await;
+            };
+            let is_current = || match is_final {
+                true => self.get_current_comparison() == comparison,
+                false => !self.can_vote(),
             };
             tokio::select! {
                 biased;
                 () = finish_comparison => {}
-                () = self.compare_periodically() => {}
+                () = self.compare_periodically(is_current) => {}
             }
         }
     }
 
-    /// The checkpoint brings the count of missing blobs up to date.
-    async fn publish_scan(&self, comparison: Comparison) -> Result<(), Refusal> {
-        self.run_on_store(JobClass::Background, Store::flush)
-            .await?;
-        (self.repair.progress).record_stage(comparison, Stage::Scanned);
+    async fn finish_comparison(&self, comparison: Comparison) -> Result<(), Refusal> {
+        let (progress, started_at) = (&self.repair.progress, Instant::now());
+        self.publish_certificates().await?;
+        progress.record_stage(comparison, Stage::HistoryCompared);
+        // The checkpoint brings the count of missing blobs up to date.
+        let flush = || self.run_on_store(JobClass::Background, Store::flush);
+        flush().await?;
+        if !self.store.get_statistics().is_restored {
+            (self.compare_with_enough_peers(comparison, true, Some(started_at))).await;
+            flush().await?;
+        }
+        progress.record_stage(comparison, Stage::Scanned);
+        tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
         Ok(())
     }
 
-    async fn compare_with_enough_peers(&self, comparison: Comparison, is_final: bool) {
+    /// With `resolved_until`, a peer counts only once it has resolved its votes up to then.
+    async fn compare_with_enough_peers(
+        &self,
+        comparison: Comparison,
+        is_final: bool,
+        resolved_until: Option<Instant>,
+    ) {
         let thresholds = self.network.thresholds();
-        let required_count = match comparison.lock_loss_count {
+        let mut remaining_count = match comparison.lock_loss_count {
             0 => thresholds.restart_peer_count(),
             _ => thresholds.full_pass_peer_count(),
         };
-        let (mut remaining_count, mut history_peers) = (required_count, BTreeSet::new());
-        self.repair.uncertified.begin_full_comparison();
         let mut waiting: VecDeque<_> = self
             .shuffle_peers()
             .into_iter()
@@ -150,28 +152,31 @@ impl Validator {
             }
             let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
             for (peer, _) in waiting.drain(..due.count().min(free_count)) {
-                turns.push(async move { (peer, self.compare_with_peer(peer, is_final).await) });
+                turns.push(async move {
+                    let is_resolved = self.has_resolved_votes(peer, resolved_until).await;
+                    (
+                        peer,
+                        is_resolved && self.compare_with_peer(peer, is_final).await,
+                    )
+                });
             }
             tokio::select! {
                 biased;
-                Some((peer, result)) = turns.next() => {
-                    if result.has_all_certificates && result.has_all_uncertified_blobs {
-                        remaining_count -= 1;
-                    } else {
-                        waiting.push_back((peer, Instant::now() + RETRY_DELAY));
-                    }
-                    if is_final
-                        && result.has_all_certificates
-                        && history_peers.insert(peer)
-                        && history_peers.len() == required_count
-                        && self.publish_certificates().await.is_ok()
-                    {
-                        (self.repair.progress).record_stage(comparison, Stage::HistoryCompared);
-                    }
-                }
+                Some((peer, is_complete)) = turns.next() => match is_complete {
+                    true => remaining_count -= 1,
+                    false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
+                },
                 () = sleep_until(next_extra_at) => {}
             }
         }
+    }
+
+    async fn has_resolved_votes(&self, peer: ValidatorIndex, until: Option<Instant>) -> bool {
+        let Some(max_age) = until.map(|until| until.elapsed()) else {
+            return true;
+        };
+        let response = self.call_peer(peer, &Request::GetUnresolvedAge).await;
+        matches!(response, Ok(Response::UnresolvedAge { age_ms }) if Duration::from_millis(age_ms) <= max_age)
     }
 
     /// Readers see only committed certificates, and a sampled audit only those in the summaries.
@@ -181,12 +186,12 @@ impl Validator {
             .await
     }
 
-    /// Returns when a full comparison is due.
-    async fn compare_periodically(&self) {
+    /// Returns when the last full comparison is no longer current.
+    async fn compare_periodically(&self, is_current: impl Fn() -> bool) {
         let mut turns = FuturesUnordered::new();
         let mut peers = Vec::new();
         let mut next_turn_at = Instant::now();
-        while self.is_inventory_scanned() || !self.can_vote() {
+        while is_current() {
             tokio::select! {
                 biased;
                 Some(_) = turns.next() => {}
@@ -204,27 +209,18 @@ impl Validator {
         }
     }
 
-    /// Learns what `peer` has. A periodic turn leaves out the latest writes.
-    async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> TurnResult {
+    /// Returns whether this validator has all of `peer`'s certificates. A periodic turn leaves out the latest writes.
+    async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
         self.admission.overload.pause_repair().await;
-        // In this order, because a certificate that arrives meanwhile moves its blob from the
-        // peer's uncertified list to its certificates.
-        let compare = async {
-            let extension = self.repair.write_lag.compute_grace_extension();
-            let settled_until = self.environment.now() - (SUBMISSION_GRACE_PERIOD + extension);
-            let has_all_uncertified_blobs =
-                self.scan_uncertified(peer, settled_until, is_full).await?;
-            // Read after the scan: the certificate that ended an entry may be far newer than it.
-            let latest = self.environment.now() + 2 * self.network.parameters().clock_allowance;
-            let until = if is_full { latest } else { settled_until };
-            Ok::<_, PeerError>(TurnResult {
-                has_all_certificates: self.fetch_missing_certificates(peer, until).await?,
-                has_all_uncertified_blobs,
-            })
+        let now = self.environment.now();
+        let until = match is_full {
+            true => now + 2 * self.network.parameters().clock_allowance,
+            false => {
+                now - (SUBMISSION_GRACE_PERIOD + self.repair.write_lag.compute_grace_extension())
+            }
         };
-        let result = compare
-            .await
-            .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"));
-        result.unwrap_or_default()
+        (self.fetch_missing_certificates(peer, until).await)
+            .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"))
+            .unwrap_or_default()
     }
 }

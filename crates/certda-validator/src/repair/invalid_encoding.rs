@@ -94,7 +94,7 @@ impl Validator {
 
     /// Certifies `proof` in a task that outlives the request. The receiver is ready when the task
     /// ends. If the queue is full, `proof` is dropped, and the requester asks again.
-    pub(super) async fn enqueue_proof(
+    pub(crate) async fn enqueue_proof(
         self: &Arc<Self>,
         requester: ValidatorIndex,
         proof: Verified<InvalidEncodingProof>,
@@ -219,10 +219,7 @@ impl Validator {
             if let Some(certificate) = self.run_voting_round(header, subject).await? {
                 tracing::warn!(app_id = %header.app_id, %blob_id, "certified an invalid encoding");
                 self.metrics.invalid_encodings.inc();
-                let request = Request::from_certificate(Certificate::clone(&certificate));
-                for peer in self.network.thresholds().validator_indexes() {
-                    self.transport.notify(peer, &request);
-                }
+                self.broadcast_certificate(Certificate::clone(&certificate));
                 return Ok(certificate.into_inner());
             }
             // The queue includes this blob, so one whose certificate has expired ends here too.
@@ -263,7 +260,7 @@ impl Validator {
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         while let Some((voter, response)) = responses.next().await {
             let certificate = match response {
-                Ok(Response::Vote { vote, .. }) => {
+                Ok(Response::Vote(vote)) => {
                     aggregator.add_vote(voter, &vote);
                     aggregator.build_certificate()
                 }

@@ -1,13 +1,12 @@
 //! Repair: every certified blob returns to all validators, with no client involved.
 //!
-//! `anti_entropy` finds what is missing, through `certificate_sync`, `uncertified` and `claims`.
+//! `anti_entropy` finds what is missing, through `certificate_sync`.
 //! `recovery` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
 //! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
 //! which the others check in `proof_voting`.
 
 mod anti_entropy;
 mod certificate_sync;
-mod claims;
 mod deliveries;
 mod invalid_encoding;
 mod leases;
@@ -17,13 +16,12 @@ mod receiver;
 mod recovery;
 mod repairer;
 mod repairer_selection;
-mod uncertified;
 mod window;
 mod write_lag;
 
 use crate::config::Limits;
 use crate::validator::Validator;
-use certda_core::Thresholds;
+use certda_core::{BlobId, Thresholds};
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
@@ -32,7 +30,6 @@ use proof_voting::ProofVoting;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use uncertified::UncertifiedBlobs;
 use write_lag::WriteLag;
 
 /// Fewer than the background threads, so that decoding and checkpoints never queue behind imports.
@@ -43,7 +40,6 @@ pub(crate) struct Repair {
     leases: KeyLeases,
     imports: Semaphore,
     history_imported_at: Mutex<Option<Instant>>,
-    pub uncertified: UncertifiedBlobs,
     repairer: Repairer,
     proof_queue: ProofQueue,
     proof_voting: ProofVoting,
@@ -57,7 +53,6 @@ impl Repair {
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             history_imported_at: Mutex::default(),
-            uncertified: UncertifiedBlobs::default(),
             repairer: Repairer::new(limits),
             proof_queue: ProofQueue::default(),
             proof_voting: ProofVoting::new(thresholds),
@@ -67,8 +62,12 @@ impl Repair {
 }
 
 impl Validator {
+    pub(crate) fn is_proof_queued(&self, blob_id: BlobId) -> bool {
+        self.repair.proof_queue.contains_blob(&blob_id)
+    }
+
     /// The blobs whose fragments this validator is known to lack.
     pub(crate) fn get_repair_backlog(&self) -> u64 {
-        self.store.get_statistics().missing_count + self.repair.uncertified.count_backlog() as u64
+        self.store.get_statistics().missing_count + self.completion.count_lost_fragments() as u64
     }
 }

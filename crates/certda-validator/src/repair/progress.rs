@@ -15,11 +15,9 @@ pub(super) struct Comparison {
 pub(super) enum Stage {
     /// The certificates of enough peers are stored.
     HistoryCompared,
-    /// The turns have ended. The wait for the holders of undecided blobs may continue.
+    /// So are the certificates of the votes that those peers had not resolved, if there was a loss.
     Scanned,
-    /// That wait has ended.
-    HoldersAwaited,
-    /// Nothing that delays `ready` was missing. With an intact disk, it may directly follow `Scanned`.
+    /// No fragment was missing.
     Restored,
 }
 
@@ -45,12 +43,7 @@ impl ComparisonProgress {
 mod tests {
     use super::*;
 
-    const STAGES: [Stage; 4] = [
-        Stage::HistoryCompared,
-        Stage::Scanned,
-        Stage::HoldersAwaited,
-        Stage::Restored,
-    ];
+    const STAGES: [Stage; 3] = [Stage::HistoryCompared, Stage::Scanned, Stage::Restored];
 
     fn create_comparison(lock_loss_count: u32, damage_count: u64) -> Comparison {
         Comparison {
@@ -74,7 +67,6 @@ mod tests {
         }
     }
 
-    /// With an intact disk, the wait for holders ends after `Restored`.
     #[test]
     fn an_earlier_stage_does_not_replace_a_later_one() {
         let (progress, comparison) = (ComparisonProgress::default(), create_comparison(0, 0));

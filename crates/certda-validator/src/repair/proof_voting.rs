@@ -7,7 +7,7 @@ use crate::validator::Validator;
 use certda_core::{
     BlobHeader, BlobId, Certificate, CodecError, Fragment, FragmentAnswer, InvalidEncodingProof,
     List, Reconstruction, Record, Refusal, Request, Response, Subject, Thresholds, Timestamp,
-    ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
+    ValidatorIndex, Verified, VerifiedFragment, VoteMessage, check_vote_window,
 };
 use certda_net::{CallError, JobClass};
 use certda_store::{BlobStatus, Store};
@@ -83,7 +83,7 @@ impl Validator {
             (_, Some(certificate)) => return Ok(Response::Certificates(List(vec![certificate]))),
             (Some(_), None) => {}
             // Anyone can make up an invalid blob in an app's name. Only one that it posted counts.
-            (None, None) if !self.is_widely_claimed(blob_id).await => {
+            (None, None) if !self.is_widely_claimed(blob_id, Timestamp(0)).await => {
                 return Err(Refusal::MissingFragment { blob_id });
             }
             (None, None) => {}
@@ -113,9 +113,8 @@ impl Validator {
         let fragment_bytes = (self.network.codec()).compute_fragment_length(proof_header.size);
         self.admission.charge_peer_vote(proposer, fragment_bytes);
         let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
-        self.sign_after_sync(position, &subject, timestamp, None)
-            .await
-            .map(Response::from_vote)
+        let message = || VoteMessage::new(self.network.id(), &subject, timestamp);
+        (self.sign_after_sync(position, message).await).map(Response::Vote)
     }
 
     /// The latest timestamp from which this validator must keep the blob, if it knows of it, and
@@ -124,14 +123,9 @@ impl Validator {
         &self,
         blob_id: BlobId,
     ) -> Result<(Option<Timestamp>, Option<Certificate>), Refusal> {
-        let expected = self.repair.uncertified.get_expected_timestamp(blob_id);
         self.run_on_store(JobClass::Read, move |store| {
             let status = store.get_blob_status(blob_id)?;
-            let timestamp = status
-                .promised
-                .max(status.certified)
-                .max(status.missing)
-                .max(expected);
+            let timestamp = status.promised.max(status.certified).max(status.missing);
             let key = status
                 .invalid_encoding
                 .filter(|key| Some(key.timestamp) >= timestamp);
@@ -145,12 +139,7 @@ impl Validator {
         .await
     }
 
-    async fn is_widely_claimed(&self, blob_id: BlobId) -> bool {
-        let results = self.poll_claims(&[(blob_id, Timestamp(0))]).await;
-        results.iter().any(|result| result.proven.is_some())
-    }
-
-    pub(super) async fn read_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus, Refusal> {
+    pub(crate) async fn read_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus, Refusal> {
         self.run_on_store(JobClass::Read, move |store| store.get_blob_status(blob_id))
             .await
     }
@@ -293,7 +282,7 @@ impl Validator {
     }
 
     /// The timestamp of the first promise on a proof's blob. If it were later than the certificate's,
-    /// the blob would stay in the list of uncertified blobs. No vote rests on this promise.
+    /// the fragment would outlast that. No vote rests on this promise.
     fn choose_promise_start(&self, proposed: Timestamp, certified: Option<Timestamp>) -> Timestamp {
         let (parameters, now) = (self.network.parameters(), self.environment.now());
         // The app is charged again after the promise expires, which the proposer must not hasten.

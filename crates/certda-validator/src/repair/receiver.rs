@@ -1,6 +1,5 @@
 //! Tells repairers which fragments this validator lacks, and stores those that they send.
 
-use super::uncertified::is_kept_from;
 use crate::validator::Validator;
 use certda_core::{BlobId, Fragment, List, Record, Refusal, Response, Timestamp};
 use certda_net::JobClass;
@@ -14,7 +13,6 @@ const MAX_RENEWAL_BYTES: usize = 8 << 20;
 pub(super) struct Need {
     /// Where the retention starts.
     pub timestamp: Timestamp,
-    pub is_certified: bool,
     /// The fragment is stored, but under an earlier promise.
     pub is_renewal: bool,
 }
@@ -25,33 +23,16 @@ impl Validator {
         blob_ids: &[BlobId],
     ) -> Result<Vec<Option<Need>>, Refusal> {
         let statuses = self.read_blob_statuses(blob_ids.to_vec()).await?;
-        Ok(blob_ids
+        Ok(statuses
             .iter()
-            .zip(&statuses)
-            .map(|(blob_id, status)| self.find_need(*blob_id, status))
+            .map(|status| self.find_need(status))
             .collect())
     }
 
-    fn find_need(&self, blob_id: BlobId, status: &BlobStatus) -> Option<Need> {
-        let uncertified = &self.repair.uncertified;
-        let is_expired = |timestamp| {
-            self.network
-                .parameters()
-                .is_expired(timestamp, self.environment.now())
-        };
-        let mut expected = uncertified.get_expected_timestamp(blob_id);
-        if let Some(timestamp) =
-            expected.take_if(|timestamp| is_kept_from(status, *timestamp) || is_expired(*timestamp))
-        {
-            uncertified.remove_expected(blob_id, timestamp);
-        }
-        let timestamp = status
-            .missing
-            .max(expected)
-            .filter(|timestamp| !is_expired(*timestamp))?;
+    fn find_need(&self, status: &BlobStatus) -> Option<Need> {
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
         Some(Need {
-            timestamp,
-            is_certified: status.missing.is_some(),
+            timestamp: (status.missing).filter(|since| !parameters.is_expired(*since, now))?,
             is_renewal: status.promised.is_some(),
         })
     }
@@ -79,21 +60,16 @@ impl Validator {
         let needs = self.find_needs(&blob_ids).await?;
         let mut records = Vec::new();
         let mut byte_count = 0;
-        let mut stored = std::collections::BTreeMap::new();
+        let mut stored = std::collections::BTreeSet::new();
         for ((fragment, blob_id), need) in fragments.into_iter().zip(blob_ids.drain(..)).zip(needs)
         {
-            let Some(need) = need.filter(|need| stored.insert(blob_id, need.timestamp).is_none())
-            else {
+            let Some(need) = need.filter(|_| stored.insert(blob_id)) else {
                 continue;
             };
             let fragment = self
                 .verify_own_fragment(blob_id, fragment)
                 .await?
                 .into_fragment();
-            if !need.is_certified {
-                self.admission
-                    .charge_repair(fragment.header.app_id, fragment.header.size);
-            }
             byte_count += fragment.data.len();
             records.push(Record::Fragment {
                 fragment,
@@ -101,9 +77,6 @@ impl Validator {
             });
         }
         self.log.write(&records).await?;
-        for (blob_id, timestamp) in stored {
-            self.repair.uncertified.remove_expected(blob_id, timestamp);
-        }
         self.metrics.repaired_fragments.inc_by(records.len() as u64);
         self.metrics.repaired_bytes.inc_by(byte_count as u64);
         Ok(Response::Done)

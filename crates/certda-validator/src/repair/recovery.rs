@@ -8,7 +8,7 @@ use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
+use certda_core::{BlobId, List, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{CallError, JobClass};
 use certda_store::MissingBlob;
 use futures::FutureExt;
@@ -34,8 +34,6 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FAILURE_COUNT: usize = 65_536;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
-/// An uncertified blob is given up after a while, so it gets its attempts sooner.
-const MAX_UNCERTIFIED_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct RepairerQueue {
@@ -164,7 +162,7 @@ impl Validator {
     ) -> Result<Option<MissingBlob>, Refusal> {
         let thresholds = self.network.thresholds();
         let is_restored = self.is_inventory_restored();
-        if self.get_repair_backlog() == 0 && self.repair.uncertified.get_expected_count() == 0 {
+        if self.store.get_statistics().missing_count == 0 {
             schedule.failures.clear();
             self.metrics
                 .set_fewest_holders(thresholds.validator_count());
@@ -180,23 +178,13 @@ impl Validator {
                 store.list_missing(cursor.as_ref(), page_length)
             })
             .await?;
-        let mut candidates: Vec<(BlobId, Timestamp)> = Vec::new();
         if cursor.is_none() {
-            // An uncertified blob is known to have only `k` holders.
-            candidates = self.repair.uncertified.list_expected();
-            let signer_count = page.first().map(|blob| usize::from(blob.holder_count));
-            let holder_count = if candidates.is_empty() {
-                signer_count
-            } else {
-                Some(thresholds.data_fragment_count())
-            };
-            self.metrics.set_fewest_holders(
-                holder_count
-                    .unwrap_or(usize::MAX)
-                    .min(thresholds.validator_count() - 1),
-            );
+            let signer_count = page
+                .first()
+                .map_or(usize::MAX, |blob| blob.holder_count.into());
+            (self.metrics).set_fewest_holders(signer_count.min(thresholds.validator_count() - 1));
         }
-        candidates.extend(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
+        let mut candidates = Vec::from_iter(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
 
         // Until the inventory is restored, a missing blob may be one that this validator signed for.
         let extension = self.repair.write_lag.compute_grace_extension() * u32::from(is_restored);
@@ -365,23 +353,15 @@ impl Validator {
             if is_restored {
                 schedule.failures.remove(blob_id);
             } else {
-                self.record_failure(schedule, *blob_id, repairer);
+                self.record_failure(schedule, *blob_id);
             }
         }
         stalled_request
     }
 
     /// Backs the blob off, so that blobs that cannot be repaired do not starve the others.
-    fn record_failure(&self, schedule: &mut Schedule, blob_id: BlobId, repairer: ValidatorIndex) {
+    fn record_failure(&self, schedule: &mut Schedule, blob_id: BlobId) {
         self.metrics.failed_repairs.inc();
-        let uncertified = &self.repair.uncertified;
-        let expected = uncertified.get_expected_timestamp(blob_id);
-        if let Some(timestamp) = expected
-            && repairer == self.index
-            && !uncertified.is_waiting_for_holders()
-        {
-            uncertified.give_up_blob(blob_id, timestamp, self.environment.now());
-        }
         if schedule.failures.len() >= MAX_FAILURE_COUNT {
             schedule.failures.pop_first();
         }
@@ -390,8 +370,7 @@ impl Validator {
             count: 0,
             retry_at: now,
         });
-        let max_backoff = expected.map_or(MAX_BACKOFF, |_| MAX_UNCERTIFIED_BACKOFF);
-        failure.retry_at = now + max_backoff.min(MIN_BACKOFF * (1 << failure.count.min(16)));
+        failure.retry_at = now + MAX_BACKOFF.min(MIN_BACKOFF * (1 << failure.count.min(16)));
         failure.count = failure.count.wrapping_add(1);
     }
 }

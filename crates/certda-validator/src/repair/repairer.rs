@@ -128,7 +128,7 @@ impl Validator {
         let deliveries = &self.repair.repairer.deliveries;
         deliveries.wait_for_pending(requester, &blob_ids).await;
         let mut needed_ids = blob_ids.clone();
-        needed_ids.retain(|blob_id| !self.repair.proof_queue.contains_blob(blob_id));
+        needed_ids.retain(|blob_id| !self.is_proof_queued(*blob_id));
         if requester != self.index {
             deliveries.remove_covered(requester, &mut needed_ids);
             self.remove_unknown_blobs(&mut needed_ids).await?;
@@ -178,7 +178,7 @@ impl Validator {
         let is_own = index == self.index;
         if !is_own
             && (self.catch_up.borrow().has_lost_locks
-                || self.get_repair_backlog() > MAX_OWN_BACKLOG)
+                || self.store.get_statistics().missing_count > MAX_OWN_BACKLOG)
         {
             return Err(Refusal::CatchingUp);
         }

@@ -35,7 +35,7 @@ impl WriteLag {
     }
 
     /// What is added to each grace period. It runs out when the writes stop.
-    pub(super) fn compute_grace_extension(&self) -> Duration {
+    pub fn compute_grace_extension(&self) -> Duration {
         let (mut apps, now) = (self.0.lock(), Instant::now());
         apps.retain(|_, (_, updated_at)| now - *updated_at < MAX_EXTENSION);
         let compute_extension = |(average, updated_at): &(Duration, Instant)| {

@@ -1,0 +1,212 @@
+//! One attempt to certify a proposal in its app's place: the client's write path, led by a validator.
+
+use super::schedule::{Outcome, Task};
+use super::voter::Position;
+use crate::tuning::{COMPLETION_CALL_TIMEOUT, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES};
+use crate::validator::Validator;
+use certda_core::{
+    BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Reconstruction, Refusal,
+    Request, Response, ValidatorIndex, Verified, VoteAggregator,
+};
+use certda_net::{CallError, JobClass};
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+/// Why a round of votes gave no certificate.
+enum Shortfall {
+    /// A quorum voted, or lacks only its fragment.
+    Fragments,
+    /// More than `f` validators cannot vote at present.
+    Outage,
+    Refusals,
+}
+
+fn compute_timeout(size: u64) -> Duration {
+    COMPLETION_CALL_TIMEOUT + Duration::from_millis(size.saturating_mul(1000) / MIN_TRANSFER_RATE)
+}
+
+impl Validator {
+    /// `holders` claimed the blob in a recent poll.
+    pub(super) async fn attempt_completion(
+        self: &Arc<Self>,
+        task: &Task,
+        holders: &[ValidatorIndex],
+    ) -> Result<Outcome, Refusal> {
+        let (thresholds, blob_id) = (self.network.thresholds(), task.body.subject().blob_id());
+        if let Some(outcome) = self.resolve_locally(task).await? {
+            return Ok(outcome);
+        }
+        let is_invalid = (self.read_blob_status(blob_id).await?.invalid_encoding).is_some();
+        let trusted = self.completion.suspects.list_trusted(holders);
+        let mut result = Err(Shortfall::Fragments);
+        if is_invalid || trusted.len() >= thresholds.quorum() {
+            result = self.collect_votes(&task.body, None, &[]).await?;
+        }
+        if matches!(result, Err(Shortfall::Fragments))
+            && trusted.len() >= thresholds.data_fragment_count()
+            && !self.is_proof_queued(blob_id)
+        {
+            let read = self.run_on_store(JobClass::Read, move |store| store.read_fragment(blob_id));
+            let max_size = self.network.parameters().max_blob_bytes;
+            let size = (read.await?).map_or(max_size, |(_, stored)| stored.header.size);
+            let _large_blob = match size > SMALL_BLOB_BYTES {
+                true => Some(self.completion.large_blob.lock().await),
+                false => None,
+            };
+            match self.retrieve_blob(blob_id, &trusted, size).await {
+                Some(Reconstruction::Valid(blob)) => {
+                    result = self.collect_votes(&task.body, Some(&blob), holders).await?;
+                }
+                Some(Reconstruction::Invalid(proof)) => {
+                    self.enqueue_proof(self.index, proof).await;
+                }
+                None => {}
+            }
+        }
+        let certificate = match result {
+            Ok(certificate) => certificate,
+            Err(Shortfall::Outage) => return Ok(Outcome::Postponed),
+            Err(_) => return Ok(Outcome::Inconclusive),
+        };
+        tracing::debug!(subject = ?certificate.subject, "completed a proposal");
+        self.metrics.completions.inc();
+        self.broadcast_certificate(Certificate::clone(&certificate));
+        self.append_certificates(vec![certificate]).await?;
+        self.log.write(&[]).await?;
+        Ok(Outcome::Resolved)
+    }
+
+    /// The outcome of `task`, if it needs no other validator.
+    pub(super) async fn resolve_locally(&self, task: &Task) -> Result<Option<Outcome>, Refusal> {
+        let parameters = self.network.parameters();
+        if parameters.is_expired(task.body.timestamp(), self.environment.now()) {
+            return Ok(Some(Outcome::Resolved));
+        }
+        Ok(match &task.body {
+            ProposalBody::Blob(blob) => {
+                let status = self.read_blob_status(blob.blob_id).await?;
+                super::is_covered(parameters, &status, blob.timestamp).then_some(Outcome::Resolved)
+            }
+            ProposalBody::State(state) => match self.locate_header(state.header()).await? {
+                Position::Resolved => Some(Outcome::Resolved),
+                Position::Unknown => Some(Outcome::Inconclusive),
+                Position::Pending(_) | Position::Ancestor(_) => None,
+            },
+        })
+    }
+
+    pub(crate) fn broadcast_certificate(&self, certificate: Certificate) {
+        let request = Request::from_certificate(certificate);
+        for peer in self.network.thresholds().validator_indexes() {
+            self.transport.notify(peer, &request);
+        }
+    }
+
+    /// After a failure, every holder that did not deliver is a suspect.
+    async fn retrieve_blob(
+        &self,
+        blob_id: BlobId,
+        holders: &[ValidatorIndex],
+        size: u64,
+    ) -> Option<Reconstruction> {
+        let fetch = async |holder: &ValidatorIndex| {
+            let fragment = self.fetch_claimed_fragment(*holder, blob_id, compute_timeout(size));
+            fragment.await.ok_or(*holder)
+        };
+        let mut answers: FuturesUnordered<_> = holders.iter().map(fetch).collect();
+        let (mut fragments, mut failed_holders) = (Vec::new(), Vec::new());
+        while fragments.len() < self.network.thresholds().data_fragment_count() {
+            match answers.next().await {
+                Some(Ok(fragment)) => fragments.push(fragment),
+                Some(Err(holder)) => failed_holders.push(holder),
+                None => {
+                    let suspects = &self.completion.suspects;
+                    (failed_holders.into_iter()).for_each(|holder| suspects.add_suspect(holder));
+                    return None;
+                }
+            }
+        }
+        drop(answers);
+        let codec = self.network.codec();
+        let reconstruct = move || codec.reconstruct_blob(fragments).ok();
+        (self.environment.run_job(JobClass::Background, reconstruct)).await
+    }
+
+    /// Sends each validator outside `holders` its fragment of `blob`.
+    async fn collect_votes(
+        &self,
+        body: &ProposalBody,
+        blob: Option<&EncodedBlob>,
+        holders: &[ValidatorIndex],
+    ) -> Result<Result<Verified<Certificate>, Shortfall>, Refusal> {
+        let (thresholds, subject) = (self.network.thresholds(), body.subject());
+        let app_id = subject.app_id();
+        let grant = self.log.lock_apps().get_state(app_id).grant.clone();
+        let grant = grant.ok_or(Refusal::UnknownApp { app_id })?;
+        let mut timestamp = body.timestamp();
+        if let Some(header) = subject.state_header() {
+            timestamp = timestamp.max(self.environment.now());
+            if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
+                self.locate_header(header).await?
+            {
+                self.broadcast_certificate(neighbor);
+            }
+        }
+        let ask_voter = |voter| {
+            let blob = blob.filter(|_| !holders.contains(&voter));
+            let request = Request::Complete(Box::new(Completion {
+                grant: grant.clone(),
+                proposal: Proposal {
+                    body: body.clone(),
+                    fragment: blob.map(|blob| blob.get_fragment(voter)),
+                },
+                timestamp,
+            }));
+            let response = self.transport.call(voter, &request);
+            async move { (voter, response.await) }
+        };
+        let mut responses: FuturesUnordered<_> =
+            thresholds.validator_indexes().map(ask_voter).collect();
+        let deadline = Instant::now() + compute_timeout(blob.map_or(0, |blob| blob.header().size));
+        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        let (mut available_count, mut missing_count) = (0, 0);
+        while let Ok(Some((voter, response))) = timeout_at(deadline, responses.next()).await {
+            available_count += usize::from(!is_unavailable(&response));
+            match response {
+                Ok(Response::Vote(vote)) => aggregator.add_vote(voter, &vote),
+                Err(CallError::Refused(Refusal::MissingFragment { .. })) => missing_count += 1,
+                _ => {}
+            }
+            if aggregator.vote_count() >= thresholds.quorum() {
+                let build = move || (aggregator.build_certificate(), aggregator);
+                let certificate;
+                (certificate, aggregator) =
+                    self.environment.run_job(JobClass::Background, build).await;
+                if let Some(certificate) = certificate {
+                    return Ok(Ok(certificate));
+                }
+            }
+        }
+        Ok(Err(if available_count < thresholds.quorum() {
+            Shortfall::Outage
+        } else if aggregator.vote_count() + missing_count >= thresholds.quorum() {
+            Shortfall::Fragments
+        } else {
+            Shortfall::Refusals
+        }))
+    }
+}
+
+/// Whether the validator would have refused any completion.
+fn is_unavailable(response: &Result<Response, CallError>) -> bool {
+    use Refusal::{CatchingUp, DiskFull, Overloaded, ShuttingDown, StorageFailed};
+    match response {
+        Err(CallError::Refused(refusal)) => matches!(
+            refusal,
+            CatchingUp | DiskFull | Overloaded | ShuttingDown | StorageFailed { .. }
+        ),
+        response => response.is_err(),
+    }
+}

@@ -1,0 +1,170 @@
+//! Asks all validators which blobs they hold, and checks the claims of those that have lied.
+//!
+//! A certificate may exist for a blob that `k` validators claim, and none exists while more than
+//! `n - k` answer without a claim. In between, the missing answers decide.
+
+use super::is_kept_from;
+use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_GRACE_PERIOD, PROBE_INTERVAL};
+use crate::validator::Validator;
+use certda_core::{
+    BlobId, FragmentAnswer, List, Request, Response, Timestamp, ValidatorIndex, VerifiedFragment,
+};
+use certda_net::JobClass;
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+/// The validators that claimed a fragment and did not deliver it, and when each is probed next.
+/// Without this, one liar beside `k - 1` holders would make each of them download every abandoned upload.
+#[derive(Default)]
+pub(super) struct Suspects(Mutex<BTreeMap<ValidatorIndex, Instant>>);
+
+impl Suspects {
+    pub fn list_trusted(&self, holders: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+        let suspects = self.0.lock();
+        let trusted = holders
+            .iter()
+            .filter(|holder| !suspects.contains_key(holder));
+        trusted.copied().collect()
+    }
+
+    pub fn add_suspect(&self, validator: ValidatorIndex) {
+        (self.0.lock()).insert(validator, Instant::now() + PROBE_INTERVAL);
+    }
+
+    fn begin_probe(&self, validator: ValidatorIndex) -> bool {
+        let is_due =
+            (self.0.lock().get(&validator)).is_some_and(|due_at| *due_at <= Instant::now());
+        if is_due {
+            self.add_suspect(validator);
+        }
+        is_due
+    }
+}
+
+pub(super) struct Claims {
+    pub answer_count: usize,
+    /// For each polled blob.
+    pub holders: Vec<Vec<ValidatorIndex>>,
+}
+
+impl Validator {
+    /// Whether `k` validators, and so a correct one, claim the blob from `timestamp`.
+    pub(crate) async fn is_widely_claimed(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
+        let required_count = self.network.thresholds().data_fragment_count();
+        let is_proven = |holders: &[ValidatorIndex]| holders.len() >= required_count;
+        let blobs = [(blob_id, Some(timestamp))];
+        let claims = self.collect_claims(&blobs, is_proven, Duration::ZERO).await;
+        claims.holders.iter().any(|holders| is_proven(holders))
+    }
+
+    /// Polls for the holders of any promise on each blob.
+    pub(super) async fn poll_holders(&self, blob_ids: &[BlobId]) -> Claims {
+        let suspects = &self.completion.suspects;
+        let required_count = self.network.thresholds().data_fragment_count();
+        let is_proven =
+            |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
+        let blobs = Vec::from_iter(blob_ids.iter().map(|blob_id| (*blob_id, None)));
+        let claims = (self.collect_claims(&blobs, is_proven, POLL_GRACE_PERIOD)).await;
+        let mut probes = BTreeMap::new();
+        for (blob_id, holders) in blob_ids.iter().zip(&claims.holders) {
+            if holders.len() >= required_count && !is_proven(holders) {
+                let due = holders
+                    .iter()
+                    .filter(|holder| suspects.begin_probe(**holder));
+                probes.extend(due.map(|holder| (*holder, *blob_id)));
+            }
+        }
+        let probe = async |(suspect, blob_id)| {
+            let fragment = self.fetch_claimed_fragment(suspect, blob_id, COMPLETION_CALL_TIMEOUT);
+            if fragment.await.is_some() {
+                suspects.0.lock().remove(&suspect);
+            }
+        };
+        join_all(probes.into_iter().map(probe)).await;
+        claims
+    }
+
+    /// Whether `holder_count` claims among `answer_count` answers rule out `k` holders.
+    pub(super) fn is_short_of_holders(&self, answer_count: usize, holder_count: usize) -> bool {
+        let thresholds = self.network.thresholds();
+        let unanswered_count = thresholds.validator_count() - answer_count;
+        holder_count + unanswered_count < thresholds.data_fragment_count()
+    }
+
+    /// Counts the claims from each blob's timestamp, if it has one. Returns `grace_period` after a
+    /// quorum has answered and no further answer can change a result.
+    async fn collect_claims(
+        &self,
+        blobs: &[(BlobId, Option<Timestamp>)],
+        is_proven: impl Fn(&[ValidatorIndex]) -> bool,
+        grace_period: Duration,
+    ) -> Claims {
+        let (thresholds, parameters) = (self.network.thresholds(), self.network.parameters());
+        let request = Request::GetPromises {
+            blob_ids: List(blobs.iter().map(|(blob_id, _)| *blob_id).collect()),
+        };
+        let ask_peer = |peer| {
+            let response = self.transport.call(peer, &request);
+            async move { (peer, response.await) }
+        };
+        let mut calls: FuturesUnordered<_> = thresholds.validator_indexes().map(ask_peer).collect();
+        let mut claims = Claims {
+            answer_count: 0,
+            holders: vec![Vec::new(); blobs.len()],
+        };
+        let (mut deadline, mut decided_count) = (Instant::now() + COMPLETION_CALL_TIMEOUT, 0);
+        while let Ok(Some((peer, response))) = timeout_at(deadline, calls.next()).await {
+            let Ok(Response::Promises(List(promises))) = response else {
+                continue;
+            };
+            claims.answer_count += 1;
+            for ((holders, promised), (_, since)) in
+                claims.holders.iter_mut().zip(promises).zip(blobs)
+            {
+                holders.extend(
+                    is_kept_from(parameters, promised, since.unwrap_or_default()).then_some(peer),
+                );
+            }
+            let is_decided = |holders: &&Vec<ValidatorIndex>| {
+                self.is_short_of_holders(claims.answer_count, holders.len()) || is_proven(holders)
+            };
+            decided_count += (claims.holders[decided_count..]
+                .iter()
+                .take_while(is_decided))
+            .count();
+            if decided_count == blobs.len() && claims.answer_count >= thresholds.quorum() {
+                deadline = deadline.min(Instant::now() + grace_period);
+            }
+        }
+        claims
+    }
+
+    /// Returns `holder`'s own fragment, so that distinct holders give distinct fragments.
+    pub(super) async fn fetch_claimed_fragment(
+        &self,
+        holder: ValidatorIndex,
+        blob_id: BlobId,
+        timeout: Duration,
+    ) -> Option<VerifiedFragment> {
+        let blob_ids = List(vec![blob_id]);
+        let request = Request::GetFragments { blob_ids };
+        let response = self.call_peer_within(timeout, holder, &request).await;
+        let Ok(Response::Fragments(List(mut answers))) = response else {
+            return None;
+        };
+        let codec = self.network.codec();
+        match answers.pop()? {
+            FragmentAnswer::Found(fragment)
+                if fragment.index == codec.assign_fragment(blob_id, holder) =>
+            {
+                let verify = move || codec.verify_fragment(blob_id, fragment).ok();
+                self.environment.run_job(JobClass::Background, verify).await
+            }
+            _ => None,
+        }
+    }
+}

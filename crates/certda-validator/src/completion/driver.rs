@@ -1,0 +1,221 @@
+//! The task that examines this validator's overdue votes, and starts their completions.
+
+use super::schedule::{Goal, Outcome, Schedule, Task};
+use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
+use crate::validator::Validator;
+use certda_core::{AppId, Record, Refusal, ValidatorIndex};
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use tokio::time::{Instant, sleep_until};
+
+/// What a poll showed: an outcome, or the holders with which to attempt the completion.
+type Finding = (Task, Result<Vec<ValidatorIndex>, Outcome>);
+
+/// The tasks that await their attempt. Apps are served in turn, one completion each.
+#[derive(Default)]
+struct AttemptQueue {
+    tasks: BTreeMap<AppId, VecDeque<(Task, Vec<ValidatorIndex>)>>,
+    /// The apps with tasks and no attempt in progress.
+    order: VecDeque<AppId>,
+}
+
+impl AttemptQueue {
+    fn push_task(&mut self, task: Task, holders: Vec<ValidatorIndex>) {
+        let app_id = task.body.subject().app_id();
+        let tasks = self.tasks.entry(app_id).or_insert_with(|| {
+            self.order.push_back(app_id);
+            VecDeque::new()
+        });
+        tasks.push_back((task, holders));
+    }
+
+    fn begin_attempt(&mut self) -> Option<(Task, Vec<ValidatorIndex>)> {
+        self.tasks.get_mut(&self.order.pop_front()?)?.pop_front()
+    }
+
+    fn finish_attempt(&mut self, task: &Task) {
+        let app_id = task.body.subject().app_id();
+        match self.tasks.get(&app_id) {
+            Some(tasks) if !tasks.is_empty() => self.order.push_back(app_id),
+            _ => drop(self.tasks.remove(&app_id)),
+        }
+    }
+}
+
+impl Validator {
+    pub(crate) async fn run_completion(self: Arc<Self>) {
+        let mut schedule = Schedule::new(self.network.clone(), self.index);
+        let mut queue = AttemptQueue::default();
+        let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut fragment_checks = FuturesUnordered::new();
+        let (mut next_scan_at, mut paused_until) = (Instant::now(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(next_scan_at) => {
+                    next_scan_at = Instant::now() + SCAN_INTERVAL;
+                    let damage_count = self.store.get_statistics().damage_count;
+                    let tasks = self.scan_votes(&mut schedule, paused_until <= Instant::now());
+                    polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
+                    if fragment_checks.is_empty() && self.completion.may_lack_fragment(None, damage_count) {
+                        fragment_checks.push(self.check_promised_fragments(schedule.list_promised_blobs(), damage_count));
+                    }
+                }
+                Some(result) = fragment_checks.next() => {
+                    let _: Result<(), Refusal> = result;
+                }
+                Some(findings) = polls.next() => {
+                    for (task, finding) in findings {
+                        match finding {
+                            Ok(holders) => queue.push_task(task, holders),
+                            Err(outcome) => self.record_outcome(&mut schedule, &task, outcome),
+                        }
+                    }
+                }
+                Some((task, outcome)) = attempts.next() => {
+                    queue.finish_attempt(&task);
+                    self.record_outcome(&mut schedule, &task, outcome);
+                    match (outcome, task.goal) {
+                        (Outcome::Postponed, _) => paused_until = Instant::now() + MIN_RETRY_DELAY,
+                        (Outcome::Resolved, Goal::State(header)) => {
+                            let apps = self.log.lock_apps();
+                            let next = schedule.take_next_state(&header, apps.get_state(header.app_id), self.environment.now());
+                            polls.extend(next.map(|task| self.examine_tasks(vec![task])));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            while attempts.len() < CONCURRENT_COMPLETION_COUNT
+                && let Some((task, holders)) = queue.begin_attempt()
+            {
+                if schedule.contains_task(&task)
+                    && paused_until <= Instant::now()
+                    && self.can_complete()
+                {
+                    attempts.push(self.run_attempt(task, holders));
+                } else {
+                    queue.finish_attempt(&task);
+                    self.record_outcome(&mut schedule, &task, Outcome::Postponed);
+                }
+            }
+        }
+    }
+
+    /// Before its history is compared, most of this validator's overdue votes have certificates elsewhere.
+    fn can_complete(&self) -> bool {
+        self.can_vote()
+            && self.is_history_compared()
+            && !self.admission.overload.is_shedding()
+            && self.store.get_statistics().write_error.is_none()
+    }
+
+    /// Returns the tasks that are due.
+    fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
+        let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
+        schedule.scan_apps(&self.log.lock_apps());
+        schedule.update_phases(
+            self.repair.write_lag.compute_grace_extension(),
+            now,
+            can_start,
+        );
+        let settlements = schedule.summarize_votes(&mut self.completion.summary.lock());
+        self.append_settlements(&settlements);
+        match can_start {
+            true => schedule.take_due_tasks(&self.log.lock_apps(), now),
+            false => Vec::new(),
+        }
+    }
+
+    fn record_outcome(&self, schedule: &mut Schedule, task: &Task, outcome: Outcome) {
+        let settlement = schedule.record_outcome(task, outcome, self.environment.now());
+        self.append_settlements(settlement.as_slice());
+    }
+
+    /// A settlement that is lost costs one more examination after the next start.
+    fn append_settlements(&self, records: &[Record]) {
+        if !records.is_empty()
+            && let Ok(position) = self.log.append(&mut self.log.lock_apps(), records)
+        {
+            drop(self.log.sync(position));
+        }
+    }
+
+    /// Finds the unresolved votes whose fragments are damaged. They delay `ready` and denials.
+    async fn check_promised_fragments(
+        &self,
+        blobs: Vec<(certda_core::BlobId, certda_core::Timestamp)>,
+        damage_count: u64,
+    ) -> Result<(), Refusal> {
+        // After a failed commit, the fragments that it held count as lost.
+        let _ = self.log.write(&[]).await;
+        let blob_ids = blobs.iter().map(|(blob_id, _)| *blob_id).collect();
+        let statuses = self.read_blob_statuses(blob_ids).await?;
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let lost = blobs
+            .iter()
+            .zip(statuses)
+            .filter(|((_, timestamp), status)| {
+                status.promised.is_none()
+                    && !super::is_covered(parameters, status, *timestamp)
+                    && !parameters.is_expired(*timestamp, now)
+            });
+        let mut summary = self.completion.summary.lock();
+        summary.lost_fragments = BTreeSet::from_iter(lost.map(|((blob_id, _), _)| *blob_id));
+        summary.checked_damage_count = Some(damage_count);
+        Ok(())
+    }
+
+    async fn examine_tasks(&self, tasks: Vec<Task>) -> Vec<Finding> {
+        let outcomes = try_join_all(tasks.iter().map(|task| self.resolve_locally(task))).await;
+        let outcomes = outcomes.unwrap_or_else(|_| vec![Some(Outcome::Postponed); tasks.len()]);
+        let (mut findings, mut polled) = (Vec::new(), Vec::new());
+        for (task, outcome) in tasks.into_iter().zip(outcomes) {
+            match outcome {
+                Some(outcome) => findings.push((task, Err(outcome))),
+                None => polled.push(task),
+            }
+        }
+        if polled.is_empty() {
+            return findings;
+        }
+        let blob_ids = Vec::from_iter(polled.iter().map(|task| task.goal.blob_id()));
+        let (claims, thresholds) = (
+            self.poll_holders(&blob_ids).await,
+            self.network.thresholds(),
+        );
+        for (task, holders) in polled.into_iter().zip(claims.holders) {
+            // Its proof may stand for the blob, however few hold it.
+            let is_invalid = matches!(task.goal, Goal::State(_))
+                && (self.read_blob_status(task.goal.blob_id()).await)
+                    .is_ok_and(|status| status.invalid_encoding.is_some());
+            let trusted_count = self.completion.suspects.list_trusted(&holders).len();
+            let finding = if claims.answer_count < thresholds.quorum() {
+                Err(Outcome::Postponed)
+            } else if is_invalid || trusted_count >= thresholds.data_fragment_count() {
+                Ok(holders)
+            } else if self.is_short_of_holders(claims.answer_count, holders.len()) {
+                Err(Outcome::ShortOfHolders)
+            } else {
+                Err(Outcome::Inconclusive)
+            };
+            findings.push((task, finding));
+        }
+        findings
+    }
+
+    async fn run_attempt(
+        self: &Arc<Self>,
+        task: Task,
+        holders: Vec<ValidatorIndex>,
+    ) -> (Task, Outcome) {
+        let result = self.attempt_completion(&task, &holders).await;
+        let outcome = result.unwrap_or_else(|refusal| {
+            tracing::debug!(%refusal, "completion failed");
+            Outcome::Inconclusive
+        });
+        (task, outcome)
+    }
+}

@@ -1,0 +1,119 @@
+//! Completion: validators finish the proposals that an app left without a certificate (S15).
+//!
+//! `schedule` decides when each of this validator's own votes is examined, and `driver` runs it.
+//! `claims` asks who holds the blob. `attempt` retrieves and disperses it in the app's place, and
+//! `voter` is the other side of that. Repair never sees a blob before it has a certificate.
+
+mod attempt;
+mod claims;
+mod driver;
+mod schedule;
+mod voter;
+
+use crate::tuning::{PEER_COMPLETION_BURST, PEER_COMPLETION_RATE};
+use certda_core::{AppId, BlobId, Parameters, Refusal, Thresholds, Timestamp, ValidatorIndex};
+use certda_net::RateLimiter;
+use certda_store::BlobStatus;
+use claims::Suspects;
+use parking_lot::Mutex;
+use schedule::Summary;
+use std::time::Duration;
+use tokio::time::Instant;
+
+pub(crate) struct CompletionState {
+    summary: Mutex<Summary>,
+    suspects: Suspects,
+    /// By validator index.
+    completers: Vec<Completer>,
+    /// Held while a large blob is in memory.
+    large_blob: tokio::sync::Mutex<()>,
+}
+
+/// A peer that sends completions. Its budget is apart from that for repair.
+pub(crate) struct Completer {
+    cost: Mutex<RateLimiter>,
+    /// Lets a completion see the certificate that its sender submitted before it.
+    pub certificate_order: tokio::sync::Mutex<()>,
+}
+
+impl Completer {
+    pub fn reserve_cost(&self, cost: u64) -> Result<(), Refusal> {
+        if !self.cost.lock().get_delay(Instant::now()).is_zero() {
+            return Err(Refusal::Overloaded);
+        }
+        self.charge_cost(cost);
+        Ok(())
+    }
+
+    pub fn charge_cost(&self, cost: u64) {
+        self.cost.lock().charge(cost, Instant::now());
+    }
+}
+
+impl CompletionState {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let create_completer = |_| Completer {
+            cost: Mutex::new(RateLimiter::new(
+                PEER_COMPLETION_RATE,
+                PEER_COMPLETION_BURST,
+            )),
+            certificate_order: tokio::sync::Mutex::default(),
+        };
+        Self {
+            summary: Mutex::default(),
+            suspects: Suspects::default(),
+            completers: thresholds
+                .validator_indexes()
+                .map(create_completer)
+                .collect(),
+            large_blob: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub fn get_completer(&self, peer: ValidatorIndex) -> Result<&Completer, Refusal> {
+        (self.completers.get(peer.to_usize())).ok_or(Refusal::NotAValidator)
+    }
+
+    /// The app's overdue votes, if they are too many.
+    pub fn find_excess_count(&self, app_id: AppId) -> Option<u32> {
+        self.summary.lock().excess_counts.get(&app_id).copied()
+    }
+
+    pub fn get_overdue_count(&self) -> u64 {
+        self.summary.lock().overdue_count
+    }
+
+    /// Every earlier vote has a certificate, or too few holders for one.
+    pub fn get_unresolved_age(&self) -> Duration {
+        (self.summary.lock().resolved_until).map_or(Duration::MAX, |until| until.elapsed())
+    }
+
+    /// The unresolved votes whose fragments are damaged.
+    pub fn count_lost_fragments(&self) -> usize {
+        self.summary.lock().lost_fragments.len()
+    }
+
+    /// Whether the fragment of an unresolved vote may be among the store's `damage_count` losses:
+    /// that of `blob_id`, or any.
+    pub fn may_lack_fragment(&self, blob_id: Option<BlobId>, damage_count: u64) -> bool {
+        let summary = self.summary.lock();
+        let lost = &summary.lost_fragments;
+        summary.checked_damage_count != Some(damage_count)
+            || blob_id.map_or(!lost.is_empty(), |blob_id| lost.contains(&blob_id))
+    }
+}
+
+/// Whether a promise from `promised` lasts as long as one from `timestamp`.
+fn is_kept_from(
+    parameters: &Parameters,
+    promised: Option<Timestamp>,
+    timestamp: Timestamp,
+) -> bool {
+    promised.is_some_and(|promised| parameters.retention.is_none() || promised >= timestamp)
+}
+
+/// Whether a stored certificate, of the blob or of its proof, makes repair keep it from `timestamp`.
+fn is_covered(parameters: &Parameters, status: &BlobStatus, timestamp: Timestamp) -> bool {
+    let invalid = status.invalid_encoding.map(|key| key.timestamp);
+    is_kept_from(parameters, status.certified.max(invalid), timestamp)
+}

@@ -1,0 +1,441 @@
+//! When each unresolved vote is examined, and which of them still delay a recovering peer.
+//!
+//! Every vote needs its blob certified, or ruled out. A header that borders on a certificate needs
+//! a certificate of its own too. Holders take turns by rank, so that one of them does the work.
+
+use crate::tuning::{
+    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, MAX_OVERDUE_COUNT, MAX_POLL_LENGTH,
+    MAX_RETRIED_COUNT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, RANK_INTERVAL,
+};
+use certda_core::{
+    AppId, AppState, BlobId, LockKind, Network, ProposalBody, Record, StateHeader, StateProposal,
+    Subject, Timestamp, ValidatorIndex, hash_with_domain,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Goal {
+    /// A certificate for a pending header that follows the head, or for the top of a run of ancestors.
+    State(StateHeader),
+    /// A certificate for the blob of a lock or an ancestor.
+    HeaderBlob(StateHeader),
+    Blob(BlobId),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Task {
+    pub goal: Goal,
+    pub body: ProposalBody,
+    started_at: Instant,
+    /// No correct validator could add a vote to the proposal after the task began.
+    is_window_closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// The goal is reached, or can no longer matter.
+    Resolved,
+    /// Fewer than `k` validators can hold the blob.
+    ShortOfHolders,
+    Inconclusive,
+    /// No quorum was available, so the attempt showed nothing.
+    Postponed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The app has time to submit the certificate.
+    Recent,
+    Waiting {
+        due_at: Instant,
+    },
+    Running,
+    Finished,
+}
+
+struct Entry {
+    timestamp: Timestamp,
+    seen_at: Instant,
+    /// Earlier votes for this goal are resolved. `None` is before the start of the process.
+    resolved_until: Option<Instant>,
+    phase: Phase,
+    rank: u32,
+    first_failed_at: Option<Instant>,
+    /// Holders that may not exist have had `HOLDER_TIMEOUT`.
+    is_given_up: bool,
+    is_ancestor: bool,
+    /// This validator promised the fragment, and cannot have adopted the vote.
+    is_own: bool,
+}
+
+/// What the rest of the validator needs to know, as of the last scan.
+#[derive(Default)]
+pub(super) struct Summary {
+    pub resolved_until: Option<Instant>,
+    pub overdue_count: u64,
+    pub excess_counts: BTreeMap<AppId, u32>,
+    pub lost_fragments: BTreeSet<BlobId>,
+    pub checked_damage_count: Option<u64>,
+}
+
+pub(super) struct Schedule {
+    network: Arc<Network>,
+    own_index: ValidatorIndex,
+    apps: BTreeMap<AppId, BTreeMap<Goal, Entry>>,
+    scanned_at: Option<Instant>,
+    /// The app that the last poll served last.
+    last_polled_app: Option<AppId>,
+}
+
+impl Goal {
+    pub fn blob_id(&self) -> BlobId {
+        match self {
+            Self::State(header) | Self::HeaderBlob(header) => header.blob_id,
+            Self::Blob(blob_id) => *blob_id,
+        }
+    }
+
+    fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
+        let find_proposal = |header| {
+            let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);
+            lock.or(state.unresolved.ancestors.get(header)).cloned()
+        };
+        Some(match self {
+            Self::State(header) => ProposalBody::State(find_proposal(header)?),
+            Self::HeaderBlob(header) => ProposalBody::Blob(find_proposal(header)?.into()),
+            Self::Blob(blob_id) => ProposalBody::Blob(state.unresolved.blobs.get(blob_id)?.clone()),
+        })
+    }
+}
+
+/// Each goal with its timestamp, whether it is about an ancestor, and whether the vote is known to be own.
+fn list_goals(state: &AppState) -> Vec<(Goal, Timestamp, bool, bool)> {
+    let mut goals = Vec::new();
+    let mut add_header = |proposal: &StateProposal, is_eligible: bool, is_ancestor, is_own| {
+        let (header, timestamp) = (*proposal.header(), proposal.timestamp());
+        goals.push((Goal::HeaderBlob(header), timestamp, is_ancestor, is_own));
+        goals.extend(is_eligible.then_some((Goal::State(header), timestamp, is_ancestor, false)));
+    };
+    for lock in state.locks.iter().filter(|lock| lock.is_binding()) {
+        let is_eligible = lock.header().sequence == state.next_sequence()
+            && lock.header().is_successor_of(state.head_header());
+        add_header(
+            &lock.proposal,
+            is_eligible,
+            false,
+            lock.kind == LockKind::Own,
+        );
+    }
+    let ancestors = &state.unresolved.ancestors;
+    let sequences = BTreeSet::from_iter(ancestors.keys().map(|header| header.sequence));
+    for (header, proposal) in ancestors {
+        add_header(
+            proposal,
+            !sequences.contains(&(header.sequence + 1)),
+            true,
+            false,
+        );
+    }
+    let blobs = state.unresolved.blobs.values();
+    goals.extend(blobs.map(|vote| (Goal::Blob(vote.blob_id), vote.timestamp, false, true)));
+    goals
+}
+
+impl Schedule {
+    pub fn new(network: Arc<Network>, own_index: ValidatorIndex) -> Self {
+        Self {
+            network,
+            own_index,
+            apps: BTreeMap::new(),
+            scanned_at: None,
+            last_polled_app: None,
+        }
+    }
+
+    pub fn scan_apps(&mut self, apps: &BTreeMap<AppId, AppState>) {
+        let now = Instant::now();
+        for (app_id, state) in apps {
+            self.scan_app(*app_id, state, now);
+        }
+        self.scanned_at = Some(now);
+    }
+
+    fn scan_app(&mut self, app_id: AppId, state: &AppState, now: Instant) {
+        let mut previous = self.apps.remove(&app_id).unwrap_or_default();
+        let update_entry = |(goal, timestamp, is_ancestor, is_own)| {
+            // A later vote for a closed goal starts again. One for an open goal must not postpone it.
+            let is_current = |entry: &Entry| {
+                entry.timestamp >= timestamp
+                    || !(entry.is_given_up || entry.phase == Phase::Finished)
+            };
+            let entry = previous.remove(&goal).filter(is_current).unwrap_or(Entry {
+                timestamp,
+                seen_at: now,
+                resolved_until: self.scanned_at,
+                phase: Phase::Recent,
+                rank: 0,
+                first_failed_at: None,
+                is_given_up: false,
+                is_ancestor,
+                is_own,
+            });
+            (
+                goal,
+                Entry {
+                    timestamp,
+                    is_ancestor,
+                    is_own,
+                    ..entry
+                },
+            )
+        };
+        let entries = BTreeMap::from_iter(list_goals(state).into_iter().map(update_entry));
+        if !entries.is_empty() {
+            self.apps.insert(app_id, entries);
+        }
+    }
+
+    /// The longest time after one validator's vote at which another can add to it.
+    fn compute_closing_duration(&self) -> Duration {
+        let parameters = self.network.parameters();
+        parameters.vote_window + 2 * parameters.clock_allowance
+    }
+
+    /// How long other validators can still vote at `timestamp`.
+    fn compute_open_duration(&self, timestamp: Timestamp, wall_time: Timestamp) -> Duration {
+        let parameters = self.network.parameters();
+        let closed_at = timestamp + parameters.vote_window + parameters.clock_allowance;
+        (closed_at.duration_since(wall_time)).min(self.compute_closing_duration())
+    }
+
+    /// A permutation of the validators. A state's depends on the app alone, so that one validator finishes a chain.
+    fn draw_rank(&self, goal: &Goal) -> u32 {
+        let seed = match goal {
+            Goal::State(header) => header.app_id.0,
+            goal => goal.blob_id().0,
+        };
+        let draw = |index: ValidatorIndex| hash_with_domain("certda/v1/completer", &(seed, index));
+        let (own_draw, validators) = (
+            draw(self.own_index),
+            self.network.thresholds().validator_indexes(),
+        );
+        validators
+            .map(|index| u32::from(draw(index) < own_draw))
+            .sum()
+    }
+
+    /// The late ranks together take as long as the early ones.
+    fn compute_stagger(&self, rank: u32) -> Duration {
+        let validator_count = u32::try_from(self.network.validators().len()).unwrap_or(u32::MAX);
+        let late_count = rank.saturating_sub(EARLY_RANK_COUNT);
+        RANK_INTERVAL * (rank - late_count)
+            + RANK_INTERVAL * EARLY_RANK_COUNT * late_count / validator_count
+    }
+
+    /// Gives the votes that have become overdue their turn. `lag` extends the timeout.
+    pub fn update_phases(&mut self, lag: Duration, wall_time: Timestamp, can_start: bool) {
+        let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
+        for (goal, entry) in apps.values_mut().flatten() {
+            // A header's own certificate comes first, since it covers the blob.
+            let factor = 1 + u32::from(matches!(goal, Goal::HeaderBlob(_)));
+            let delay = match entry.phase {
+                Phase::Recent if now >= entry.seen_at + factor * CERTIFICATE_TIMEOUT + lag => {
+                    entry.rank = self.draw_rank(goal);
+                    let is_late = entry.rank >= EARLY_RANK_COUNT;
+                    self.compute_open_duration(entry.timestamp, wall_time) * is_late.into()
+                }
+                // Otherwise all ranks would start together after an outage.
+                Phase::Waiting { due_at } if due_at <= now && !can_start => Duration::ZERO,
+                _ => continue,
+            };
+            let due_at = now + delay + self.compute_stagger(entry.rank);
+            entry.phase = Phase::Waiting { due_at };
+        }
+        self.apps = apps;
+    }
+
+    /// The tasks of one poll. Apps are served in turn; within one, early ranks go first, so that a
+    /// blob with `k` holders is found soon however many of the app's have fewer.
+    pub fn take_due_tasks(
+        &mut self,
+        apps: &BTreeMap<AppId, AppState>,
+        wall_time: Timestamp,
+    ) -> Vec<Task> {
+        let (now, mut due) = (Instant::now(), Vec::new());
+        for (app_id, entries) in &self.apps {
+            let get_order = |(goal, entry): (&Goal, &Entry)| match entry.phase {
+                Phase::Waiting { due_at } if due_at <= now => {
+                    let is_late = entry.rank >= EARLY_RANK_COUNT || entry.first_failed_at.is_some();
+                    Some((is_late, due_at, *goal))
+                }
+                _ => None,
+            };
+            let goals = BTreeSet::from_iter(entries.iter().filter_map(get_order));
+            let is_served = Some(*app_id) <= self.last_polled_app;
+            let goals = goals.into_iter().take(MAX_POLL_LENGTH).enumerate();
+            due.extend(goals.map(|(index, (.., goal))| (index, is_served, *app_id, goal)));
+        }
+        due.sort_unstable();
+        due.truncate(MAX_POLL_LENGTH);
+        self.last_polled_app = due.last().map(|(_, _, app_id, _)| *app_id);
+        let start_task =
+            |(_, _, app_id, goal)| self.start_task(app_id, goal, apps.get(&app_id)?, wall_time);
+        due.into_iter().filter_map(start_task).collect()
+    }
+
+    /// The task for the header next to the one that this validator has just certified, if that is overdue too.
+    pub fn take_next_state(
+        &mut self,
+        certified: &StateHeader,
+        state: &AppState,
+        wall_time: Timestamp,
+    ) -> Option<Task> {
+        let app_id = certified.app_id;
+        self.scan_app(app_id, state, Instant::now());
+        let entries = self.apps.get(&app_id)?;
+        let goal = entries.iter().find_map(|(goal, entry)| {
+            let Goal::State(header) = goal else {
+                return None;
+            };
+            let vote = entries.get(&Goal::HeaderBlob(*header))?;
+            let is_next =
+                header.sequence.abs_diff(certified.sequence) == 1 && entry.phase != Phase::Running;
+            (is_next && vote.seen_at.elapsed() >= CERTIFICATE_TIMEOUT).then_some(*goal)
+        })?;
+        self.start_task(app_id, goal, state, wall_time)
+    }
+
+    fn start_task(
+        &mut self,
+        app_id: AppId,
+        goal: Goal,
+        state: &AppState,
+        wall_time: Timestamp,
+    ) -> Option<Task> {
+        let body = goal.find_body(state)?;
+        self.apps.get_mut(&app_id)?.get_mut(&goal)?.phase = Phase::Running;
+        Some(Task {
+            goal,
+            started_at: Instant::now(),
+            is_window_closed: self
+                .compute_open_duration(body.timestamp(), wall_time)
+                .is_zero(),
+            body,
+        })
+    }
+
+    /// Whether the vote of `task` was still unresolved at the last scan.
+    pub fn contains_task(&self, task: &Task) -> bool {
+        let entries = self.apps.get(&task.body.subject().app_id());
+        entries.is_some_and(|entries| entries.contains_key(&task.goal))
+    }
+
+    /// Returns the record that ends the vote, if the task has shown that it needs no completion.
+    pub fn record_outcome(
+        &mut self,
+        task: &Task,
+        outcome: Outcome,
+        wall_time: Timestamp,
+    ) -> Option<Record> {
+        let (app_id, now) = (task.body.subject().app_id(), Instant::now());
+        let entry = self.apps.get(&app_id)?.get(&task.goal)?;
+        let stagger = self.compute_stagger(entry.rank);
+        let open_duration = self.compute_open_duration(entry.timestamp, wall_time);
+        let closed_until = task.started_at.checked_sub(self.compute_closing_duration());
+        let entry = self.apps.get_mut(&app_id)?.get_mut(&task.goal)?;
+        let is_latest = entry.timestamp <= task.body.timestamp();
+        let is_state = matches!(task.goal, Goal::State(_));
+        // A pending header's blob can be posted again, which completes a header on few validators.
+        let can_rule_out = !is_state || entry.is_ancestor;
+        let is_final = is_latest
+            && (outcome == Outcome::Resolved
+                || (outcome == Outcome::ShortOfHolders && task.is_window_closed && can_rule_out));
+        if is_final {
+            entry.phase = Phase::Finished;
+            let is_stored = matches!(task.goal, Goal::Blob(_)) || (is_state && entry.is_ancestor);
+            return is_stored.then(|| Record::Settlement {
+                subject: task.body.subject(),
+                timestamp: task.body.timestamp(),
+            });
+        }
+        let delay = match outcome {
+            Outcome::Resolved => {
+                entry.resolved_until = Some(task.started_at);
+                CERTIFICATE_TIMEOUT + stagger
+            }
+            Outcome::ShortOfHolders if can_rule_out => {
+                entry.resolved_until = entry.resolved_until.max(closed_until);
+                open_duration
+            }
+            Outcome::Postponed => stagger,
+            Outcome::ShortOfHolders | Outcome::Inconclusive => {
+                let elapsed = now - *entry.first_failed_at.get_or_insert(now);
+                let backoff = elapsed.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY) + stagger;
+                entry.is_given_up = elapsed >= HOLDER_TIMEOUT;
+                match HOLDER_TIMEOUT.saturating_sub(elapsed) {
+                    Duration::ZERO => backoff,
+                    remaining if entry.rank >= EARLY_RANK_COUNT => remaining,
+                    remaining => remaining.min(backoff),
+                }
+            }
+        };
+        entry.phase = Phase::Waiting {
+            due_at: now + delay,
+        };
+        None
+    }
+
+    /// The blobs of the open votes that this validator is known to have cast, and their timestamps.
+    pub fn list_promised_blobs(&self) -> Vec<(BlobId, Timestamp)> {
+        let entries = self.apps.values().flatten();
+        let open = entries.filter(|(_, entry)| entry.is_own && entry.phase != Phase::Finished);
+        open.map(|(goal, entry)| (goal.blob_id(), entry.timestamp))
+            .collect()
+    }
+
+    /// Updates `summary`, and returns the records that end each app's oldest given-up blob votes.
+    pub fn summarize_votes(&self, summary: &mut Summary) -> Vec<Record> {
+        let ancestor_timeout = self.compute_closing_duration() + HOLDER_TIMEOUT;
+        (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
+        summary.excess_counts.clear();
+        let mut settlements = Vec::new();
+        for (&app_id, entries) in &self.apps {
+            let (mut limited_count, mut given_up) = (0, BTreeSet::new());
+            for (goal, entry) in entries
+                .iter()
+                .filter(|(goal, _)| !matches!(goal, Goal::State(_)))
+            {
+                let is_open = entry.phase != Phase::Finished;
+                // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
+                if (is_open && !entry.is_given_up)
+                    || (entry.is_ancestor && entry.seen_at.elapsed() < ancestor_timeout)
+                {
+                    summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
+                }
+                let is_overdue = entry.phase != Phase::Recent;
+                summary.overdue_count += u64::from(is_overdue);
+                if let Goal::Blob(blob_id) = goal {
+                    let is_evictable =
+                        entry.is_given_up && !summary.lost_fragments.contains(blob_id);
+                    given_up.extend(is_evictable.then_some((entry.timestamp, *blob_id)));
+                }
+                // The lock window bounds the others.
+                limited_count +=
+                    usize::from(is_overdue && (entry.is_ancestor || matches!(goal, Goal::Blob(_))));
+            }
+            if limited_count >= MAX_OVERDUE_COUNT {
+                (summary.excess_counts)
+                    .insert(app_id, u32::try_from(limited_count).unwrap_or(u32::MAX));
+            }
+            let evicted = given_up.into_iter().rev().skip(MAX_RETRIED_COUNT);
+            settlements.extend(evicted.map(|(timestamp, blob_id)| Record::Settlement {
+                subject: Subject::Blob { app_id, blob_id },
+                timestamp,
+            }));
+        }
+        settlements
+    }
+}

@@ -1,0 +1,96 @@
+//! The records that keep this validator's fragment of a blob (S2).
+
+use crate::tuning::MAX_INLINE_FRAGMENT_BYTES;
+use crate::validator::Validator;
+use certda_core::{
+    BlobHeader, BlobId, Fragment, Record, Refusal, Subject, Timestamp, VerifiedFragment,
+};
+use certda_net::JobClass;
+use certda_store::FragmentInfo;
+
+pub(crate) struct Promise {
+    pub record: Record,
+    pub header: BlobHeader,
+    /// The fragment came from the disk, and may be copied forward.
+    pub is_renewal: bool,
+}
+
+impl Validator {
+    /// Returns the record that keeps this validator's fragment for the retention from `timestamp`.
+    pub(crate) async fn create_promise(
+        &self,
+        subject: &Subject,
+        timestamp: Timestamp,
+        fragment: Option<Fragment>,
+    ) -> Result<Promise, Refusal> {
+        let blob_id = subject.blob_id();
+        let is_extendable =
+            |stored: &FragmentInfo| self.store.can_extend_promise(stored, timestamp);
+        let recent = (self.store.get_recent_fragment(blob_id)).filter(is_extendable);
+        let is_renewal = recent.is_none() && fragment.is_none();
+        let (record, header) = match (recent, fragment) {
+            (Some(stored), _) => (Record::Promise { blob_id, timestamp }, stored.header),
+            (None, Some(fragment)) => {
+                let verified = self.verify_own_fragment(blob_id, fragment).await?;
+                let (header, fragment) = (verified.fragment().header, verified.into_fragment());
+                let record = Record::Fragment {
+                    fragment,
+                    timestamp,
+                };
+                (record, header)
+            }
+            (None, None) => {
+                let renewal = self.run_on_store(JobClass::Read, move |store| {
+                    store.create_renewal(blob_id, timestamp)
+                });
+                renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?
+            }
+        };
+        if header.app_id != subject.app_id() {
+            let cause = format!("blob {blob_id} belongs to app {}", header.app_id);
+            return Err(Refusal::InvalidFragment { cause });
+        }
+        Ok(Promise {
+            record,
+            header,
+            is_renewal,
+        })
+    }
+
+    pub(crate) fn check_blob_size(&self, fragment: Option<&Fragment>) -> Result<u64, Refusal> {
+        let size = fragment.map_or(0, |fragment| fragment.header.size);
+        let max_size = self.network.parameters().max_blob_bytes;
+        (size <= max_size)
+            .then_some(size)
+            .ok_or(Refusal::BlobTooLarge { size, max_size })
+    }
+
+    /// Checks that `fragment` is the one that this validator stores for `blob_id`.
+    pub(crate) async fn verify_own_fragment(
+        &self,
+        blob_id: BlobId,
+        fragment: Fragment,
+    ) -> Result<VerifiedFragment, Refusal> {
+        let codec = self.network.codec();
+        let expected_index = codec.assign_fragment(blob_id, self.index);
+        if fragment.index != expected_index {
+            let cause = format!(
+                "fragment index is {}, expected {expected_index}",
+                fragment.index
+            );
+            return Err(Refusal::InvalidFragment { cause });
+        }
+        let result = if fragment.data.len() <= MAX_INLINE_FRAGMENT_BYTES {
+            codec.verify_fragment(blob_id, fragment)
+        } else {
+            self.environment
+                .run_job(JobClass::Compute, move || {
+                    codec.verify_fragment(blob_id, fragment)
+                })
+                .await
+        };
+        result.map_err(|error| Refusal::InvalidFragment {
+            cause: error.to_string(),
+        })
+    }
+}

@@ -1,0 +1,66 @@
+//! The timers and limits of voting, certificate batches and completions.
+
+use std::time::Duration;
+
+// Voting
+
+/// Larger fragments are hashed off the async threads.
+pub const MAX_INLINE_FRAGMENT_BYTES: usize = 256 << 10;
+/// How long a proposal waits for its predecessor's proposal or certificate.
+pub const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Certificate batches
+
+/// How long a submitted certificate waits for others, less a jitter of up to `MAX_BATCH_JITTER`.
+pub const BATCH_DELAY: Duration = Duration::from_millis(750);
+pub const MAX_BATCH_JITTER: Duration = Duration::from_millis(150);
+/// Bounds how often readers and lagging proposals can make a batch start early.
+pub const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(40);
+/// A longer batch is no cheaper for each certificate, and would use one core only.
+pub const MAX_BATCH_LENGTH: usize = 512;
+/// Further submissions are dropped; anti-entropy fetches them later.
+pub const MAX_QUEUED_CERTIFICATE_COUNT: usize = 16_384;
+/// How long a reader waits for a submitted certificate.
+pub const READER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Of a longer list from a peer, one certificate is verified first, so that forgeries are cheap to refuse.
+pub const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
+
+// Completions
+
+/// How often the unresolved votes are listed, and the overdue ones polled for.
+pub const SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// A vote with no certificate after this long is overdue.
+pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(4);
+/// An app with this many overdue blob votes and ancestors gets no new vote.
+pub const MAX_OVERDUE_COUNT: usize = 128;
+/// The time between the attempts of two validators of consecutive rank.
+pub const RANK_INTERVAL: Duration = Duration::from_millis(500);
+/// Validators of a later rank wait until the vote window has closed, so that one poll is final.
+pub const EARLY_RANK_COUNT: u32 = 16;
+/// The votes in one poll, each of which costs every validator a lookup.
+pub const MAX_POLL_LENGTH: usize = 256;
+/// For a poll. A retrieval or a round of votes also gets the time for the blob at `MIN_TRANSFER_RATE`.
+pub const COMPLETION_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub const MIN_TRANSFER_RATE: u64 = 4 << 20;
+/// How long a decided poll waits for further holders, each of which saves an upload.
+pub const POLL_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// How long holders that claim or answer nothing can delay a recovering peer. It cannot wait for
+/// ever, because a silent Byzantine validator looks the same.
+pub const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
+/// After that, this many blob votes of an app are still retried, at most `MAX_RETRY_DELAY` apart.
+pub const MAX_RETRIED_COUNT: usize = 32;
+pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// A validator that claimed a fragment and did not deliver it is asked again this rarely.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Completions in progress, of different apps. One of them may hold more than `SMALL_BLOB_BYTES`.
+pub const CONCURRENT_COMPLETION_COUNT: usize = 4;
+pub const SMALL_BLOB_BYTES: u64 = 4 << 20;
+/// An app whose debt would take longer to repay gets a completion only for a blob that `k` validators claim.
+pub const MAX_UNCHECKED_DEBT: Duration = Duration::from_secs(60);
+/// What one peer's completions and certificates may cost, in units of about one vote.
+pub const PEER_COMPLETION_RATE: u64 = 400;
+pub const PEER_COMPLETION_BURST: Duration = Duration::from_secs(4);
+pub const PAIRING_COST: u64 = 4;
+pub const POLL_COST: u64 = 20;
+pub const BYTES_PER_COST_UNIT: u64 = 1 << 20;
