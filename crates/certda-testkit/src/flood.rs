@@ -5,8 +5,8 @@ use anyhow::{Context, Result};
 use certda::bench::Payload;
 use certda_client::{Client, Reader};
 use certda_core::{
-    AppId, BlobId, Credential, List, Proposal, ProposalBody, Request, Response, Subject,
-    ValidatorIndex, decode, decode_response,
+    BlobId, BlobProposal, Credential, Ed25519SecretKey, List, Proposal, ProposalBody, Request,
+    Response, Subject, ValidatorIndex, decode, decode_response,
 };
 use certda_net::{
     CallError, FRAME_HEADER_BYTES, FrameHeader, RawStream, encode_frame, open_raw_stream,
@@ -88,13 +88,9 @@ pub async fn run_flood(
         client,
         counts: Mutex::default(),
     });
-    let (mut app_id, mut blob_ids) = (AppId::ZERO, Vec::new());
+    let mut blob_ids = Vec::new();
     let credential = match flood.kind {
-        FloodKind::Bytes | FloodKind::Requests | FloodKind::Certificates => {
-            let credential = app.context("this kind of flood needs --app-dir DIR")?;
-            app_id = credential.key.app_id();
-            Some(credential)
-        }
+        FloodKind::Bytes | FloodKind::Requests | FloodKind::Certificates => app,
         FloodKind::Reads | FloodKind::SingleReads | FloodKind::SlowReads => {
             let apps = Reader::new(flooder.client.clone()).list_apps().await?;
             let heads = apps.into_iter().filter_map(|(_, view)| view.head);
@@ -130,7 +126,7 @@ pub async fn run_flood(
                 join_all(validators.map(read)).await;
                 return Ok(());
             }
-            flooder.send_requests(credential, app_id).await
+            flooder.send_requests(credential).await
         });
     }
     // The tasks end only with an error, and dropping the set aborts them.
@@ -145,11 +141,10 @@ impl Flooder {
         *self.counts.lock().entry(outcome).or_default() += 1;
     }
 
-    async fn send_requests(&self, credential: Option<Credential>, app_id: AppId) -> Result<()> {
+    async fn send_requests(&self, credential: Option<Credential>) -> Result<()> {
+        let credential = credential.context("this kind of flood needs --app-dir DIR")?;
         let client = Client::new(self.client.network.clone());
-        credential
-            .into_iter()
-            .for_each(|credential| client.transport.add_credential(credential));
+        client.transport.add_credential(credential.clone());
         let thresholds = client.network.thresholds();
         let mut calls: FuturesUnordered<BoxFuture<'static, &'static str>> = FuturesUnordered::new();
         let mut ticks = interval(self.flood.interval);
@@ -160,7 +155,7 @@ impl Flooder {
                 biased;
                 Some(outcome) = calls.next() => self.count_outcome(outcome),
                 _ = ticks.tick(), if has_capacity => {
-                    for (validator, request) in thresholds.validator_indexes().zip(self.create_requests(app_id)?) {
+                    for (validator, request) in thresholds.validator_indexes().zip(self.create_requests(&credential.key)?) {
                         self.count_outcome("offered");
                         let call = timeout(RESPONSE_TIMEOUT, client.transport.call(validator, &request));
                         calls.push(call.map(|result| match result {
@@ -178,7 +173,8 @@ impl Flooder {
     }
 
     /// One request for each validator.
-    fn create_requests(&self, app_id: AppId) -> Result<Vec<Request>> {
+    fn create_requests(&self, key: &Ed25519SecretKey) -> Result<Vec<Request>> {
+        let app_id = key.app_id();
         let Client {
             network,
             environment,
@@ -199,13 +195,10 @@ impl Flooder {
                 let blob = network
                     .codec()
                     .encode_blob(app_id, Payload { seed, size }.generate_bytes())?;
+                let proposal = BlobProposal::sign(key, network.id(), blob.blob_id(), timestamp);
                 let create_proposal = |validator| {
                     Request::Propose(Proposal {
-                        body: ProposalBody::Blob {
-                            app_id,
-                            blob_id: blob.blob_id(),
-                            timestamp,
-                        },
+                        body: ProposalBody::Blob(proposal.clone()),
                         fragment: Some(blob.get_fragment(validator)),
                     })
                 };

@@ -5,8 +5,8 @@ use crate::history::{Content, Encoded, Operation, Post, PostResult};
 use bytes::Bytes;
 use certda::bench::Payload;
 use certda_core::{
-    BlobId, Certificate, Fragment, Proposal, ProposalBody, Request, Response, SignedHeader,
-    StateHeader, StateRoot, Subject, ValidatorIndex, Verified, VoteAggregator,
+    BlobId, BlobProposal, Certificate, Fragment, Proposal, ProposalBody, Request, Response,
+    SignedHeader, StateHeader, StateRoot, Subject, ValidatorIndex, Verified, VoteAggregator,
 };
 use futures::future::join_all;
 use std::collections::BTreeSet;
@@ -119,21 +119,26 @@ impl DishonestApp {
 
     pub(super) fn sign_draft(&self, draft: &Draft) -> ProposalBody {
         let timestamp = self.client.environment.now();
+        let (key, network_id) = (&self.key, self.client.network.id());
         match draft.subject {
-            Subject::State(header) => ProposalBody::State {
-                signed_header: SignedHeader::sign(
-                    &self.key,
-                    self.client.network.id(),
-                    header,
-                    timestamp,
-                ),
-                predecessor: draft.predecessor.clone(),
-            },
-            _ => ProposalBody::Blob {
-                app_id: self.app_id(),
-                blob_id: draft.blob.blob_id,
+            Subject::State(header) => {
+                ProposalBody::State(SignedHeader::sign(key, network_id, header, timestamp).into())
+            }
+            _ => ProposalBody::Blob(BlobProposal::sign(
+                key,
+                network_id,
+                draft.blob.blob_id,
                 timestamp,
-            },
+            )),
+        }
+    }
+
+    /// Sends the draft's predecessor one-way, as a writer does before a proposal.
+    pub(super) fn send_predecessor(&self, draft: &Draft, validators: &[ValidatorIndex]) {
+        if let Some(predecessor) = &draft.predecessor {
+            let request = Request::from_certificate(predecessor.clone());
+            (validators.iter())
+                .for_each(|validator| self.client.transport.notify(*validator, &request));
         }
     }
 
@@ -173,7 +178,7 @@ impl DishonestApp {
         let mut aggregator = VoteAggregator::new(network.clone(), subject, body.timestamp());
         let mut voters = BTreeSet::new();
         for (validator, response) in self.call_validators(validators, create_request).await {
-            if let Response::Vote { vote, .. } = response {
+            if let Response::Vote(vote) = response {
                 aggregator.add_vote(validator, &vote);
                 voters.insert(validator);
             }
@@ -203,6 +208,7 @@ impl DishonestApp {
         draft: &Draft,
         validators: &[ValidatorIndex],
     ) -> Round {
+        self.send_predecessor(draft, validators);
         self.send_proposal(self.sign_draft(draft), &draft.blob, validators)
             .await
     }

@@ -21,10 +21,9 @@ impl DishonestApp {
         ) else {
             return Vec::new();
         };
-        let body = ProposalBody::State {
-            signed_header: SignedHeader::sign(&self.key, network.id(), header, timestamp),
-            predecessor: draft.predecessor,
-        };
+        let signed_header = SignedHeader::sign(&self.key, network.id(), header, timestamp);
+        let body = ProposalBody::State(signed_header.into());
+        self.send_predecessor(&draft, &self.list_validators());
         let round = self
             .send_invalid_proposal(body, &draft.blob, "a proposal of another network")
             .await;

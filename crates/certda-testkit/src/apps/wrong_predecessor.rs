@@ -53,6 +53,7 @@ impl DishonestApp {
         draft: &Draft,
         description: &str,
     ) -> Certificates {
+        self.send_predecessor(draft, &self.list_validators());
         let round = self.send_invalid_proposal(self.sign_draft(draft), &draft.blob, description);
         Vec::from_iter(round.await.certificate)
     }

@@ -2,7 +2,9 @@
 
 use super::{Encoded, History, Operation, VoteTally};
 use certda_client::Client;
-use certda_core::{Credential, ProposalBody, Request, Response, SignedHeader, ValidatorIndex};
+use certda_core::{
+    Credential, ProposalBody, Request, Response, SignedHeader, StateProposal, ValidatorIndex,
+};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -45,7 +47,7 @@ impl Transport for VoteRecorder {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let Request::Propose(certda_core::Proposal {
-            body: ProposalBody::State { signed_header, .. },
+            body: ProposalBody::State(StateProposal { signed_header, .. }),
             ..
         }) = *request
         else {
@@ -54,7 +56,7 @@ impl Transport for VoteRecorder {
         record_tally(&self.history, &signed_header, None);
         let history = self.history.clone();
         let record_vote = move |result: &Result<Response, CallError>| {
-            if let Ok(Response::Vote { .. }) = result {
+            if let Ok(Response::Vote(_)) = result {
                 record_tally(&history, &signed_header, Some(validator));
             }
         };

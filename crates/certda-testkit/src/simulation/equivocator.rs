@@ -206,10 +206,9 @@ impl Equivocator {
             .codec()
             .assign_fragment(draft.header.blob_id, target);
         let request = Request::Propose(Proposal {
-            body: ProposalBody::State {
-                signed_header: SignedHeader::sign(&self.key, network.id(), draft.header, timestamp),
-                predecessor: None,
-            },
+            body: ProposalBody::State(
+                SignedHeader::sign(&self.key, network.id(), draft.header, timestamp).into(),
+            ),
             fragment: Some(draft.fragments[index.to_usize()].clone()),
         });
         let response = timeout(

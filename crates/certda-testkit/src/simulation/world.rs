@@ -250,8 +250,8 @@ impl World {
     /// Called when a request leaves its sender.
     pub fn observe_request(&self, request: &Request) {
         if let Request::Propose(proposal) = request
-            && let ProposalBody::State { signed_header, .. } = &proposal.body
-            && let Err(detail) = self.ledger.lock().add_proposal(signed_header.header)
+            && let ProposalBody::State(state) = &proposal.body
+            && let Err(detail) = self.ledger.lock().add_proposal(*state.header())
         {
             self.report_violation("honest_app_equivocated", detail);
         }
@@ -289,7 +289,7 @@ impl World {
                 tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
             }
             match (response, vote) {
-                (Response::Vote { .. }, Some(vote)) if is_honest => {
+                (Response::Vote(_), Some(vote)) if is_honest => {
                     world.observe_vote(vote, arrival_time)
                 }
                 (Response::Refused(Refusal::CatchingUp), _)

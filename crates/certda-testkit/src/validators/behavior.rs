@@ -29,7 +29,7 @@ pub enum ValidatorBehavior {
     WrongIndexFragments,
     /// Reports an old head as current
     StaleHeads,
-    /// Reports summaries, certificate keys, uncertified blobs and promises that do not exist
+    /// Reports summaries, certificate keys, unresolved votes and promises that do not exist
     FalseInventories,
     /// Claims repairs that it does not deliver, or delays them
     LyingRepairer,

@@ -2,7 +2,7 @@
 
 use super::{ByzantineValidator, Exchange};
 use crate::forgery::{forge_certificate, forge_header, forge_lock};
-use certda_core::{AppState, BootId, EquivocationProof, Response, Subject};
+use certda_core::{AppState, BootId, EquivocationProof, Lock, LockKind, Locks, Response, Subject};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     let (network, now) = (
@@ -15,7 +15,13 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             let [first, second] = [adversary.generate_seed(), adversary.generate_seed()]
                 .map(|seed| forge_header(app_id, state.head_header(), seed));
             match variant {
-                0 => state.locks = vec![forge_lock(network, first, now)],
+                0 => {
+                    let proposal = forge_lock(network, first, now).into();
+                    state.locks = Locks::from_iter([Lock {
+                        proposal,
+                        kind: LockKind::Own,
+                    }]);
+                }
                 1 => state.head = Some(forge_certificate(network, Subject::State(first), now)),
                 2 => {
                     state.equivocation = Some(EquivocationProof {
@@ -30,7 +36,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
     if let Response::Apps(page) = &mut response {
         match variant {
             // An empty answer is valid, so it counts toward the peer's quorum.
-            3 | 4 => page.apps.0.clear(),
+            3 | 4 => (page.apps.0, page.has_more) = (Vec::new(), false),
             5 => page.boot_id = BootId([adversary.generate_seed()[0]; 16]),
             _ => {}
         }

@@ -16,11 +16,11 @@ pub(super) async fn answer_request(exchange: Exchange) -> Response {
                 is_history_complete: true,
             }
         }
-        Response::Apps(page) => page.apps.0.clear(),
+        Response::Apps(page) => (page.apps.0, page.has_more) = (Vec::new(), false),
         Response::Summaries(summaries) => summaries.0.clear(),
         Response::CertificateKeys(keys) => keys.0.clear(),
         Response::Certificates(certificates) => certificates.0.clear(),
-        Response::Uncertified { blobs, .. } => blobs.0.clear(),
+        Response::UnresolvedAge { age_ms } => *age_ms = 0,
         Response::Promises(promises) => promises.0.fill(None),
         _ => {}
     }

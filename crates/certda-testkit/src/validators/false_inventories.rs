@@ -4,19 +4,15 @@ use super::{ByzantineValidator, Exchange};
 use crate::forgery::forge_certificate;
 use certda_core::{
     AppId, BlobId, BucketHash, CertificateKey, List, MAX_LIST_LENGTH, Request, Response, Subject,
-    SubjectHash, Timestamp, UncertifiedBlob, hash_with_domain,
+    SubjectHash, Timestamp,
 };
 use std::time::Duration;
 
-const FALSE_BLOB_COUNT: u64 = 64;
 /// Just below the requester's timeout, so that it holds its lease for as long as possible.
 const STALL_DURATION: Duration = Duration::from_millis(4800);
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
-    let (network, now) = (
-        &adversary.client.network,
-        adversary.client.environment.now(),
-    );
+    let network = &adversary.client.network;
     let mut response = exchange.honest_response.await;
     match (&exchange.request, &mut response) {
         (_, Response::Summaries(summaries)) => {
@@ -36,18 +32,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             certificates.0 = keys.0.iter().map(forge).collect();
             tokio::time::sleep(STALL_DURATION * u32::from(adversary.select_variant(2))).await;
         }
-        (Request::ListUncertified { after_position }, Response::Uncertified { blobs, .. }) => {
-            // The ids depend on the position alone, so all faulty validators claim the same blobs.
-            let create_blob = |offset| {
-                let position = after_position.saturating_add(offset);
-                UncertifiedBlob {
-                    position,
-                    blob_id: BlobId(hash_with_domain("certda-testkit/false-blob", &position)),
-                    timestamp: now,
-                }
-            };
-            blobs.0 = (1..=FALSE_BLOB_COUNT).map(create_blob).collect();
-        }
+        (_, Response::UnresolvedAge { age_ms }) => *age_ms = u64::MAX,
         (_, Response::Promises(promises)) => promises.0.fill(Some(Timestamp(u64::MAX))),
         _ => {}
     }

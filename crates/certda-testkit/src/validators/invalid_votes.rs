@@ -9,11 +9,11 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
     };
     let other_timestamp = Timestamp(timestamp.0 ^ 1);
     let vote = match adversary.select_variant(8) {
-        0 => Response::from_vote(Vote([0xff; 96])),
+        0 => Response::Vote(Vote([0xff; 96])),
         1 => {
             let mut point_at_infinity = Vote::ZERO;
             point_at_infinity.0[0] = 0x40;
-            Response::from_vote(point_at_infinity)
+            Response::Vote(point_at_infinity)
         }
         // The most expensive kind: only a pairing refutes it.
         _ => adversary.sign_vote(&subject, other_timestamp),

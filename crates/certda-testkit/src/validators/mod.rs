@@ -22,8 +22,8 @@ pub use behavior::ValidatorBehavior;
 
 use certda_client::Client;
 use certda_core::{
-    AppId, AppState, BlobId, Certificate, ChannelBinding, Refusal, Request, Response, Subject,
-    Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage,
+    AppId, AppState, BlobId, Certificate, ChannelBinding, Refusal, Request, Response, Statement,
+    Subject, Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage,
 };
 use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
@@ -84,9 +84,9 @@ impl ByzantineValidator {
         drop(behaviors.wait_for(|current| *current != behavior).await);
     }
 
-    fn sign_vote(&self, subject: &Subject, timestamp: Timestamp) -> Response {
+    fn sign_vote(&self, subject: &impl Statement, timestamp: Timestamp) -> Response {
         let message = VoteMessage::new(self.client.network.id(), subject, timestamp);
-        Response::from_vote(message.sign(&self.keys.vote_key))
+        Response::Vote(message.sign(&self.keys.vote_key))
     }
 
     fn generate_seed(&self) -> [u8; 32] {
@@ -117,6 +117,9 @@ impl Exchange {
         match &self.request {
             Request::Propose(proposal) => {
                 Some((proposal.body.subject(), proposal.body.timestamp()))
+            }
+            Request::Complete(completion) => {
+                Some((completion.proposal.body.subject(), completion.timestamp))
             }
             Request::ProposeInvalidEncoding {
                 header,

@@ -5,7 +5,7 @@ use certda_core::{Request, Response};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     match exchange.request {
-        Request::Propose(_) | Request::ProposeInvalidEncoding { .. } => {
+        Request::Propose(_) | Request::Complete(_) | Request::ProposeInvalidEncoding { .. } => {
             sign_everything::answer_request(adversary, exchange).await
         }
         Request::GetFragments { .. }

@@ -5,8 +5,8 @@ use crate::resources::get_thread_cpu_time;
 use anyhow::{Context, Result, ensure};
 use certda_core::{
     BatchItem, BlobId, Certificate, Ed25519SecretKey, MIN_VALIDATOR_COUNT, Network, Parameters,
-    StateHeader, StateRoot, Subject, Timestamp, ValidatorKeys, VoteAggregator, VoteMessage,
-    verify_certificates,
+    StateHeader, StateRoot, Statement, Subject, Timestamp, ValidatorKeys, VoteAggregator,
+    VoteMessage, verify_certificates,
 };
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize};
