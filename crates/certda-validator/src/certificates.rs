@@ -1,7 +1,7 @@
 //! Verification and storage of certificates. Nothing unverified is stored, served or used for a vote (S6).
 
 use crate::admission::AppAccount;
-use crate::submission_queue::{Submission, SubmissionQueue};
+use crate::submission_queue::{Round, Submission, SubmissionQueue};
 use crate::tuning::{
     MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL, PAIRING_COST,
     PEER_COMPLETION_RATE, READER_TIMEOUT,
@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 pub(crate) struct CertificateQueue {
     pub submitted: SubmissionQueue,
     pub has_appended: Notify,
-    /// Held for one round of `submitted`.
-    round_order: Mutex<()>,
+    /// Held by the round that runs on the background threads.
+    background_round: Arc<Mutex<()>>,
 }
 
 fn to_refusal(error: CertificateError) -> Refusal {
@@ -108,25 +108,34 @@ impl Validator {
             let jitter: Duration = MAX_BATCH_JITTER * draw.into() / u8::MAX.into();
             self.certificates.submitted.wait_for_deadline(jitter).await;
             let next_batch_at = Instant::now() + MIN_BATCH_INTERVAL;
-            self.verify_submitted_certificates().await;
+            let round = self.certificates.submitted.take_round();
+            // The background threads yield to all other work, so nothing may have to wait for them.
+            match self.certificates.background_round.clone().try_lock_owned() {
+                Ok(guard) if !round.is_urgent => {
+                    let validator = self.clone();
+                    self.environment.spawn(async move {
+                        validator.verify_round(JobClass::Background, round).await;
+                        drop(guard);
+                    });
+                }
+                _ => self.verify_round(JobClass::Compute, round).await,
+            }
             sleep_until(next_batch_at).await;
         }
     }
 
     pub(crate) async fn verify_submitted_certificates(&self) {
-        let order = self.certificates.round_order.lock().await;
-        let mut round = self.certificates.submitted.take_round();
-        let class = match round.is_urgent {
-            true => JobClass::Compute,
-            false => JobClass::Background,
-        };
+        let round = self.certificates.submitted.take_round();
+        self.verify_round(JobClass::Compute, round).await;
+        drop(self.certificates.background_round.lock().await);
+    }
+
+    async fn verify_round(&self, class: JobClass, mut round: Round) {
         let batches = round.batches.drain(..);
         join_all(batches.map(|batch| self.verify_submissions(class, batch))).await;
         self.certificates.submitted.finish_round(&round);
-        drop(order);
-        if let Err(refusal) = self.log.write(&[]).await {
-            tracing::debug!(%refusal, "submitted certificates are not synced");
-        }
+        // No vote waits for this commit, but readers see only committed records.
+        drop(self.log.append_unawaited(&[]));
     }
 
     async fn verify_submissions(&self, class: JobClass, batch: Vec<Submission>) {

@@ -86,6 +86,13 @@ impl Log {
         self.group_commit.get_pending_commit_start()
     }
 
+    /// Appends `records` and starts their commit, without waiting for it.
+    pub fn append_unawaited(&self, records: &[Record]) -> Result<(), Refusal> {
+        let position = self.append(&mut self.lock_apps(), records)?;
+        drop(self.sync(position));
+        Ok(())
+    }
+
     /// Completes when `position` is durable. The commit is scheduled before this returns.
     pub fn sync(&self, position: LogPosition) -> impl Future<Output = Result<(), Refusal>> + use<> {
         self.group_commit.sync(position)

@@ -7,10 +7,10 @@ use crate::admission::AppAccount;
 use crate::tuning::{BATCH_DELAY, MAX_BATCH_LENGTH, MAX_QUEUED_CERTIFICATE_COUNT};
 use certda_core::{AppId, BatchItem, LOCK_WINDOW, Refusal};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 pub(crate) struct Submission {
@@ -33,7 +33,7 @@ pub(crate) struct SubmissionQueue {
     state: Mutex<State>,
     has_submission: Notify,
     has_urgent_request: Notify,
-    finished_round_count: watch::Sender<u64>,
+    has_finished_round: Notify,
 }
 
 #[derive(Default)]
@@ -42,6 +42,7 @@ struct State {
     /// The round with each app's latest unverified state certificate.
     state_rounds: BTreeMap<AppId, u64>,
     next_round: u64,
+    running_rounds: BTreeSet<u64>,
     is_urgent: bool,
 }
 
@@ -86,9 +87,19 @@ impl SubmissionQueue {
 
     /// Returns once the state certificates that the app has submitted so far are appended or refused.
     pub async fn wait_for_states(&self, app_id: AppId) {
-        if let Some(round) = self.expedite_states(app_id) {
-            let mut finished_count = self.finished_round_count.subscribe();
-            let _ = finished_count.wait_for(|count| *count > round).await;
+        let Some(round) = self.expedite_states(app_id) else {
+            return;
+        };
+        loop {
+            let has_finished_round = self.has_finished_round.notified();
+            let is_finished = {
+                let state = self.state.lock();
+                round < state.next_round && !state.running_rounds.contains(&round)
+            };
+            if is_finished {
+                return;
+            }
+            has_finished_round.await;
         }
     }
 
@@ -104,12 +115,13 @@ impl SubmissionQueue {
         }
     }
 
-    /// The caller finishes one round before it takes the next. An app that has sent an invalid
+    /// An app that has sent an invalid
     /// certificate gets a batch of its own, so that it never makes others' batches bisect again.
     pub fn take_round(&self) -> Round {
         let mut state = self.state.lock();
         let (number, queued) = (state.next_round, std::mem::take(&mut state.queued));
         state.next_round += 1;
+        state.running_rounds.insert(number);
         let is_urgent = std::mem::take(&mut state.is_urgent);
         drop(state);
         let (mut batches, mut shared) = (Vec::new(), Vec::new());
@@ -134,7 +146,9 @@ impl SubmissionQueue {
     }
 
     pub fn finish_round(&self, round: &Round) {
-        (self.state.lock().state_rounds).retain(|_, number| *number > round.number);
-        self.finished_round_count.send_replace(round.number + 1);
+        let mut state = self.state.lock();
+        (state.state_rounds).retain(|_, number| *number != round.number);
+        state.running_rounds.remove(&round.number);
+        self.has_finished_round.notify_waiters();
     }
 }

@@ -38,7 +38,7 @@ impl Validator {
                 // Storing a fragment costs a tenth of a vote, and far less than repairing it would.
                 if fragment.is_some() {
                     let promise = self.create_promise(&subject, timestamp.min(now), fragment);
-                    self.keep_unvoted_fragment(promise.await?.record)?;
+                    self.log.append_unawaited(&[promise.await?.record])?;
                 }
                 return Err(Refusal::LoadShed { retry_after_ms });
             }
@@ -57,7 +57,10 @@ impl Validator {
             account.charge_bytes(promise.header.size);
         }
         let decision = self.record_decision(account, Some(promise.record), |state, records| {
-            let refusal = window_check.err();
+            let (parameters, now) = (self.network.parameters(), self.environment.now());
+            let refusal = window_check
+                .and(check_vote_window(parameters, timestamp, now))
+                .err();
             self.apply_voting_rule(state, records, &body, timestamp, refusal)
         });
         drop((queue_entry, order));
@@ -119,12 +122,6 @@ impl Validator {
         self.check_can_vote()?;
         self.metrics.votes.inc();
         Ok(vote)
-    }
-
-    fn keep_unvoted_fragment(&self, record: Record) -> Result<(), Refusal> {
-        let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
-        drop(self.log.sync(position));
-        Ok(())
     }
 
     /// Charges the app's quota, and waits for the app's earlier proposals to be decided.

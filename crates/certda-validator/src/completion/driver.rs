@@ -136,10 +136,8 @@ impl Validator {
 
     /// A settlement that is lost costs one more examination after the next start.
     fn append_settlements(&self, records: &[Record]) {
-        if !records.is_empty()
-            && let Ok(position) = self.log.append(&mut self.log.lock_apps(), records)
-        {
-            drop(self.log.sync(position));
+        if !records.is_empty() {
+            drop(self.log.append_unawaited(records));
         }
     }
 

@@ -17,41 +17,84 @@ async fn submit_first_state(fixture: &Fixture, app: &App) -> StateHeader {
     header
 }
 
+fn create_successor(app: &App, predecessor: Option<&StateHeader>) -> StateHeader {
+    let blob_id = app.encode_blob(100).blob_id();
+    StateHeader::new_successor(app.key.app_id(), predecessor, blob_id, StateRoot::ZERO)
+}
+
+fn create_chain(app: &App, length: usize) -> Vec<StateHeader> {
+    let first = create_successor(app, None);
+    let chain = std::iter::successors(Some(first), |last| Some(create_successor(app, Some(last))));
+    chain.take(length).collect()
+}
+
+async fn propose_header(fixture: &Fixture, app: &App, header: StateHeader) -> JoinHandle<Response> {
+    let (network_id, timestamp) = (fixture.network.id(), fixture.host.now());
+    let proposal = StateProposal::sign(&app.key, network_id, header, timestamp, None);
+    let body = ProposalBody::State(proposal);
+    let fragment = Some(app.encode_blob(100).get_fragment(VALIDATOR));
+    send_request(&app.session, Request::Propose(Proposal { body, fragment })).await
+}
+
 async fn propose_successor(
     fixture: &Fixture,
     app: &App,
     predecessor: &StateHeader,
 ) -> JoinHandle<Response> {
-    let (blob, app_id) = (app.encode_blob(100), app.key.app_id());
-    let header =
-        StateHeader::new_successor(app_id, Some(predecessor), blob.blob_id(), StateRoot::ZERO);
-    let (network_id, timestamp) = (fixture.network.id(), fixture.host.now());
-    let body = ProposalBody::State {
-        signed_header: SignedHeader::sign(&app.key, network_id, header, timestamp),
-        predecessor: None,
-    };
-    let fragment = Some(blob.get_fragment(VALIDATOR));
-    send_request(&app.session, Request::Propose(Proposal { body, fragment })).await
+    propose_header(fixture, app, create_successor(app, Some(predecessor))).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_proposal_waits_for_a_running_batch_but_not_for_a_stalled_one() {
-    for (batch_duration_ms, expected_check_count) in [(50, 0), (1000, 1)] {
-        let fixture = Fixture::start(Parameters::default()).await;
-        let app = fixture.connect_app(9).await;
-        fixture.host.hold_jobs(JobClass::Background);
-        let header = submit_first_state(&fixture, &app).await;
-        sleep(Duration::from_millis(300)).await;
-        fixture.host.take_job_starts(JobClass::Compute);
-
-        let vote = propose_successor(&fixture, &app, &header).await;
-        sleep(Duration::from_millis(batch_duration_ms)).await;
-        assert_eq!(vote.is_finished(), expected_check_count == 1);
-        fixture.host.release_jobs();
-        assert!(matches!(vote.await.unwrap(), Response::Vote { .. }));
-        let checks = fixture.host.take_job_starts(JobClass::Compute);
-        assert_eq!(checks.len(), expected_check_count);
+async fn a_chain_of_proposals_gets_votes_in_any_order_with_no_certificate_check() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(9).await;
+    fixture.host.hold_jobs(JobClass::Compute);
+    let mut votes = Vec::new();
+    for header in create_chain(&app, 20).into_iter().rev() {
+        votes.push(propose_header(&fixture, &app, header).await);
     }
+    for vote in join_all(votes).await {
+        assert!(matches!(vote.unwrap(), Response::Vote(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_missed_a_header_rejoins_with_its_certificate() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(9).await;
+    let chain = create_chain(&app, 10);
+    let refused = propose_header(&fixture, &app, chain[1])
+        .await
+        .await
+        .unwrap();
+    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
+    assert_eq!(refused, Response::Refused(refusal));
+
+    let mut votes = Vec::new();
+    for header in &chain[2..] {
+        votes.push(propose_header(&fixture, &app, *header).await);
+    }
+    sleep(Duration::from_millis(500)).await;
+    let certificate = fixture.certify(Subject::State(chain[1]), [1, 2, 3]);
+    let request = Request::from_certificate(certificate);
+    app.session.clone().handle_request(request, true).await;
+    for vote in join_all(votes).await {
+        assert!(matches!(vote.unwrap(), Response::Vote(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_background_batch_delays_no_later_certificate() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(9).await;
+    fixture.host.hold_jobs(JobClass::Background);
+    let header = submit_first_state(&fixture, &app).await;
+    sleep(Duration::from_secs(1)).await;
+    let vote = propose_successor(&fixture, &app, &header).await;
+    sleep(Duration::from_millis(50)).await;
+    assert!(!vote.is_finished());
+    submit_first_state(&fixture, &app).await;
+    assert!(matches!(vote.await.unwrap(), Response::Vote(_)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,21 +121,4 @@ async fn a_reader_waits_for_a_submitted_state_in_an_urgent_batch() {
         panic!("the response to GetStates is not States");
     };
     assert_eq!(answer.certificates.0[0].subject, Subject::State(header));
-}
-
-#[tokio::test(start_paused = true)]
-async fn votes_report_congestion_only_while_many_apps_wait_for_checks() {
-    for (app_count, expected) in [(2, false), (20, true)] {
-        let fixture = Fixture::start(Parameters::default()).await;
-        let post_blocks = async |seed| {
-            let app = fixture.connect_app(seed).await;
-            let header = submit_first_state(&fixture, &app).await;
-            let response = propose_successor(&fixture, &app, &header).await.await;
-            matches!(response.unwrap(), Response::Vote { is_congested, .. } if is_congested)
-        };
-        let reports = join_all((10..10 + app_count).map(post_blocks)).await;
-        assert_eq!(reports.contains(&true), expected);
-        sleep(Duration::from_secs(1)).await;
-        assert!(!post_blocks(9).await);
-    }
 }

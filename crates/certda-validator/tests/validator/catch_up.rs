@@ -39,21 +39,25 @@ async fn the_background_pass_asks_for_boot_ids_first_and_then_adopts_a_lock() {
     let fixture = Fixture::start(Parameters::default()).await;
     let app = fixture.connect_app(1).await;
     let (header, now) = (app.create_first_header(), fixture.host.now());
-    let locks = vec![SignedHeader::sign(
-        &app.key,
-        fixture.network.id(),
-        header,
-        now,
-    )];
+    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, now, None);
+    let create_locks = |kind| {
+        Locks::from_iter([Lock {
+            proposal: proposal.clone(),
+            kind,
+        }])
+    };
     let state = AppState {
-        locks: locks.clone(),
+        locks: create_locks(LockKind::Own),
         ..AppState::default()
     };
     fixture.host.peer_apps.lock().insert(header.app_id, state);
     fixture.host.answer_lengths.lock().clear();
     sleep(2 * FULL_PASS_DELAY).await;
     assert_eq!(fixture.host.answer_lengths.lock()[..6], [0, 0, 0, 1, 1, 1]);
-    assert_eq!(fixture.open_disk_copy().apps[&header.app_id].locks, locks);
+    assert_eq!(
+        fixture.open_disk_copy().apps[&header.app_id].locks,
+        create_locks(LockKind::Restart)
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -123,7 +123,12 @@ impl Transport for Host {
         let apps = Vec::from_iter(apps.filter(|(app_id, _)| Some(*app_id) > *after));
         self.answer_lengths.lock().push(apps.len());
         let (boot_id, apps) = (BootId::ZERO, List(apps));
-        ready(Ok(Response::Apps(AppsPage { boot_id, apps }))).boxed()
+        ready(Ok(Response::Apps(AppsPage {
+            boot_id,
+            apps,
+            has_more: false,
+        })))
+        .boxed()
     }
 
     fn notify(&self, _: ValidatorIndex, _: &Request) {}
@@ -252,11 +257,9 @@ impl App {
         fragment: Fragment,
         timestamp: Timestamp,
     ) -> JoinHandle<Response> {
-        let body = ProposalBody::Blob {
-            app_id: self.key.app_id(),
-            blob_id: self.network.codec().compute_blob_id(&fragment.header),
-            timestamp,
-        };
+        let blob_id = self.network.codec().compute_blob_id(&fragment.header);
+        let proposal = BlobProposal::sign(&self.key, self.network.id(), blob_id, timestamp);
+        let body = ProposalBody::Blob(proposal);
         let fragment = Some(fragment);
         send_request(&self.session, Request::Propose(Proposal { body, fragment })).await
     }

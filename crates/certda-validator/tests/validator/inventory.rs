@@ -3,7 +3,6 @@
 use crate::fixture::*;
 use certda_core::*;
 
-/// The peer sends no `ListUncertified` while it expects the maximum of uncertified blobs.
 #[tokio::test(start_paused = true)]
 async fn a_peer_reads_summaries_of_every_committed_certificate() {
     let fixture = Fixture::start(Parameters::default()).await;

@@ -88,10 +88,9 @@ async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
     let added_bytes =
         repeat_request(&fixture, &fixture.connect_peer(1).await, create_request).await;
     assert!(added_bytes < 100, "{added_bytes}");
-    let uncertified = fixture
+    let status = fixture
         .open_disk_copy()
         .store
-        .list_uncertified(0, 9)
-        .unwrap();
-    assert!(uncertified[1].timestamp > fixture.host.now() - Duration::from_secs(5));
+        .get_blob_status(proof_blob_id);
+    assert!(status.unwrap().promised > Some(fixture.host.now() - Duration::from_secs(5)));
 }
