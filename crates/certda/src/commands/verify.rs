@@ -10,6 +10,9 @@ use certda_core::{Certificate, Network, Subject, VerifiedArtifact};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 
+const NO_FORK_ATTEMPT: &str = ", with different predecessors; this shows no attempt to fork, \
+    because a correct app does the same after it has replaced a header that had no certificate";
+
 #[derive(clap::Args)]
 pub struct VerifyArguments {
     /// A certificate or proof, in binary or hex, or - for standard input
@@ -59,13 +62,19 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
             let (first, second) = (proof.first.header, proof.second.header);
             (
                 format!(
-                    "the app signed two different headers for sequence {}",
-                    first.sequence
+                    "the app signed two different headers for sequence {}{}",
+                    first.sequence,
+                    if proof.is_fork_attempt() {
+                        ""
+                    } else {
+                        NO_FORK_ATTEMPT
+                    }
                 ),
                 json!({
                     "kind": "equivocation_proof",
                     "app_id": first.app_id,
                     "sequence": first.sequence,
+                    "is_fork_attempt": proof.is_fork_attempt(),
                     "first": first,
                     "second": second,
                 }),

@@ -1,10 +1,12 @@
 //! Heads and audits when a state's certificate has not reached the validators (S17).
 
 use crate::forced_recovery::call_validator;
-use crate::harness::{Workspace, assert_exit_code, format_root};
+use crate::harness::{Workspace, assert_exit_code, format_root, get_text};
 use certda_client::read_network_file;
 use certda_core::*;
 use certda_net::get_system_environment;
+use rustix::process::{Pid, Signal, kill_process};
+use std::io::{BufRead, BufReader};
 
 const SECOND_BLOCK: &str = "second block";
 
@@ -90,10 +92,46 @@ fn reads_and_audits_fail_as_pending_only_until_a_quorum_rules_the_header_out() {
         assert!(message.contains("pending"), "{command}: {message}");
     }
 
+    let mut follower = (workspace
+        .build_command("audit replay --all --follow --timeout 5s")
+        .spawn())
+    .unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("kind=pending")));
+    kill_process(Pid::from_child(&follower), Signal::INT).unwrap();
+    assert_exit_code(&follower.wait_with_output().unwrap(), 3);
+
     workspace.run_json("localnet resume --dir net 3");
     for command in commands {
         workspace.run_json(command);
     }
     assert_eq!(get_head_sequence(&workspace), 0);
     workspace.assert_failure(&get_second, 4, "not found");
+}
+
+#[test]
+fn verify_tells_a_fork_attempt_from_headers_with_different_predecessors() {
+    let workspace = Workspace::new();
+    let network = testing::create_network(4, Parameters::default());
+    workspace.write_file("network.toml", network.to_toml());
+    let key = Ed25519SecretKey::from_seed([4; 32]);
+    let sign_header = |previous_byte, root_byte| {
+        let header = StateHeader {
+            app_id: key.app_id(),
+            sequence: 1,
+            previous_header_hash: SubjectHash([previous_byte; 32]),
+            blob_id: BlobId::ZERO,
+            state_root: StateRoot([root_byte; 32]),
+        };
+        SignedHeader::sign(&key, network.id(), header, Timestamp(1))
+    };
+    for (second, is_fork_attempt) in [(sign_header(1, 2), true), (sign_header(2, 1), false)] {
+        let first = sign_header(1, 1);
+        let proof = Artifact::EquivocationProof(EquivocationProof { first, second });
+        workspace.write_file("proof", proof.to_bytes(network.id()));
+        let verdict = workspace.run_json("verify proof --network network.toml");
+        assert_eq!(verdict["is_fork_attempt"], is_fork_attempt);
+        let statement = get_text(&verdict, "statement");
+        assert_eq!(statement.contains("no attempt to fork"), !is_fork_attempt);
+    }
 }

@@ -54,7 +54,7 @@ pub async fn run_availability(
     progress_bar.finish_and_clear();
     print_report(options.json, &report, required_count)?;
     match report.unavailable_count {
-        0 if report.is_listing_complete => Ok(()),
+        0 if report.is_listing_complete => super::check_no_pending_states(&report.pending_states),
         0 => Err(ExitReason::Unavailable.to_error(
             "fewer than a quorum of validators have compared their inventories, so lost blobs may be unlisted",
         )),
@@ -82,6 +82,7 @@ fn print_report(is_json: bool, report: &AvailabilityReport, required_count: usiz
     });
     let lists = [
         ("least_held_blobs", json!(report.least_held_blobs)),
+        ("pending_states", json!(report.pending_states)),
         ("failed_validators", json!(failed_validators)),
     ];
     if is_json {

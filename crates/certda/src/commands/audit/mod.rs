@@ -16,7 +16,7 @@ use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::resources::get_core_count;
 use anyhow::Result;
-use certda_client::{Auditor, Reader};
+use certda_client::{Auditor, PendingState, ReadError, Reader};
 use indicatif::{ProgressBar, ProgressStyle};
 
 #[derive(clap::Subcommand)]
@@ -49,6 +49,17 @@ fn create_auditor(reader: Reader) -> Auditor {
 fn create_progress_bar(length: u64) -> Result<ProgressBar> {
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg} ETA {eta}")?;
     Ok(ProgressBar::new(length).with_style(style))
+}
+
+/// Turns states that may be certified, and were not audited, into exit code 3.
+fn check_no_pending_states(states: &[PendingState]) -> Result<()> {
+    let Some(PendingState { app_id, sequence }) = states.first() else {
+        return Ok(());
+    };
+    Err(anyhow::Error::new(ReadError::Pending).context(format!(
+        "apps with a pending state: {}, the first at sequence {sequence} of app {app_id}",
+        states.len()
+    )))
 }
 
 /// Turns proven faults of apps into exit code 5.

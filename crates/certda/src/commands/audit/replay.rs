@@ -11,8 +11,8 @@ use crate::output::{print_result, write_standard_output};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use certda_client::{
-    Auditor, Reader, ReplayError, ReplayItem, ReplayOptions, create_directory,
-    write_file_atomically,
+    Auditor, PendingState, ReadError, Reader, ReplayError, ReplayItem, ReplayOptions,
+    create_directory, write_file_atomically,
 };
 use certda_core::{AppId, Artifact, Network};
 use futures::StreamExt;
@@ -49,6 +49,7 @@ struct ReplaySummary {
     seconds: f64,
     megabytes_per_second: f64,
     findings: Vec<Value>,
+    pending_states: Vec<PendingState>,
 }
 
 /// What happens next in any of the running replays.
@@ -311,7 +312,14 @@ impl Replay {
                     "last_sequence": last_sequence,
                 })
             }
-            ReplayItem::PendingSequence(_) => return Ok(()),
+            ReplayItem::PendingSequence(None) => {
+                (self.summary.pending_states).retain(|state| state.app_id != app_id);
+                return Ok(());
+            }
+            &ReplayItem::PendingSequence(Some(sequence)) => {
+                (self.summary.pending_states).push(PendingState { app_id, sequence });
+                json!({"kind": "pending", "app_id": app_id, "sequence": sequence})
+            }
             ReplayItem::EndSequence(end_sequence) => {
                 self.extend_progress(app_id, *end_sequence);
                 if let Some(limit) = self.skip_limits.get_mut(&app_id) {
@@ -355,7 +363,15 @@ impl Replay {
 
     /// One app's failure does not end the replay of the others.
     fn handle_error(&mut self, app_id: AppId, error: ReplayError) {
+        self.summary.failed_app_count += 1;
         let error = match error {
+            // Ranks below findings, since an equivocation can leave a state pending for ever.
+            ReplayError::Read {
+                sequence,
+                cause: ReadError::Pending,
+            } => {
+                return (self.summary.pending_states).push(PendingState { app_id, sequence });
+            }
             ReplayError::Read { sequence, cause } => {
                 anyhow::Error::new(cause).context(format!("sequence {sequence} of app {app_id}"))
             }
@@ -364,7 +380,6 @@ impl Replay {
         if self.arguments.all {
             self.progress_bar.suspend(|| tracing::warn!("{error:#}"));
         }
-        self.summary.failed_app_count += 1;
         self.first_error.get_or_insert(error);
     }
 
@@ -423,6 +438,7 @@ impl Replay {
         };
         let proof_directory = self.arguments.get_proof_directory();
         super::check_no_findings(finding_count, &proof_directory.to_string_lossy())?;
+        super::check_no_pending_states(&summary.pending_states)?;
         check_no_missed_blocks(summary.missed_count)
     }
 }
