@@ -153,7 +153,11 @@ pub enum ExportFiles {
 impl ExportFiles {
     /// Reads the open part up to `synced_bytes`, and a sealed part to its end.
     pub fn open_part(path: &Path, synced_bytes: Option<u64>) -> Result<Self> {
-        let file = File::open(path)?;
+        // A replay may have renamed it since the caller looked.
+        let file = File::open(path).or_else(|error| match path.extension() {
+            Some(extension) if extension == "open" => File::open(path.with_extension("tar")),
+            _ => Err(error),
+        })?;
         let index = index_files(&file, synced_bytes.unwrap_or(u64::MAX))?;
         Ok(Self::Part(file, index))
     }

@@ -123,7 +123,10 @@ impl CheckedExport {
         if let Some(position) = &position {
             indexes.retain(|index| *index < position.open_part_index);
             let last_index = position.open_part_index.saturating_sub(1);
-            if find_part(directory, last_index).exists() {
+            // In this order, because a replay may rename it meanwhile.
+            if get_open_path(directory, last_index).exists()
+                || get_sealed_path(directory, last_index).exists()
+            {
                 indexes.insert(last_index);
             }
         }
