@@ -100,3 +100,9 @@ There were two causes. Frames up to 64 KiB had only their app's limit of 16 MiB,
 peak of 31 MB of fragments, 34 MB of capacity in the log's buffer, 15 MB of request futures, and 21 MB of socket
 and TLS buffers. Each of these now has a limit that does not depend on the length of the fault.
 The 30-minute run was not repeated for this entry.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Background pass.** A probe is only ever a peer's first answer, and only while the validator votes. A first answer never spans a round, so each
+  peer that completes the pass was merged in full under the same boot id. S10 and the forced recovery send no probe and have no merge delay. (Review
+  4)

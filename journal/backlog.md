@@ -56,4 +56,19 @@ after, and a validator took 607, 603 and 597 us against 612, 607 and 607.
 
 - The backlog still grows for about 5 s after the outage, and we did not find out why.
 - A faulty validator that is always just in time still doubles a write's time during congestion. In virtual time a write then takes 500 ms.
-- While a correct validator is left out, faulty ones can use two grace periods, for up to 7 writes ([review-sixth.md](review-sixth.md)).
+- While a correct validator is left out, faulty ones can use two grace periods, for up to 7 writes (finding 2 below).
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 6, finding 1** (reproduced). Since `f218b1e`, a quorum that needed a reserve voter waited a grace period even if only other reserve voters
+  had not answered. Beside a silent and a refusing validator, one correct validator that had been late twice made 5 writes take 2.5 s instead of 1.25
+  s. *Remedy:* Fixed in `d12c699`.
+- **Review 6, finding 2** (reproduced, bounded). While a correct validator is a reserve voter, faulty ones that miss no proposal can use two grace
+  periods, and the second grows with the first. With votes after 250 ms, two of 7 validators made each write take 997 ms instead of 499 ms, for 7
+  writes. Two that fall silent cost 1 s more, once. *Remedy:* Open. One deadline for both periods would end it, but reserve voters that vote early
+  would then make correct validators miss it.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Reserve voters (P4).** Their votes are still used after one grace period, so they cannot stop a write. Up to f faulty validators alone gain
+  nothing that withholding their votes did not give them. Findings 1 and 2 need a correct validator among the reserve voters. (Review 6)

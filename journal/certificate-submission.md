@@ -70,3 +70,8 @@ Blobs up to 16 KiB are encoded inline. The aggregate check is always a job: the 
 inline it would stall the connections of every other writer on that thread for over a millisecond. For a
 process with a single app, encoding 512 KiB inline would save 0.15 ms at p50, but in a gateway it would
 stall the other apps for 0.56 ms.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Submissions.** A predecessor is skipped only if it equals the verified head. Every certificate still passes the check for an unrecorded vote, and
+  each caller waits for the mark. (Review 4)

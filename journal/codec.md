@@ -109,3 +109,11 @@ of that row show the noise).
 An encode is at 1.2 times the floor, and hashing is 70% of it. The decoder's row XORs use the library's `xor`, which
 compiles to SSE2 and takes about 15% of a mixed read; a wider one needs runtime CPU dispatch of our own. At 1 KiB the time
 goes to the 227 single-block hashes of the tree, and the `blake3` crate has no public interface to batch them.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Erasure code.** Fragment lengths are positive multiples of 64 bytes and checked before decoding. Indexes are distinct and in range. The verdict
+  compares roots, and reuses a leaf only for equal bytes. (Review 1)
+- **commonware-cryptography 2026.12.0.** Its transforms need a power-of-two size, zeros after the truncated size, and `skew_delta + size <= 65536`;
+  `mul` takes `GF_MODULUS` as 1, and `log[0]` is `GF_MODULUS`. The codec meets each, with at most 512 points a coset and 1,200 in all. The codec's
+  tests also passed with every `n` from 4 to 1,024, and with the AVX2 and scalar engines in place of the default one. NEON was not run. (Review 3)

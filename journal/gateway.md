@@ -75,3 +75,35 @@ the remaining answers, so the two queries now run in sequence.
 
 It passed every certificate and file vector on its first run. The protocol page lacked one thing: it referred
 to a Rust crate for the units of sizes and durations, which enter the network id. It now lists them.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 3** (P4). One app of a gateway, posting above its quota, delayed all the others. See [gateway-pacing.md](gateway-pacing.md). *Fix:* The
+  gateway paces each app.
+- **Review 3** (A crashed gateway finishes its pending proposal). It tried once. If the validators came up later, the state stayed `Pending` until the
+  app's next write. *Fix:* It retries while the error is retryable.
+- **Review 3** (Readers cannot starve writers). With a descriptor limit below `--max-connections`, idle HTTP connections took every descriptor, and no
+  validator could be reconnected. *Fix:* The connection limit follows the descriptor limit.
+- **Review 3**. `head` and `states` queued behind 64 MiB blob reservations in one FIFO budget, so 16 stalled reads gave 429 for all. *Fix:* Lookups
+  have their own budget.
+- **Review 3** (A bound on every queue). An Alt-DA certificate check ran on tokio's blocking pool, and a disconnect freed its reservation while the
+  check stayed queued. *Fix:* The job holds the reservation, and runs at background priority. The test needs the new code path, so it was not run
+  before the fix.
+- **Review 3, finding 1** (from reading). A blob read reserves the network's blob limit, so with the defaults 16 reads of an unavailable blob hold up
+  other blob reads until their timeout. The size is known only from the fragments. Findings 1 and 2 are fixed: a read reserves the size in a verified
+  header, and its queued jobs hold the reservation. The second has no test of its own.
+- **Review 3, finding 2** (from reading). A client that disconnects frees its read's reservation while a queued decode still holds the fragments.
+  Checking fragments uses the same queue, which limits how many can accumulate. Findings 1 and 2 are fixed: a read reserves the size in a verified
+  header, and its queued jobs hold the reservation. The second has no test of its own.
+- **Review 3, finding 3** (from reading). hyper drops a request if the client closes its direction before the handler has taken the body. The client
+  then has no result and retries; the documentation no longer promises that such a write goes on. Finding 3 stays.
+- **Review 3, finding 5** (from reading). `PendingUnrecoverable` is status 409 and exit code 1 even when its cause is an outage. Finding 5 is status
+  503 and exit code 3 when the blob is `Unavailable`.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **hyper 1.13.** A wrong guess: that the header timeout starts while a large response is still being sent. A 24 MiB download that took longer than
+  `--client-timeout` completed. (Review 3)
+- **The gateway's reservation.** A read that holds bytes never waits for more, and each restart asks for strictly more, up to the blob limit. (Review
+  5)
+- **Empty variables.** The gateway's token is not an option's variable, so an empty one does not turn authentication off. (Review 7)

@@ -52,3 +52,30 @@ A download that outlasts the vote window is tested only in virtual time. No run 
 Faulty proposers can hold the voters' 512 MiB: eight downloads of 34 lists, at 60 s each. Waiters are served in order, so by
 calculation 33 of them delay an honest proof above 4 MiB by up to five turns of 34 minutes. A shorter timeout would
 fail honest repairers on slow links, and a budget for each peer would take 2.1 GiB.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 2, finding 4** (from reading). Eight dishonest validators can still keep proofs above about 4 MiB from being certified, and each such proof
+  stalls its sender's connection for 10 s. Fixed: see [large-proofs.md](large-proofs.md).
+- **Review 5, finding 2** (reproduced). A proof without a quorum held its proposer's turn for 30 s plus the uploads at 1 MiB a second: by calculation
+  27 minutes for 16 MiB on 100 validators, also after its blob had expired. The proofs of certified blobs waited behind it (S12). *Remedy:* Fixed in
+  `098a390`: while one of those is queued, it gets one round.
+- **Review 5, finding 6** (certain, bounded). A proposer holds its turn while it defers to another's proposal, which a faulty validator can fake. By
+  calculation that delays its queue by up to 7 minutes for each 64 MiB. *Remedy:* Fixed: it gives up the turn while it defers.
+- **Review 5, finding 7**. A voter whose download ends more than a vote window after the certificate's timestamp still promises later than the
+  certificate. With silent validators, enough such voters leave the proof's blob undecided, and full comparisons take 60 s. *Remedy:* Fixed: the
+  promise dates from the certificate if that has arrived, and otherwise from the proposal, whatever the vote window.
+- **Review 5, finding 10**. If the retention is shorter than the vote window, a faulty proposer can make the first promise expire at once, and have
+  the app charged for the proof again, within the proposer's rate. *Remedy:* Fixed: the backdating is limited to half of the retention.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Votes for a proof (S2).** Each waits for the sync of a promise or a copy at its own timestamp, after reading the stored fragment. A subject is
+  remembered only after its proof was decoded and encoded again, and the blob id binds its app. An app is charged only for an invalid encoding that it
+  posted, once for each stored proof. (Review 5)
+- **Faulty proposers.** Each has its own turn, rate and remembered subject. A download starts only for a blob that the voter knows or that k
+  validators claim, which bounds its size. [Large proofs](large-proofs.md) states the delay that they can still cause. (Review 5)
+- **The proof's promise (S2, S12).** Each vote still waits for the sync of a renewal at its own timestamp. Only the earlier copy is backdated. (Review
+  5)
+- **The proof's promise (S2, S12).** Each vote still waits for the sync of a renewal at its own timestamp, which is a new copy if the backdated one
+  cannot be extended. Without a retention, a promise at timestamp 0 is harmless: the certificate causes a renewal. (Review 6)

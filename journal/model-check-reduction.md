@@ -41,3 +41,15 @@ then loses. The symmetry now ends at the first accepted proposal.
 The four mutations that the model check caught are still caught. Skewed clocks now run by default and add `no-wait` and
 `one-clock-allowance`. Three wipes alone catches `no-vote-window`, `quorum-minus-one` and
 `full-pass-peers-minus-one`, each within 2 s; the other mutations were not run against it.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 7, finding 5** (by the code). The model check's reduction probes the open timestamps with an empty `AppState`, and only three small
+  scenarios checked that a lock reopens none. A mutation that lets a lock skip the vote window was caught all the same. *Outcome:* Every scenario now
+  asserts it.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **The reduction (`634bd65`).** Only `find_signers` reads the votes, and no node's state depends on them. A closed timestamp gains no vote, since
+  unsynced votes keep it open. Only whole quorums move to the common timestamp, so they cannot combine into a false one. Merged states therefore have
+  the same actions and verdicts. (Review 7)

@@ -205,3 +205,41 @@ Three runs each, alternately, from the flood's fourth second on. The old code is
   keep within 64 reads. Only the rate bounds their cost, and on machines like those it may be too high. It cannot be set below four times the written bytes.
 - An app's connection is never read in batches, because it carries proposals.
 - A served fragment costs about 100 us. The largest part is the direct read, and the hand-over to its thread and back.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 1**. Eight peers that never finished a frame of the largest size held the shared frame budget, so no repaired fragment was read. *Fix:*
+  Fragment lists bypass that budget. *Test:* `admission/tests.rs`.
+- **Review 1**. Large metadata responses waited for their lane's budget in any number, already in memory. *Fix:* At most 16 wait in a lane; others get
+  `Overloaded`. *Test:* `admission/tests.rs`.
+- **Review 1**. A reader's lane was an unkeyed hash of its address, so one slow reader stalled the same sixteenth of all addresses on every validator.
+  *Fix:* The hash has a secret key. *Test:* `admission/tests.rs`.
+- **Review 1**. A peer could replay a valid certificate 1,000 times a second, each a pairing, a log record and a sync. *Fix:* Each costs 50 requests.
+  *Test:* none.
+- **Review 1**. 32 dishonest apps with unfinished frames could hold the apps' shared 512 MiB, and block other apps' large blobs. *Fix:* Each app has
+  one large frame of its own. *Test:* `admission/tests.rs`.
+- **Review 1**. A validator could repeat an invalid-encoding proposal and withhold its certificate, so that each repetition stored a fragment. *Fix:*
+  256 KiB of proofs a second for each peer. *Test:* `admission/tests.rs`.
+- **Review 2** (S11). Eight peers could hold the shared 512 MiB with 64 MiB frames, sending 16 KiB every 20 s. Every `StoreFragments` above 64 KiB
+  then waited for ever, and so did its connection. *Fix:* Fragment lists count only against their sender's 16 MiB. A larger proof waits at most 10 s.
+- **Review 2** (P4). 32 apps could do the same to every other app's blobs above about 2 MiB. *Fix:* Each app has one large frame outside the shared
+  budget. This fix and the previous one raise the worst case of memory: by 16 MiB for each dishonest peer, and by one fragment for each app. Their
+  tests call `Admission` directly; no run over sockets was made.
+- **Review 2, finding 5** (from reading). A dishonest validator can fill a peer's disk slowly. `SubmitCertificate` appends a known certificate again,
+  and `ProposeInvalidEncoding` appends its fragment again while it withholds the certificate. Only the peer's request and byte rates bound this.
+  Fixed. *Fix:* A peer's certificate that is stored or expired, and is no new head, is neither verified nor stored. A repeated proof renews the
+  promise on the stored fragment. *Rejected, or still true:* A repetition still adds a promise of 70 bytes, instead of 4,481 in the test, because the
+  vote has a new timestamp (S2).
+- **Review 4, finding 4** (suspected). A read frame of 512 bytes or more takes one of the two reserved frames of its app's connection. If another app
+  holds the shared backlog, two queued reads delay the next proposal for as long as they wait. *Remedy:* Release the reservation once a frame is known
+  to be a read. Finding 4 was real: with the shared backlog full, a test's queued reads blocked their connection. A read now exchanges the reserved
+  frame for one of two that are for reads, or for shared memory, and is refused if there is neither.
+- **Review 5, finding 1** (reproduced). `GetProofFragments` counted as a bulk read before its sender was checked. A client waited out its penalty
+  while it held one of the 8 permits of all clients, so a flood of unauthorized requests stopped all fragment reads. *Remedy:* Fixed in `098a390`: the
+  sender is checked first.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Admission.** The peers' shared permit is released before any wait that a peer controls. `StoreFragments` is split below the new frame limit. Only
+  an anonymous connection is read in batches, and each wait for one ends within 2 s. (Review 5)
+- **Cancellation.** A server polls each request to completion, so `verify_urgently` always finishes the batch that it took. (Review 5)

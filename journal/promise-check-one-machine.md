@@ -121,3 +121,11 @@ and the validators' memory and disk use matched run 6.
 The sampler then counted time stolen by the hypervisor as busy. In the first minutes of run 8 that was 2 to 4 of the 16 cores, and later mostly under 1.
 Run 8 had the same binaries and faults, and no slow end. So contention on the host is the likely cause, but it was not measured during run 7.
 `usage.jsonl` now has both numbers, and the CPU time of each role. Run 12 had no slow end: from second 1,560 to 1,800, honest validators took 4.8 cores, Byzantine ones 2.6 and all clients 2.0.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 7, finding 6** (certain). With 10 validators, the promise check runs 8 of the 13 Byzantine behaviors. It lacks `lying-repairer`,
+  `repair-flood`, `wrong-index-fragments`, `catch-up-lies` and `invalid-votes`. *Outcome:* Open. That run does not replace the one with 100.
+- **Review 7, finding 16** (by calculation). With the default load and 100 validators, 320 MiB is 3.4 times the honest apps' retained 94 MiB. So
+  `check_disk_space` would probably pass there without relocation. *Outcome:* Open. The run with 10 validators, at 1.8 times, is the one that tests
+  it.

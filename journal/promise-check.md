@@ -295,3 +295,19 @@ The code, the load and the machines all differ, and the old code did not run on 
 - The wipe of 33 disks came 38 s earlier than in the fourth run, so that the first large invalid blob was retained for all of their 240 s.
 - The replaced machine of validators 44 to 54 was wiped again after 39 s instead of 16 s, still before they voted.
 - Starting a replaced machine's validators includes 7 to 10 s of copying files. The fault log has their launch times instead, which is stricter for the check of votes.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 5, finding 4** (certain). The rule for a lost machine attributed only the loss of a validator. A gateway that exhausted its host's memory
+  was excused, with any wrong result in its record, and so was a machine without samples. *Remedy:* Fixed in the rule's text, in `be44f96`, before the
+  run.
+- **Review 6, finding 8** (by the code). `check_recovery` no longer sees a hidden blob, or its proof, that is never repaired. Before, its last poll
+  could fall into a retry. It counts no holders of hidden blobs. *Remedy:* Stated in [PROMISES.md](../checks/promises/PROMISES.md#not-observed). The
+  simulation still fails, since it reads each certifiable blob from each validator.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **The rule for a lost machine** needs the platform's report, so a validator that exits or stalls on a living machine is not excused, and
+  `check_uptime` now reports that. It drops only a recovery that was still within its limit, and the last audit makes no exception. Two weaknesses
+  remain. The attribution is made by hand and looks at memory alone, so another way for the product to bring down a machine would be excused. A loss
+  that makes 34 faulty also suspends the time limits of all clients. The second verdict, without the losses, shows both. (Review 5)

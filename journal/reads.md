@@ -37,8 +37,8 @@ unreadable for ever. Answering at once would often miss a write that has returne
   killed writer, replaying sequence 0 of all apps took 1.92 s. The wait now comes last, and not at
   all with `--to`: 0.13 s.
 - **`syncfs` for export checkpoints.** It also waits for every other writer on the disk. Beside
-  running validators, no checkpoint had finished after 2.5 s. The export now syncs its own files, 64
-  at a time.
+  running validators, no checkpoint had finished after 2.5 s. The export then synced its own files, 64
+  at a time, until [format version 2](audit-export.md).
 - **Sampling by bucket summaries alone** found none of three blobs just posted, since summaries trail
   the keys. A short history is now listed directly.
 - **Wrong guess: allocator page faults.** Raising glibc's trim and mmap thresholds cut the faults of a
@@ -157,3 +157,52 @@ kernel zeroing fresh pages. Neither was changed.
 
 `cargo bench -p certda --bench gateway`, alternately, three runs each, SDK p50 in ms. Reads of 64 MiB fell from 265, 245 and 264 to 177, 210 and 178.
 **Reads of 512 KiB rose** from 8.9, 7.1 and 8.3 to 9.9, 10.0 and 10.2, and those of 1 KiB by about 2 ms too. We did not look for the cause.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review of the auditor, finding 1**. A state below the head read as `NotFound` when the first q answers had no expired certificate at or after it.
+  The head proves that the state exists (S3), so this answer was always wrong. *Fix:* The reader hears all validators, and answers `Expired` or
+  `Unavailable`. *Test:* `sequence_below_the_head_is_never_not_found`, `state_is_expired_if_only_the_slowest_validator_can_show_it`. Two existing
+  tests expected `NotFound` below the head. They now require `Unavailable`, with the same set-up. The price: if every validator that saw a range
+  expire has been replaced, a read of that range takes the whole timeout, and stays `Unavailable`. S7 allows nothing else, since no timestamp is left.
+- **Review of the auditor, finding 4**. A range of certificates takes one disk read each, which outlasted the hedge delay. The request then went to 16
+  and to all validators. With busy disks a replay failed with 97 validators silent and 3 overloaded. *Fix:* The delay grows by 1 ms a certificate, and
+  silence adds two validators at a time. *Test:* `slow_range_of_certificates_is_requested_from_few_validators`.
+- **Review of the auditor, finding 5**. With `--all --to N`, an app that was shorter than N when listed was replayed to its later head, past N. With
+  `--from` above an app's head, the app was skipped with its equivocation. *Fix:* The replay itself cuts the range (`stop_at_head`). *Test:*
+  `replay_that_stops_at_the_head_...`, `replay_saves_proofs_of_a_dishonest_app_and_goes_on`.
+- **Review of the auditor, finding 7**. A forged range of certificates was bisected, up to one pairing each, though one forgery discards it. *Fix:*
+  One check for the range. *Test:* `replay_returns_every_block_in_order_beside_any_fault` covers the result, not the cost.
+- **Review of the auditor, finding 8**. A broken link ended the replay without the valid blocks of the same range. *Fix:* They are delivered first.
+  *Test:* `replay_stops_at_a_header_that_does_not_link`.
+- **Review of the auditor** (required by S7). `get_blob` by id of an expired blob took the whole 30 s while 33 validators caught up. Validators drop a
+  segment at different times, so some of the other 67 can still hold a fragment: fewer than k, but enough to prevent q denials. Fewer denials prove
+  nothing, because a certified blob may have only k honest holders, and an id has no timestamp. Giving up early would fail reads that repair is about
+  to complete. The behavior stays, and docs/sdk.md points to the calls that have a certificate.
+- **Review of the auditor** (open). Timestamps of consecutive states can be out of order by the vote window, so a replay's expired range can contain a
+  state with up to 35 s of retention left. A read of that state no longer reports `Expired`: within that margin it also needs q answers that lack the
+  state. The margin alone was no fix, since under a short retention a validator's latest expired state never gets that old.
+- **Review 2, finding 8** (from reading). A state below the head reads as `NotFound`, not `Expired`, if none of the first q answers has an expired
+  certificate at or after it. `last_expired` is not repaired, so this needs q recently replaced or lying validators. Fixed: see finding 1 of the
+  review of the auditor, above.
+- **Review 5, finding 3** (reproduced). Since `f0acda3`, the expiry of an active app's state needed q complete histories. Beside f silent validators
+  and one that had restarted, the read was `Unavailable`, which the promise check counts as a violation. *Remedy:* Fixed in `e702027`: any q answers
+  suffice. They include a correct signer of the successor, which has stored the state (S3).
+- **Review 5, finding 8**. `wait_for_complete_inventories` does not repeat a request after an incomplete answer, nor `read_states` after one that is
+  not current. Beside a silent validator they wait out the straggler timeout. *Remedy:* Fixed in `60a7dde`, with one answer for each validator in
+  `Absence`.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Reads (S1, S7).** Denials need a finished comparison, sampled before and after the lookup. `Expired` needs a verified certificate. (Review 1)
+- Every block passes `reconstruct_blob` (S1), in a batch or in the single read that replaces a failed one. `verify-export` encodes each block again.
+  (Review of the auditor)
+- Certificates are accepted only for consecutive sequences from the requested one, and every link is checked. A short answer costs its sender its
+  rank. The end of a replay rests on q current answers. (Review of the auditor)
+- Invented apps, keys and counts cannot prolong a listing. (Review of the auditor)
+- **Kept fragments (S1, S7).** Their holders leave the candidates, so no index counts twice. Denials are not kept. The fragments are dropped once
+  their holders could complete a quorum of denials. The result is still decoded and encoded again. (Review 5)
+- **No validator counts twice (S7).** A poll has at most one request outstanding for each validator. It repeats one only after an error, which no
+  caller sees, or when `read_app` has not counted the answer. That holds for all seven callers. (Review 5)
+- **No validator counts twice (S7).** `read_states` repeats only a request whose answer was not current, and keeps one answer for each validator. The
+  audit repeats only one that it did not count. (Review 6)

@@ -57,3 +57,31 @@ With that change, the same check passed on the same disks, whose use peaked at 2
 - A disk that is nearly full cannot relocate, and waits for whole segments to expire.
 - The free space is measured once a second, so with under 40 MiB left, consecutive relocations can still fill the disk.
 - The rate is fixed at 8 times the nominal ingest. A validator with a higher ingest frees the space late.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 7, finding 8** (reproduced: 1 of 4,649 seeds). A state certificate that expired before its copy was committed counted as moved. It left the
+  log without raising `last_expired`, so this validator could neither serve the state nor show its expiry. *Outcome:* Fixed: it is read again.
+- **Review 7, finding 9** (by calculation). At 10,000 copies a second, a checkpoint that stalls for 5 s fills the backlog, which refuses votes.
+  *Outcome:* Fixed: relocation pauses at half of the backlog.
+- **Review 7, finding 10** (reproduced). No test failed without the condition on a provisional horizon. *Outcome:* Test added. Tests also fail without
+  `confirm_copies`, `follow_record`, or the horizon's condition in `record_if_expired`.
+- **Review 7, finding 11** (by the code). If a tombstone replaces a relocated segment and the process stops before a checkpoint, its changes to
+  `last_expired` are lost, until a later state of the app expires. *Outcome:* Accepted. Only expired states are affected, and one validator's
+  certificate suffices for a reader.
+- **Review 7, finding 12** (by the code). An app that extends a promise between each read and its copy keeps the scan at that fragment. It needs a
+  promise younger than the slack in a mixed segment, and must win every race. *Outcome:* Open. It delays the freeing of space, and loses nothing.
+- **Review 7, finding 13** (measured). The simulation seldom relocates: 13 records in the quick set, and 60 in 600 seeds. The mutation
+  `release-without-copy` survives 3,000 seeds. *Outcome:* Open. Ten store tests catch it, but no test with several validators checks the copies.
+- **Review 7, finding 14** (by the code). `writable_bytes` is up to a second old, and a released segment stays until a checkpoint. So consecutive
+  relocations can copy 40 MiB against one measurement, and fill a disk with less free space. Votes are then refused until a checkpoint, or until
+  expiry if a segment was half copied. *Outcome:* Open. It needs several mixed segments under 20 MiB of live data each, and loses nothing.
+- **Review 7, finding 15** (by the code). Rollover is checked once a second, so a segment exceeds a 32nd of the disk by a second of writes. No test
+  covers `compute_segment_bytes`. *Outcome:* Open. The condition on free space uses the actual length.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- The review added a randomized store test, `relocation_model.rs`. A seed is 600 random actions: old and new records, renewals, copies that are
+  committed late or never, clock jumps, failed writes, power losses and a full disk. An index rebuild follows. After the fixes, seeds 0 to 11,999
+  pass, with 2.9 million records returned for copying. The test has one thread and flips no bits; fixed tests cover damage and a read during a move.
+  (Review 7)

@@ -308,3 +308,77 @@ With 13 simulated validators, a restarted one is now `ready` at the test's first
 and it can raise that claim by 1 ms at each poll. It cannot exceed the latest honest claim, which precedes the time at which the blob was given up, within the clock allowance.
 So a blob now counts again only above that time, which takes a new upload. Never counting it again would be simpler, but would hide that upload's repair.
 The cost: if holders of a later, but still old, promise return after the 60 s, the repair no longer counts, as was already so for holders of the same promise.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 1** (not reproduced). A peer that lists invented certificate keys holds the lease on that time range for 5 s. Colluding peers can delay a
+  full comparison by taking it in turn. Fixed since: see [repair.md](repair.md#leases).
+- **Review 2, finding 7** (from reading). A dishonest peer can keep renewing a lease on a range of certificates. That delays a full comparison, during
+  which the validator answers `CatchingUp`. Fixed: see [repair.md](repair.md#leases).
+- **Review 4, finding 2** (certain). `ready` is now latched. After a forced recovery, a validator that first compared with other empty ones stays
+  `ready` while it fetches from the survivors. The runbook's "`ready` for two minutes" no longer waits for that, although the audit that follows it
+  does notice. The metric's help text still says "lacks nothing". *Remedy:* Wait for `repair_backlog` 0. Finding 2 is corrected in the runbook and the
+  metric's text. The simulation and the scenarios require an empty repair backlog again.
+- **Review 4, finding 3** (certain, bounded). `record_submission` samples a certificate's age before verification. One app that resubmits old
+  certificates within its quota raises every grace period by up to 30 s, which delays the repair of other apps' missed writes. *Remedy:* A median over
+  apps. Finding 3 is fixed by a median over apps, and the window's test asserts every step.
+- **Review 5, finding 9**. A complete history no longer implies current summaries, so for about a second a sampled audit may draw from too few
+  certificates. With 16,384 expected blobs, a turn also skips the request that updates the peer's summaries, and can miss that peer's last second.
+  *Remedy:* Fixed: the summaries are updated before the flag is set, and whenever a peer reads their root.
+- **Review 5, finding 11**. No test asserts directly that a real validator reports an incomplete history while it lacks certificates. *Remedy:* Added:
+  `the_history_is_incomplete_until_enough_peers_are_compared`.
+- **Review 6, finding 4** (certain, in the text). After an undetected rollback, `ready` no longer waits for undecided blobs; their denial and their
+  repair still do. The fault model ends that validator's time among the f with its full pass, which restores locks but no fragments. The simulation
+  counts it until the run ends. *Remedy:* Fixed: for P1, both tables name the end of the repair.
+- **Review 6, finding 6** (certain). Only the store's test showed that damage clears `is_restored`. None covered damage during the wait for holders.
+  *Remedy:* Added `after_damage_during_the_wait_an_undecided_blob_delays_ready`. It passes, and fails if damage keeps the mark.
+- **Review 6, finding 7** (by the code). `ready` no longer waits for the retry of a blob that was given up, even one that the validator promised and
+  whose holders have returned. That needs a hidden certificate, and fewer than `k` deliveries 60 s into the comparison. Before, `ready` was set if the
+  rest of the repair ended between two attempts; now also during one. *Remedy:* Stated in [repair.md](../docs/repair.md#limits).
+- **Review 6, finding 9** (by the code). A failed attempt overwrote a later timestamp with an earlier one, so a blob whose holders have two timestamps
+  could count again and again. With 13 simulated validators, such a blob counted for at most 6.6 s in 5 minutes, and one with a single timestamp for
+  3.2 s. *Remedy:* Fixed in `b65df58`.
+- **Review 6, finding 10** (by the code). Beside `k - 1` holders, a liar's claim is the `k`-th latest. If it raises that claim at every poll, the blob
+  counts at every attempt, as before. The test kit's liar always claims the maximum. *Remedy:*
+  [Fixed](repair.md#a-liars-claim-kept-an-abandoned-upload-in-the-backlog): a blob counts again only if its claim is later than the time at which it
+  was given up.
+- **Review 6, finding 11** (certain, in the text). The metric's description said that the backlog counts every missing fragment, and no runbook
+  explained failed repairs beside a backlog of 0. *Remedy:* Fixed in the documentation. The API's description still names only certified blobs.
+- **Review 7, finding 2** (reproduced). Since `1d6c5b9`, a validator with an undetected rollback is `ready` before it has restored an uncertified blob
+  that it promised: by 0.2 s with one blob and 13 simulated validators. It never denied the blob. The fault model counts it among the f, but repair.md
+  said that it lacks nothing. *Outcome:* Stated in [repair.md](../docs/repair.md#finding-what-is-missing). A new test covers the repair and the
+  denial.
+- **Review 7, finding 3** (by the code). A restart no longer makes `ready` wait for a promised blob that was given up. That needs fewer than `k`
+  deliveries 60 s after a loss, which the validator's own isolation can cause too. Rescans still repair it. *Outcome:* Stated in the same section.
+- **Review 7, finding 4** (by the code). A new upload whose timestamp precedes the time of giving up, by at most the vote window, does not count in
+  the backlog. It is still repaired, and this validator promised nothing of it. *Outcome:* Accepted. A new test covers the repair after a new upload.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Leases.** A turn is complete only after it has fetched or found each deferred key. Denials depend on the comparison, not on the latch. (Review 4)
+- **`is_history_complete`** needs the certificates of as many distinct peers as before, in a comparison that began when the validator could vote, and
+  then a commit. Damage or a loss of locks resets it. Denials of blobs and `ready` still need the whole comparison. (Review 5)
+- **Expected blobs (S7, S11).** The new filter drops a blob that is kept from the proven timestamp or has expired there, as `find_need` already did
+  later, or that is already missing or expected from it. An undecided poll still delays denials and schedules a rescan. (Review 5)
+- **The move** to `arrival.rs` changes only visibility and imports. (Review 5)
+- **Denials (S7, S11).** Each blob that a counted peer lists is stored, missing, expected, undecided or ruled out before the scan is published. A blob
+  becomes expected before it stops being undecided, one lock covers both sets, and the store is read afterwards. A failed poll leaves it undecided.
+  (Review 6)
+- **Cancellation.** Only a loss cancels `wait_for_holders`, and that loss also withdraws the scan. Stale undecided blobs only delay a denial. The next
+  comparison polls them again, with 60 s of its own. (Review 6)
+- **`is_restored`.** Every count of damage clears it in the same checkpoint. A crash before that checkpoint leaves the damage to be found again. Each
+  loss of locks, a forced recovery included, clears it durably before the mark of that loss goes, and no comparison counts until then. A rebuilt index
+  starts without it, and a restored copy is a loss of locks. It is set under the index lock, from the current counts of losses. (Review 6)
+- **Certified blobs** are counted from the store's missing list, which the change does not touch. (Review 6)
+- **Denials** depend on the expected and undecided blobs, and the sweep runs while any blob is expected. Neither changed. (Review 6)
+- **Losses.** Each full comparison forgets what was given up before its result is published, and gives nothing up for 60 s. (Review 6)
+- On 7 validator processes with one down and an upload abandoned on two, a restart was `ready` after 2 s and a wipe after 68 s, with a vote window of
+  3 s. An availability audit that began 10 s before a quorum was back succeeded. The machine was shared. (Review 6)
+- **One ordered stage (`1d4eed2`).** Neither count of losses falls while the process runs, and one task records the first stage of each comparison, in
+  order. So the greatest pair is the current one. Each stage was already set only after the earlier ones. One difference is an improvement: a slow
+  caller can no longer overwrite `Restored` with an outdated comparison. (Review 7)
+- **`ready` after a loss** has the same condition as before. Damage raises its count and clears `is_restored` under one lock. After a loss of locks,
+  no comparison counts until the flag is cleared. Each comparison forgets the blobs that were given up. (Review 7)
+- **Denials (S7)** do not read `ready`, the backlog or the blobs that were given up. (Review 7)
+- **Wipes gated on `ready`.** Within the f, `k` correct holders of a hidden certified blob are reachable during each wipe, whether or not non-signers
+  have it. With 3 liars among 13 simulated validators and 6 correct holders, 13 wipes in turn each had the fragment at the first `ready`. (Review 7)

@@ -163,3 +163,20 @@ single votes, or on compressed signatures; trusting a cached hash of another mes
 non-signer correction. A separate script that followed docs/protocol.md with `py_ecc` and `blake3` reproduced
 the network id, accepted the six valid entries of `certificates` in the golden vectors, and refused the three
 with a changed timestamp.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 7, finding 7** (by the code). Validators use the parallel bisection too, for the votes on their own proofs. A comment said otherwise. It
+  happens at most once a round, since later votes are checked singly. *Outcome:* Comment fixed.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **blst.** Keys and certificate signatures are checked for infinity and the subgroup. Votes are checked as a sum, and singly after a failure. Pairs
+  with infinity stay out of the Miller loop. Batch weights are 128 bits from a fresh seed. Possession is proved in its own domain. (Review 1)
+- **blst 0.3.17.** `sig_validate(_, true)` and `key_validate` refuse infinity and points outside the subgroup. `deserialize` does not, and refuses a
+  compressed encoding of 96 bytes. The aggregator checks the subgroup of each sum that it accepts. (Review 2)
+- **Pairings.** The unsquared line indexes match the bits of the curve's parameter, and infinity is skipped. Split weights meet only points of the
+  subgroup: signatures are checked first, and votes are not weighted. A hint counts only if its point compresses to the signature's bytes. (Review 4)
+- **Bisection (`ceae917`).** The threads compute a pure function, take no lock, and are joined in the order of their indexes, so a seed still replays.
+  The aggregator's lock is held as before. A search has at most a quarter as many threads as votes, a failed spawn runs inline, and a panic reaches
+  the caller. (Review 7)

@@ -52,3 +52,10 @@ bandwidth in proportion. Four details matter:
   about 1 s for each 18 attacking addresses, with 2 MiB fragments. After 10 s it gets `overloaded`.
 
 Peers no longer send large frames: voters download a proof in lists of fragments ([large-proofs.md](large-proofs.md)).
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 1** (not reproduced). Slow anonymous readers with addresses in all 16 lanes can stall fragment reads for other clients. Reproduced and
+  fixed since: see [slow-clients.md](slow-clients.md).
+- **Review 2, finding 6** (from reading). An anonymous reader that takes its responses slowly holds its lane's 32 MiB and four bulk reads, which
+  delays the other sources of that lane, a sixteenth of all addresses. Fixed: see [slow-clients.md](slow-clients.md).

@@ -107,3 +107,56 @@ close the gap: a quorum accepted their timestamps, so they prove that the time h
 
 Raising a segment's expiry when a promise is indexed races with deletion, because the promise may still be
 in the buffer. Keeping every segment for a fixed slack, and refusing promises beyond it, has no race.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 1**. The first fragment's timestamp was evidence for the expiry clock, but a refused proposal's fragment is dated by the validator's own
+  clock. A new validator with a clock ahead saved a horizon in the future, and later voted for fragments that it dropped within seconds (S2, S13).
+  *Fix:* A fragment counts only after a whole retention period without a certificate. *Test:* `tests/store/expiry.rs`. A clock that was ahead for a
+  whole retention period, on a store without any certificate, still moved the horizon for good. That is fixed too, as finding 3 of review 2. Its test
+  passed before the fix at first: the horizon reaches the disk only with a checkpoint, which the test had not forced.
+- **Review 2** (S13, S2). Expiry took the first fragment's timestamp as proof of the time, and a refused proposal's fragment carries the validator's
+  own time. On an empty disk, a clock that was ahead moved the horizon for good. With the clock corrected, the store dropped new fragments and
+  certificates early. *Fix:* That timestamp counts only after a whole retention period without any certificate. Ignoring it altogether was rejected: a
+  store without certificates would never expire anything.
+- **Review 2** (S13). Expiry without a checkpoint freed only segments that a checkpoint of the same process covered. A validator that started on a
+  completely full disk never resumed. *Fix:* The loaded checkpoint counts too, unless locks were lost: a tombstone could then hide the only sign.
+- **Review 2, finding 1** (from reading). `report_lock_loss` makes only its first caller wait for the mark. A second caller can append a certificate
+  that hides the evidence, and a crash before the mark is synced then restarts under S9. Fixed. *Fix:* Every caller waits until the mark is durable.
+  *Rejected, or still true:* Writing the mark on every call could set it again just after the full pass had cleared it.
+- **Review 2, finding 3** (from reading). A store that sees no certificate for a whole retention period still trusts its first fragment's timestamp. A
+  store with lost locks that starts on a completely full disk still needs its operator. Fixed. For the clock: *Fix:* Until the first certificate the
+  horizon is provisional. That certificate resets it, and an earlier fragment lowers it. The cache of recent fragments is cleared then, or a vote
+  could rely on a deleted one. *Rejected, or still true:* Never expiring without a certificate: a disk full of uncertified fragments would have no
+  room for the first one. For the full disk: *Fix:* Deleting the anchor records a lock loss without any free space, so expiry may then hide the other
+  signs. *Rejected, or still true:* A reserved file could be taken by another process once released. Rebuilding a lost index still needs room.
+- **Review 2, finding 9** (from reading). A group that was partly written to a full disk is written again to the next segment. After a crash before
+  the checkpoint, the repeated counts can look like lost locks, which costs a full pass. Fixed. *Fix:* The replay recognizes a group that starts again
+  in another segment, and forgets the first attempt's missing frames. *Rejected, or still true:* The simulated disk wrote all of a group or nothing,
+  which hid this. It now writes the blocks that fit.
+- **Review 2**. Each of its findings 1 to 3, 5 and 9, and the next one, was reproduced first: its test failed before the fix. The tests are in
+  `certda-store`'s `expiry.rs` and `capacity.rs`, and in `certda-validator`'s `catch_up.rs`, `voting.rs` and `repetition.rs`.
+- **Review 2**. A tombstone's rename fails for lack of space. *Fix:* The segment was deleted, and any restart before the next checkpoint reported lost
+  locks. It is now emptied, and the rename is repeated. *Rejected, or still true:* A crash between those two calls still costs a needless full pass.
+  Its test passed before its fix at first: its simulated power loss usually undid the unsynced deletion. It now includes a plain process kill.
+- **Review 4, finding 1** (certain, and very improbable). S13 on one validator. `expire_entries` computes its target under one index lock and applies
+  it under the next. Suppose a store has seen no certificate for a whole retention, its clock is ahead, and its first certificate is committed between
+  the two. The fold resets the provisional horizon, and `advance_horizon` restores it for good. Once the clock is corrected, fragments expire early.
+  *Remedy:* One lock for both steps, or stop when the clock ceases to be provisional. Finding 1 is fixed in `6f9fc02`, by one lock for both steps. Its
+  regression test commits from a hook of the in-memory disk, and fails on the old code.
+- **Review 6, finding 3** (certain). The checkpoint gained a byte under the same format version. By the code, an older data directory reads as a
+  damaged checkpoint: a rebuilt index and lost locks, not the refusal that [formats.md](../docs/formats.md) promises. No golden test pins the store's
+  formats. *Remedy:* Committed fixtures now [pin the stored formats](../docs/formats.md#tests-that-pin-the-formats). Their tests fail without that
+  byte, after each of 7 other changes to the store's formats, and with changed key, log and export formats. The version stays 1, since nothing is
+  released: a directory from before that byte still rebuilds its index and loses its locks.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Power loss.** A torn last group is no lock loss: a loss counts as damage only if no sector of it is zero or a later group follows it. A restart
+  opens a new segment. Segments, the mark and its anchor are synced with their directory. This assumes atomic 512-byte sectors, since a commit
+  rewrites the last block. (Review 1)
+- **lsm-tree 3.1.14.** Its source syncs each table, each version file, `current`, and their directories. (Review 1)
+- **Expiry.** With a certificate stored, neither a jumped clock nor one party advances it. (Review 1)
+- **lsm-tree 3.1.14.** An ingestion syncs its table, the version file, `current` and their directories before it returns. `write_batch` is atomic and
+  durable. The library's comment says that `PullDown` serves only its own tests, so review it at each upgrade. (Review 2)
+- **Full disk.** The sign of a loss is durable before any tombstone. Only the same group in another segment resets the replay's counts. (Review 4)

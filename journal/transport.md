@@ -116,3 +116,20 @@ Validator 4's own log of that period was lost with its machine.
   pool's thread at low priority; a test showed it. Such threads are now started by a launcher thread.
 - `accept` returns `EMFILE` even if no connection is waiting. Evicting on each such error would close the
   connection that was just accepted, so the server polls the listener first.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 3** (T13). rustls accepts 32 key updates after each record of application data, even an empty one, and admission sees none of them. The
+  guard in `channel.rs` could not trigger, since rustls queues one reply at most. *Fix:* Ciphertext needs credit, which plaintext earns. The test
+  sends records of one byte; the CPU cost was not measured.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **rustls and tokio.** TLS 1.3 only, the pinned key is compared and its signature verified, resumption is off, and authentication signs the exporter.
+  Requests run to completion after their connection closes. (Review 1)
+- **rustls 0.23.49, record limits.** It updates keys by itself after 2^24 records, and may then accept a part of a write, which `encrypt_batch`
+  handles. With the limit patched to 24 records, the socket, gateway and command line tests passed. (Review 3)
+- **rustls, verifier and exporter.** The pinned key is compared with the whole `SubjectPublicKeyInfo`, the signature is verified with that key, and
+  the exporter is read after the handshake on both sides. (Review 3)
+- **tokio.** Clearing readiness after a short read keeps the closed bit. A request's future outlives its connection. A dropped write leaves its header
+  pending or unsigned, and a gateway's write has its own task. (Review 3)

@@ -77,3 +77,14 @@ file changed, followed by a post of the same or other content.
 | Deleted | 216 | 0 | 0 | 5, each resolved by them |
 
 Every state that a post had printed was at its sequence afterwards, and `certda audit replay` passed.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 3, finding 4** (from reading). After a failed sync of the write-ahead log and a restart without a reboot, the page cache can show a record
+  that is not on disk. The writer also asks the validators for its pending proposal. Finding 4 is fixed on Linux by dropping the log's cached pages
+  when it is opened. It has no test, which would need a failing device.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **The writer's log.** A header is signed only after its sync, a failed write never targets the last good slot, and the write of a dropped future
+  ends before the next begins. (Review 1)

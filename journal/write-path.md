@@ -193,3 +193,20 @@ The latency follows the host's share, but that does not explain the second minut
 
 To see whether the latest changes caused it, `d505abb` and `171dacc` ran alternately on an idle machine, for 80 s with a retention of 20 s and the data in memory.
 The p99 was 111, 50 and 50 ms against 50, 50 and 50, and a validator took 672, 630 and 625 us against 629, 630 and 629. That rules out their CPU cost, but not their use of a disk.
+
+## Findings of the [reviews](independent-reviews.md)
+
+- **Review 2, finding 2** (from reading). `prepare_fragment_record` and `decide` each check the vote window. A timestamp that enters the window
+  between them gets a vote, while the fragment's record is up to one clock allowance older. The certificate's arrival renews the promise; otherwise it
+  uses up the margin of expiry. Fixed. *Fix:* A proposal that was outside the window when its fragment was recorded is refused. Its retry needs no
+  upload.
+- **Review 5, finding 5** (certain, bounded by time only). `post_state` takes its blob from the cache before it waits for earlier states. Each waiting
+  call thus holds three times the blob's size until its timeout, outside the cache's 8 MiB. *Remedy:* Fixed in `4099f49`: they hold at most 16 MiB.
+
+## Checked by the [reviews](independent-reviews.md)
+
+- **Voting (S2 to S4).** The decision and the append share one guard. The vote leaves after the sync and a second check for lost locks. A failed sync
+  is final. No lock is held across an await except async ones. (Review 1)
+- **Catch-up (S8 to S10).** Answers are synced before they count, and only app-signed locks are adopted. `2f + 1` peers also suffice when `n` is not
+  `3f + 1`. A certificate cannot frame a validator as having lost locks, because it holds only real votes, whose locks were synced. (Review 1)
+- **Claimed blobs.** A permit ends with the wait for earlier states, also on a timeout or a cancellation, and no call waits for one. (Review 6)

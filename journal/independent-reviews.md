@@ -1,0 +1,126 @@
+# Independent reviews
+
+## Problem
+
+Tests find the faults that their author thought of. So models that wrote none of the code read it against the safety rules and promises, and
+against the source of its libraries. This file records what each review covered, what it left out and what it ran. Its findings, under their
+original numbers, are with the decisions that they changed.
+
+## Review 1
+
+The reviewer, a model that wrote none of the code, read core, store, net, validator, and the client's
+writer and reader against S1 to S13 and P1 to P4. It did not read the gateway, the command line or the
+client's auditor. All findings come from reading. Those with a test were then reproduced: the test failed
+before the fix.
+
+Results: [codec](codec.md), [overload](overload.md), [reads](reads.md), [repair](repair.md), [signatures](signatures.md),
+[slow-clients](slow-clients.md), [storage](storage.md), [transport](transport.md), [write-ahead-log](write-ahead-log.md), [write-path](write-path.md).
+
+## Review of the auditor
+
+A model that wrote none of it read `certda-client/src/audit` and `certda/src/commands/audit` against S1, S7,
+P1 to P3 and docs/tutorial-auditor.md, with three questions: can validators make an audit pass wrongly, make
+it miss a state, or make it hang? Finding 4 came from a measurement, the others from reading.
+
+Results: [audit-export](audit-export.md), [availability-audit](availability-audit.md), [reads](reads.md).
+
+## Review 2
+
+A model that wrote none of the code read the validator, the store, the client's writer and reader, and most
+of `certda-net` and `certda-core`, against S1 to S13 and P1 to P4. The auditor, the gateway, the command
+line and the Reed-Solomon interpolation were not reviewed. The lesser findings come from reading alone.
+
+Each of its four main defects, those tagged with a rule, has a regression test that fails without its fix.
+
+For the libraries other than blst and lsm-tree only the calling code was read. Fragment lengths are positive multiples of the
+erasure engine's 64 bytes. The TLS verifier compares the pinned key and checks the handshake signature.
+Direct writes are aligned in offset, length and memory, and a failed sync of the log is final. A job runs
+to its end when its future is dropped, which the write-ahead log and `report_lock_loss` rely on.
+
+Results: [large-proofs](large-proofs.md), [overload](overload.md), [reads](reads.md), [repair](repair.md), [signatures](signatures.md),
+[slow-clients](slow-clients.md), [storage](storage.md), [test-changes](test-changes.md), [write-path](write-path.md).
+
+## Review 3
+
+A model that wrote none of the code read the gateway, the command line and the Reed-Solomon code, which
+the first and second reviews left out. It then read the write path
+against the source of the libraries that it relies on. It did not read the auditor or the load generator.
+
+Unless its entry says otherwise, each defect that is not numbered has a test that failed before its fix.
+
+Its numbered findings are all from reading.
+
+Results: [codec](codec.md), [command-line-safeguards](command-line-safeguards.md), [gateway](gateway.md), [gateway-pacing](gateway-pacing.md),
+[transport](transport.md), [write-ahead-log](write-ahead-log.md).
+
+## Review 4
+
+A model that wrote none of the code reviewed `70f9705..ec3dc59` against S1 to S13 and P1 to P4, **by reading
+alone**: nothing was built or run, and no finding has a reproduction. It read the changes to the core, the
+store, the validator, the transport, the client and the auditor, the gateway's pacing, and every change to an
+existing test. It did not read the other changes to the gateway and the command line, blst's source, or most
+of the new tests. The code was frozen, so the review fixed nothing.
+
+It found no defect that breaks P1 to P4 with at most f faulty validators, and no panic from input.
+
+Results: [audit-export](audit-export.md), [background-work](background-work.md), [certificate-submission](certificate-submission.md),
+[overload](overload.md), [repair](repair.md), [signatures](signatures.md), [storage](storage.md), [test-changes](test-changes.md).
+
+## Review 5
+
+A model that wrote none of the code reviewed `f6a088b..2de21f2` against S1 to S13 and P1 to P4. It read the changes to the
+validator, the client, the gateway, the transport and the promise checker, and every change to an existing test. It did not
+read the changes to the experiments, to the command line's exit codes or to the recorder's schedule, nor most of the new tests.
+No run had more than 28 validators.
+
+It found no defect that loses data or returns a wrong result with at most f faulty validators, and no panic from input.
+Three defects cost liveness. Each was reproduced by a test, which now guards its fix.
+
+With the three fixes, 1,000 simulation seeds passed, and all mutation patches still apply. `checks/promises/run-local`,
+with 7 validators and an invalid encoding of 16 MiB, reported no violation. The machine was shared.
+
+Another model that wrote none of the code read `9706311`, `843c4d6`, `477859a` and `2436f1f`. It built and ran no test.
+It found no defect that loses data or returns a wrong result, and changed no code.
+
+That review reproduced none of its findings, 7 to 11. Each fix has a test that fails without it.
+
+Results: [gateway](gateway.md), [large-proofs](large-proofs.md), [overload](overload.md), [promise-check](promise-check.md), [reads](reads.md),
+[repair](repair.md), [test-changes](test-changes.md), [write-path](write-path.md).
+
+## Review 6
+
+A model that wrote none of the code reviewed `775d9aa..c2e338b` against S1 to S13 and P1 to P4. It read every change under `crates/`,
+the code around those changes, and every change to an existing test or to the recorder. Of the new run on one machine it read only the
+schedule and the entry point, not the injector or the topology. It did not read `scripts/bench-local`
+or the measurements in [backlog.md](backlog.md). No run had more than 28 validators.
+
+It found no defect that loses data or returns a wrong result with at most f faulty validators, and no panic from input.
+
+With the fix of finding 1, the writer's tests and 2,000 simulation seeds passed, and all mutation patches still apply.
+Findings 1 and 2 were measured in virtual time, against 7 scripted validators. The review did not run the promise check. The machine was shared.
+
+Another model that wrote none of the code reviewed `7ba98c1`, `d12c699`, `b6faf5a` and `b65df58` against S7, S11, P1 and P4.
+It found no defect that loses data, returns a wrong result or stops a write. `d12c699` only shortens a wait, and `7ba98c1` only
+replaces a panic at the start. The findings are about `b6faf5a`, which leaves blobs that were given up out of `repair_backlog`.
+
+Results: [backlog](backlog.md), [large-proofs](large-proofs.md), [promise-check](promise-check.md), [reads](reads.md), [repair](repair.md),
+[storage](storage.md), [test-changes](test-changes.md), [write-path](write-path.md).
+
+## Review 7
+
+A model that wrote none of the code reviewed `d505abb..8415be6` against S1 to S13 and P1 to P4. It read every change to product code, the code
+around it, and every change to an existing test or to the promise check. It skimmed the new format fixtures, and did not read the
+wire vectors' values, the new text of `docs/wire.md` and `docs/formats.md`, or the new Python tests. It did not run the promise check.
+
+It found no defect that loses data or returns a wrong result with at most f faulty validators, and no panic from input.
+
+Another model that wrote none of the code reviewed [relocation](relocation.md) against S2, S7, S10, S11, S13 and P1. It found no loss of unexpired data.
+
+A third model that wrote none of the code only read these: it built nothing and ran no test. It found no loss of data, panic or endless loop.
+The rescan of an expired certificate ends, since the index holds none below the horizon. Smaller segments add at most one checkpoint a second, and larger existing ones stay readable.
+
+The promise check has one more rule, and no other changed. For 100 validators, the default schedule, retention (300 s) and disks (320 MiB) are the same.
+
+Results: [command-line-safeguards](command-line-safeguards.md), [gateway](gateway.md), [model-check-reduction](model-check-reduction.md),
+[promise-check-one-machine](promise-check-one-machine.md), [relocation](relocation.md), [repair](repair.md), [signatures](signatures.md),
+[test-changes](test-changes.md).

@@ -1,0 +1,103 @@
+# Changing a test without weakening it
+
+## Problem
+
+A fix often has to change an existing test or check, and its author is the worst judge of whether the new one is as strict.
+So each [independent review](independent-reviews.md) from the second on, except the third, gave a verdict on every such change. Several had been
+weakened, and later tables say which were restored.
+
+## Review 2
+
+| Change | Verdict |
+|---|---|
+| `the_scrub_checks_merkle_proofs` (8c93cfb) | Confirmed, and stricter. It still requires the damage to be found and the fragment withheld, and adds the damage count and the listing once a certificate arrives |
+| `damage_in_the_tail_is_a_loss_only_for_a_lock` (8c93cfb) | Confirmed: it compares the exact list under the new rule, and its assertions on lock loss and on the damage count are unchanged. It no longer observes `identify_fragment` during a replay. Restoring a damaged uncertified fragment is now the full comparison's job, which the simulation's `BitFlip` exercises and no directed test does |
+| Attack sizes from 16 bytes (8c93cfb) | Rejected: it narrowed the workload of every attack. f5f3835 has reverted it |
+| `MIN_UNIQUE_BLOB_BYTES` (f5f3835) | Confirmed, and as strict. Two empty blobs are one blob, so the vote was correct. The checker is unchanged, and the other attacks draw from 0 again. Seeds that failed on an earlier commit draw other runs now, so their passing proves nothing by itself |
+| [fault-tests.md](fault-tests.md) | It records no weakened check, and the wait in `lost-lock` makes that attack stronger. Its lighter runs are not replacements, as it says: the failed `byzantine` run with 100 apps and `wipe-all` run with 20 apps stay open until they pass at those loads |
+
+## Review 4
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `sequence_below_the_head_is_never_not_found` | `Unavailable` in place of `NotFound` with a retention | As strict: one exact result. The old one was wrong, since the head proves that the state exists |
+| `state_is_expired_only_by_a_certificate_and_the_clock` | The same, before the expiry | As strict: it still forbids `Expired` there |
+| Simulation: `healing_not_ready`, `healing_not_converged`. Promise check: `check_recovery`. Scenarios: `Condition::Ready` | Unchanged text, but `ready` is latched | **Weakened**: a backlog that appears after the latch and never drains now passes. The checks of holders and `P1_ready_too_early` are intact. Also require `repair_backlog` 0 at the end |
+| `peers_that_never_finish_large_frames_*` | 27 peers that reconnect in place of 8; a proof must get through | Stricter on progress, **weakened** on memory: no assertion fails if the pool of peer frames is unbounded. That pool is gone, and `slow_proof_downloads_are_bounded_*` asserts the bound of its successor |
+| `queueing_shrinks_the_window_and_distance_does_not` | 200 late batches in place of 60 | **Weakened**, with the deliberate change to equal steps that [repair](repair.md) explains |
+| `one_burst_sheds_nothing_and_shedding_ends_by_itself` | Two tests of the new controller | As strict: ten bursts in place of one, and an end within 7 s in place of 15 s |
+| The two tests of shedding ranks | The threshold is set directly | As strict: the same bounds |
+| `the_interval_follows_the_apps_that_are_behind` | 200 ms in place of 100 ms | As strict: an exact value of a changed constant |
+| `unread_metadata_responses_are_bounded` | A connection for each read; a peer's case | Stricter: still 48 |
+| `two_sources_share_a_lane_on_few_validators` | 10,000 sources, for 1,024 lanes | As strict |
+| `spreads_blobs_and_avoids_a_failed_repairer_*`, `a_head_is_answered_behind_*` | New interface; shared fixture | As strict |
+| `check_read_availability` | Also states, and expired reads by sequence or certificate | Stricter |
+| Adversaries `repair_flood` and `false_inventories` | Half of the requests pass the candidacy check; half of the forged answers stall | Stricter: both earlier variants remain |
+| `MemoryDisk` | A write to a full disk is partial | Stricter |
+| `check_batch` | Right and wrong hints | Stricter |
+| `census_names_each_faulty_validator_*`, `export_resumes_*`, `replay_saves_proofs_*`, `refused_posts_*`, `usage_errors_*`, `output_flags_*`, `an_unread_response_*`, `attacks_and_floods_*`, the test of durations | More cases or assertions. Two post a block in place of a blob | Stricter |
+| All others, and the fuzz targets | Names, message fields and fixture keys | As strict |
+
+All 16 mutation patches still apply. Whether each is still caught needs a run. The simulation catches
+`fragment-count-minus-one` and `uncertified-in-missing-list` through `healing_not_ready`.
+
+Afterwards, the pool of peers' frames became one of downloaded proofs. `slow_proof_downloads_are_bounded_and_take_turns` asserts exactly 8 holders, and fails with 27 if the pool is 4 GiB.
+
+## Review 5
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `queueing_shrinks_the_window_and_distance_does_not` | The exact size after each pair of late batches | Strict again |
+| `slow_proof_downloads_are_bounded_and_take_turns`, in place of `peers_that_never_finish_large_frames_*` | Exactly 8 buffers are held, and a frame of 64 MiB is refused | Strict again on memory. **Weakened** on progress, with the design: slow senders were evicted, and now a large proof waits for three turns of 10 minutes |
+| `a_large_frame_is_read_beside_peers_that_never_finish_theirs` | Frames of 6 MiB in place of 64 MiB, the largest now being about 9 MiB | **Weakened**: 54 MiB would not exhaust a shared pool like the removed one. The unit test above covers what replaced it |
+| `blobs_are_read_beside_slow_readers_at_many_addresses`, in `e6040ae` | 32 addresses in place of 96 and two reads in place of four, but of 16 MiB, and only after the flood has filled the pool | Stricter: with eviction disabled it fails, which this review ran |
+| `after_a_slow_quorum_the_next_proposal_waits_*` | Deleted with the behavior. `distance_alone_does_not_make_a_proposal_wait` asserts the opposite | As strict: an exact duration. The wait on reported congestion keeps its test |
+| `replay_stops_at_a_header_that_does_not_link` | Also expects the two blocks before the link | Stricter |
+| `state_is_not_expired_because_its_successor_*`, changed by this review | 4 slow holders of 10 in place of 3 | **Weakened** to the fault model: S3 excludes 3. It still fails without the margin |
+| The two tests of the overload controller | A stub in place of the probe of the run queues | As strict: the same assertions, and the probe took no virtual time |
+| `a_repeated_invalid_encoding_*`, `unfinished_proposals_*`, `grace_periods_grow_*`, the other tests of admission, the socket fixture | New interfaces; shared helpers | As strict |
+| The simulation's repair tests | A blob limit of 64 MiB | As strict: the blobs are the same |
+| Adversaries `invalid_votes`, `sign_everything` and `sign_and_discard` | Also answer proposals of proofs | Stricter. No adversary proposes a false proof; only `proofs.rs` does |
+| The fuzz target for requests | A proposal no longer carries a proof | Narrower, with the message. The target for fragments still verifies proofs |
+| `check_readiness`, `check_invalid_requests`, `check_recovery` | A validator is exempt only once it is Byzantine | Stricter, apart from the rule for a lost machine |
+| `check_retrieval` | The final read need not follow a lost machine | As strict: such losses were not in the log |
+| `check_abstentions` | Skips a validator that is Byzantine by the end of the fault | **Weakened**, rightly: it may sign anything |
+| `check_uptime`, `.ci/lint-scripts` | New | Stricter |
+
+| Changed test or check in `37b5de6..4a024ae` | Change | Verdict |
+|---|---|---|
+| `a_large_proof_is_certified_while_f_validators_are_silent` | Its setup moved to `post_invalid_blob` | As strict: the same size, validators and assertions |
+| `start_network` of the repair tests | Takes a retention, still unlimited for the existing tests | As strict |
+| `checks/promises/PROMISES.md` | Names two more things that the check cannot observe | As strict: no code of the checker changed |
+
+`a_large_frame_is_read_beside_peers_that_never_finish_theirs` asserts that nine frames of 64 MiB get `FrameTooLarge`. Then 26 peers each hold a frame
+of the largest admitted size, about 9 MiB, while the honest peer sends five fragments, 8 MiB. Those frames get no response until the test
+completes them, the last one first, which shows that all were admitted at once. No request carries a 16 MiB proof any more.
+
+## Review 6
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `an_undecided_blob_delays_denials_but_not_the_history` | Replaced by tests of an intact disk, a wipe and a restore. An intact disk now expects `ready` | As strict, for a changed promise. The denial and the history are asserted four times instead of once, and "not `ready`" moved to the losses, across restarts. Only the case of finding 4 is no longer delayed |
+| `certified_proofs_do_not_delay_a_restart_*` | Also wipes the validator, with the same 15 s | As strict. With the promise dated from the download, only the new half fails, which this review ran |
+| `a_large_frame_is_read_beside_peers_*`, in `9e640cc` | 26 frames of the largest size in place of 17 of 6 MiB. Asserts the refusals, and that no frame is evicted or queued | Stricter than before: it failed with shared pools of 64 and 224 MiB. Still **weaker** than the original until finding 5 |
+| `state_is_not_expired_because_its_successor_*` | Also runs with validators that are catching up | Stricter |
+| `post_state_sends_missing_fragments_*`, `post_state_retrieves_nothing_after_waiting_*` | A shared helper | As strict |
+| `a_large_proof_is_certified_*`, `the_history_is_incomplete_*`, `faulty_peers_add_little_*` | Shared helpers | As strict: the same limits and assertions |
+| The recorder's `--large-blob-size` | New, with the old size as its default | As strict by default. The reduced run is easier, as [its entry](promise-check.md#preparing-the-fifth-run-a-reduced-one) says |
+| The checker's rules and limits, and the simulation's checks | None | |
+
+Finding 5 (reproduced). The rewritten test of unfinished frames held 234 MiB, and passed with a shared pool of 512 MiB, the size of the removed one. *Remedy:* Fixed: it holds over 512 MiB, and fails with that pool.
+
+## Review 7
+
+| Test or check | Verdict | Evidence |
+|---|---|---|
+| Liars that are catching up (`22aae04`) | Stricter for safety. Fewer of their answers are refusals, which `silent` still covers | One check added, none changed. The quick seeds catch all six mutations tried: `no-lock`, `no-catch-up`, `restart-peers-minus-one`, `no-wait`, `one-clock-allowance`, `no-wait-for-holders` |
+| The model check (`634bd65`) | Stricter: the same properties and bounds, less symmetry, two more default scenarios | It catches `one-round`, `full-pass-peers-minus-one`, `no-vote-window`, `quorum-minus-one`, `no-wait` and `one-clock-allowance` |
+| `a_blob_that_was_given_up_counts_again_*` | As strict | The same four timestamps and counts |
+| The promise check's holders (`1ad7827`) | Stricter | One rule added; `safety.py`, `liveness.py`, `history.py` and `faults.py` are unchanged. The proof's verifier makes the same comparisons. The rule passes if no blob is unexpired, so read `final_holders` |
+| Its scaling (`e4ae4ea`) | The default is unchanged. See finding 6 for 10 validators | All 53 steps for 100 validators equal those of `d505abb`, compared by a script |
+| `demo_certifies_through_a_failure_*`, the fixture tests, the store's capacity test | As strict or stricter | Another directory, a library in place of `cp`, added assertions |
+| The eviction test of the write-ahead log | New | It passes without checking where neither temporary directory is on a device |
+| Mutation patches | Unchanged | All apply |
