@@ -1,0 +1,80 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code
+at its own time. [docs/](../docs) describes the present.
+
+## Design and protocol
+
+| File | Subject |
+|---|---|
+| [design-changes.md](design-changes.md) | Where the product differs from the starting design |
+| [baseline.md](baseline.md) | The baseline |
+| [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
+| [codec.md](codec.md) | The erasure codec |
+| [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
+| [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
+
+## Writes
+
+| File | Subject |
+|---|---|
+| [write-path.md](write-path.md) | The write path on one machine |
+| [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
+| [backlog.md](backlog.md) | Draining a backlog beside slow validators |
+| [tail-latency.md](tail-latency.md) | The tail with a third of the validators out |
+| [write-ahead-log.md](write-ahead-log.md) | The app's write-ahead log |
+
+## Reads and audits
+
+| File | Subject |
+|---|---|
+| [reads.md](reads.md) | Reads: whom to ask, when to hedge, and what a replay costs |
+| [reads-during-repair.md](reads-during-repair.md) | Reads that repair starved |
+| [audit-export.md](audit-export.md) | The audit export, and replays that miss blocks |
+| [availability-audit.md](availability-audit.md) | The availability audit |
+
+## Storage and repair
+
+| File | Subject |
+|---|---|
+| [storage.md](storage.md) | The store's index and recovery |
+| [disk-write-method.md](disk-write-method.md) | How segments are written |
+| [restore-detection.md](restore-detection.md) | Telling a restore from a change of metadata |
+| [relocation.md](relocation.md) | Disk space after a refill |
+| [repair.md](repair.md) | Repair: what is compared, and who decodes |
+| [background-work.md](background-work.md) | Background work beside nominal load |
+
+## Transport and overload
+
+| File | Subject |
+|---|---|
+| [transport.md](transport.md) | The transport's cost for a block |
+| [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
+| [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
+| [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
+
+## Gateway and command line
+
+| File | Subject |
+|---|---|
+| [gateway.md](gateway.md) | The gateway: bounded memory, verdicts, and what it costs |
+| [gateway-pacing.md](gateway-pacing.md) | One gateway, many quotas |
+| [command-line-safeguards.md](command-line-safeguards.md) | Keeping the command line from destroying or leaking files |
+| [process-control.md](process-control.md) | Controlling and ending processes |
+| [containers.md](containers.md) | Containers and the release binary |
+
+## Testing
+
+| File | Subject |
+|---|---|
+| [simulation.md](simulation.md) | The deterministic simulation |
+| [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
+| [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |
+| [fuzzing.md](fuzzing.md) | Fuzzing |
+| [fault-tests.md](fault-tests.md) | Fault tests at 100 validators |
+| [promise-check.md](promise-check.md) | An independent check of the promises |
+| [promise-check-one-machine.md](promise-check-one-machine.md) | The promise check on one machine |
+| [load-generator.md](load-generator.md) | The load generator |
+| [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |
+| [independent-reviews.md](independent-reviews.md) | Independent reviews |
+| [test-changes.md](test-changes.md) | Changing a test without weakening it |
