@@ -39,10 +39,15 @@ export class GatewayError extends Error {
 export interface GatewayOptions {
   url: string;
   network: Network;
-  /** The bearer token, if the gateway needs one for writes. */
+  /** The app's or the gateway's token, if the gateway needs one for writes. */
   token?: string;
-  /** Bounds each call; two minutes by default. */
+  /** Bounds each call, apart from its `waitMs`; two minutes by default. */
   timeoutMs?: number;
+}
+
+export interface ReadOptions {
+  /** How long the gateway waits for the state to exist: at most 60,000. */
+  waitMs?: number;
 }
 
 export interface Block {
@@ -100,14 +105,25 @@ export class GatewayClient {
     return (await this.#sendRequest(`/v1/blobs/${normalizeHash(blobId)}`)).body;
   }
 
-  async getBlock(appId: string, sequence: number | bigint): Promise<Block> {
-    const { headers, body } = await this.#sendRequest(`${buildAppPath(appId)}/blocks/${sequence}`);
+  async getBlock(
+    appId: string,
+    sequence: number | bigint,
+    options: ReadOptions = {},
+  ): Promise<Block> {
+    const { headers, body } = await this.#sendRead(
+      `${buildAppPath(appId)}/blocks/${sequence}`,
+      options,
+    );
     const certificate = this.#verifyState(headers.get("certda-certificate") ?? "", appId, sequence);
     return { certificate, bytes: body };
   }
 
-  async getState(appId: string, sequence: number | bigint): Promise<StateCertificate> {
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`);
+  async getState(
+    appId: string,
+    sequence: number | bigint,
+    options: ReadOptions = {},
+  ): Promise<StateCertificate> {
+    const { body } = await this.#sendRead(`${buildAppPath(appId)}/states/${sequence}`, options);
     return this.#verifyState(extractCertificate(body), appId, sequence);
   }
 
@@ -143,8 +159,14 @@ export class GatewayClient {
     return certificate;
   }
 
+  #sendRead(path: string, { waitMs = 0 }: ReadOptions) {
+    const wholeWaitMs = Math.ceil(waitMs);
+    const query = wholeWaitMs > 0 ? `?wait=${wholeWaitMs}ms` : "";
+    return this.#sendRequest(path + query, undefined, Math.max(wholeWaitMs, 0));
+  }
+
   /** Sends a GET, or a PUT if there is `content`. */
-  async #sendRequest(path: string, content?: Uint8Array | string) {
+  async #sendRequest(path: string, content?: Uint8Array | string, waitMs = 0) {
     const { url, token, timeoutMs = DEFAULT_TIMEOUT_MS } = this.#options;
     const isWrite = content !== undefined;
     const request = new Request(url.replace(/\/$/, "") + path, {
@@ -154,7 +176,7 @@ export class GatewayClient {
     });
     let response: Response, body: Uint8Array;
     try {
-      response = await fetch(request, { signal: AbortSignal.timeout(timeoutMs) });
+      response = await fetch(request, { signal: AbortSignal.timeout(timeoutMs + waitMs) });
       body = new Uint8Array(await response.arrayBuffer());
     } catch (cause) {
       throw new GatewayError(undefined, "unreachable", `no response from ${url}`, { cause });

@@ -6,14 +6,15 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { GatewayClient, VerificationError, verifyStateLink } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
 
-const localNetwork = await LocalNetwork.start(4, 3);
+const localNetwork = await LocalNetwork.start(4, 4);
 after(() => localNetwork.stop());
 const network = await localNetwork.readNetwork();
 const { url, appIds } = await localNetwork.startGateway();
-const [chainApp = "", impersonatedApp = "", emptyApp = ""] = appIds;
+const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = ""] = appIds;
 const client = new GatewayClient({ url, network });
 const createRoot = (byte: string) => byte.repeat(32);
 
@@ -48,6 +49,18 @@ test("posts in one and in two steps, and replays the linked chain", async () => 
 test("reports an app without states", async () => {
   assert.equal(await client.getHead(emptyApp), undefined);
   await assert.rejects(client.getBlock(emptyApp, 0), { reason: "not_found" });
+});
+
+test("waits for a state and its block", async () => {
+  const bytes = new Uint8Array(randomBytes(10));
+  const [state, block, posted] = await Promise.all([
+    client.getState(awaitedApp, 0, { waitMs: 60_000 }),
+    client.getBlock(awaitedApp, 0, { waitMs: 60_000 }),
+    setTimeout(1000).then(() => client.postBlock(awaitedApp, 0, bytes, createRoot("01"))),
+  ]);
+  assert.deepEqual(state.subject, posted.subject);
+  assert.deepEqual(block.bytes, bytes);
+  await assert.rejects(client.getState(awaitedApp, 1, { waitMs: 100.5 }), { reason: "not_found" });
 });
 
 test("rejects a valid certificate that answers another request", async (context) => {

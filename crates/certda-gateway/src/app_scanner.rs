@@ -4,7 +4,7 @@
 use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity};
 use crate::context::GatewayContext;
-use crate::held_apps::HeldApp;
+use crate::held_apps::{HeldApp, RecentBlobSizes};
 use crate::pacing::WritePacer;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
 use certda_client::{APP_GRANT_FILE, WriteError, Writer, read_grant_file};
@@ -219,6 +219,7 @@ async fn open_app(
             token: Mutex::new(directory.token.clone()),
             share: context.write_budget.create_app_share(),
             pacer: WritePacer::new(grant.quota),
+            blob_sizes: RecentBlobSizes::default(),
         };
         Ok((path.to_owned(), identity, app))
     };

@@ -1,19 +1,17 @@
-//! The state that handlers share, and the steps that every write and every read goes through.
+//! The state that handlers share, and the steps that every read goes through.
 
-use crate::access::{AppToken, WriteAccess};
+use crate::access::WriteAccess;
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApps;
 use crate::metrics::Metrics;
-use crate::request_body::receive_body;
 use crate::status::StatusCache;
 use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
-use axum::extract::Request;
 use bytes::Bytes;
-use certda_client::{Client, ReadError, Reader, Writer};
+use certda_client::{Client, ReadError, Reader};
 use certda_core::{AppId, Certificate, CertificateError, Verified};
-use certda_net::{JobClass, sleep_unless_zero};
+use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -94,54 +92,6 @@ impl GatewayContext {
 
     pub fn get_max_blob_bytes(&self) -> u64 {
         self.client.network.parameters().max_blob_bytes
-    }
-
-    /// Authorizes `request`, receives its body, and passes it to `post` with the app's writer.
-    ///
-    /// `post` runs in its own task, which a disconnect does not cancel: once the body is complete,
-    /// the write proceeds as if the client were waiting, and a retry finds its result.
-    pub async fn run_write<F>(
-        &self,
-        app_id: AppId,
-        request: Request,
-        max_body_bytes: u64,
-        post: impl FnOnce(Writer, Bytes) -> F,
-    ) -> Result<Verified<Certificate>, ApiError>
-    where
-        F: Future<Output = Result<Verified<Certificate>, ApiError>> + Send + 'static,
-    {
-        let app = self.apps.get_app(app_id);
-        let token = (app.as_ref()).map_or(AppToken::Absent, |app| app.token.lock().clone());
-        // Where no token could help, an app that is not held gets the more specific refusal.
-        if app.is_some() || !self.access.lacks_token(&token) {
-            self.access.authorize_write(&token, request.headers())?;
-        }
-        let app = app.ok_or_else(|| {
-            Reason::AppNotHeld.with_message(format!(
-                "this gateway does not hold the key of app {app_id}"
-            ))
-        })?;
-        let has_other_apps = self.apps.count_apps() > 1;
-        let (budget, share) = (&self.write_budget, has_other_apps.then_some(&app.share));
-        let client_timeout = self.limits.client_timeout;
-        let body = receive_body(request, max_body_bytes, budget, share, client_timeout).await?;
-
-        let start = Instant::now();
-        let size = body.bytes.len() as u64;
-        let delay = match has_other_apps {
-            true => app.pacer.reserve_write(size)?,
-            false => Duration::ZERO,
-        };
-        let write = post(app.writer.clone(), body.bytes);
-        let task = self.write_tasks.spawn(async move {
-            let _reservations = body.reservations;
-            sleep_unless_zero(delay).await;
-            write.await
-        });
-        let certificate = task.await??;
-        self.metrics.write_latency.record_since(start);
-        self.metrics.posted_bytes.inc_by(size);
-        Ok(certificate)
     }
 
     /// Runs a read that returns no blob.

@@ -4,10 +4,12 @@ use crate::access::AppToken;
 use crate::pacing::WritePacer;
 use crate::write_budget::AppShare;
 use certda_client::Writer;
-use certda_core::AppId;
+use certda_core::{AppId, BlobId};
 use parking_lot::{Mutex, RwLock};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+
+const MAX_RECENT_BLOB_COUNT: usize = 256;
 
 pub struct HeldApp {
     pub writer: Writer,
@@ -15,6 +17,25 @@ pub struct HeldApp {
     /// `share` and `pacer` protect the other apps, so neither limits the only app.
     pub share: AppShare,
     pub pacer: WritePacer,
+    pub blob_sizes: RecentBlobSizes,
+}
+
+/// The sizes of an app's latest blobs, newest first.
+#[derive(Default)]
+pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64)>>);
+
+impl RecentBlobSizes {
+    pub fn record_size(&self, blob_id: BlobId, size: u64) {
+        let mut sizes = self.0.lock();
+        sizes.truncate(MAX_RECENT_BLOB_COUNT - 1);
+        sizes.push_front((blob_id, size));
+    }
+
+    pub fn get_size(&self, blob_id: BlobId) -> Option<u64> {
+        let sizes = self.0.lock();
+        let entry = sizes.iter().find(|(other, _)| *other == blob_id);
+        entry.map(|(_, size)| *size)
+    }
 }
 
 #[derive(Default)]

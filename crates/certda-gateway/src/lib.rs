@@ -2,7 +2,7 @@
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
-//! a handler in `routes`, and for a write `access` (who may write), `request_body` and
+//! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `request_body` and
 //! `write_budget` (memory), and `pacing` (the app's quota). `app_scanner` adds and removes the apps.
 
 mod access;
@@ -22,6 +22,7 @@ mod server;
 mod status;
 mod transfer_deadline;
 mod write_budget;
+mod write_steps;
 
 pub use access::BearerToken;
 pub use app_directories::AppSources;

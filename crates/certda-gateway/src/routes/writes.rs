@@ -126,13 +126,21 @@ pub async fn put_state(
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let network = context.client.network.clone();
-    let post = |writer: certda_client::Writer, bytes: bytes::Bytes| async move {
-        let parse = move || parse_state_body(&network, &bytes);
-        let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
-        Ok(writer.post_state(&blob, state_root, Some(sequence)).await?)
+    let (app, body) = (context.receive_write(app_id, request, MAX_STATE_BODY_BYTES)).await?;
+    let body_size = body.bytes.len() as u64;
+    // The job frees the body's reservation, which must not be held while the blob's is awaited.
+    let parse = move || {
+        let _reservations = body.reservations;
+        parse_state_body(&network, &body.bytes)
     };
-    let write = context.run_write(app_id, request, MAX_STATE_BODY_BYTES, post);
-    describe_state_certificate(&context, &write.await?)
+    let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
+    let reservations = context.reserve_blob(&app, blob.subject.blob_id()).await?;
+    let writer = app.writer.clone();
+    let write = async move { Ok(writer.post_state(&blob, state_root, Some(sequence)).await?) };
+    let certificate = context
+        .spawn_write(&app, body_size, reservations, write)
+        .await?;
+    describe_state_certificate(&context, &certificate)
 }
 
 fn parse_state_body(

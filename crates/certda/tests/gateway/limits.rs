@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use rustix::process::{Resource, Rlimit, setrlimit};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::os::unix::process::CommandExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -117,6 +117,29 @@ async fn large_writes_queue_within_their_budget_and_do_not_delay_a_small_one() {
     });
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
+}
+
+#[tokio::test]
+async fn a_state_post_reserves_the_size_of_its_blob() {
+    let network = TestNetwork::start();
+    let options = "--app-dir apps/app-0 --max-buffered 1MiB --timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(512 << 10))).await;
+    let state = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    network.run_localnet("pause 2-3");
+    let begin_state_post = |gateway: &TestGateway| {
+        tokio::spawn((gateway.put("/v1/apps/{app}/states/0", state.to_string())).send())
+    };
+    begin_state_post(&gateway);
+    (gateway.wait_for_metric("buffered_write_bytes", 512 << 10)).await;
+    drop(gateway);
+
+    // A new process does not know the size.
+    let gateway = network.start_gateway(options).await;
+    let post = begin_state_post(&gateway);
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+    network.run_localnet("resume 2-3");
+    assert_eq!(post.await.unwrap().unwrap().status(), 200);
 }
 
 #[tokio::test]
