@@ -78,6 +78,18 @@ fn a_chain_with_a_wipe_and_a_restore() {
     });
 }
 
+/// The snapshot can hold a `Restart` lock on a header that the validator votes for later.
+#[test]
+fn a_restore_after_a_restart() {
+    check_scenario(Scenario {
+        paths: &["a", "b"],
+        loss_count: 2,
+        restart_count: 1,
+        has_snapshot: true,
+        ..FOUR_WITH_A_LIAR
+    });
+}
+
 #[test]
 fn saturation_by_siblings_through_three_wipes() {
     check_saturating_scenario(Scenario {

@@ -56,13 +56,15 @@ fn a_second_loss_blocks_nothing_if_the_blob_is_certified_first() {
 
 #[test]
 #[ignore = "takes minutes of CPU time"]
-fn two_lost_chains_block_nothing_if_the_blob_is_certified_first() {
-    check_progress(Scenario {
-        chain_lengths: &[2, 2, 1],
-        is_blob_certified_first: true,
-        has_restarts: false,
-        ..ONE_LOSS
-    });
+fn a_second_loss_beside_a_chain_blocks_nothing_if_the_blob_is_certified_first() {
+    for chain_lengths in [&[2, 1, 1], &[1, 2, 1]] {
+        check_progress(Scenario {
+            chain_lengths,
+            is_blob_certified_first: true,
+            has_restarts: false,
+            ..ONE_LOSS
+        });
+    }
 }
 
 /// Two headers together have more than `f` holders, and neither has `k`.
