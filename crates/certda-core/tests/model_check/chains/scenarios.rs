@@ -103,7 +103,7 @@ fn saturation_by_siblings_through_three_wipes() {
 #[test]
 fn saturation_by_orphans_through_two_wipes() {
     check_saturating_scenario(Scenario {
-        paths: &["a", "aa"],
+        paths: &["a", "aa", "ab"],
         reported_paths: &["ca", "da", "ea"],
         loss_count: 2,
         has_concurrent_heads: true,
