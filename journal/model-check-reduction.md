@@ -53,3 +53,22 @@ The four mutations that the model check caught are still caught. Skewed clocks n
 - **The reduction (`634bd65`).** Only `find_signers` reads the votes, and no node's state depends on them. A closed timestamp gains no vote, since
   unsynced votes keep it open. Only whole quorums move to the common timestamp, so they cannot combine into a false one. Merged states therefore have
   the same actions and verdicts. (Review 7)
+
+## Chains and replacements
+
+A tree of headers multiplies the states above by each validator's set of locks, so it has two models of its own.
+
+| Reduction | Why it is sound |
+|---|---|
+| A full pass is one step, and closes all open votes | The first model checks rounds, clocks and boot ids. Votes that are cast during the wait can be cast before the wipe instead |
+| The dishonest app always has denials, and no fence applies | That is more than any app can get, so P3 is shown not to depend on denials. It includes their replay |
+| Nodes are sorted | These models have no `CatchUp`, so no state holds a peer index |
+| Each distinct `AppState` is a number, and each result of a rule is cached | The rules are pure. A node is then a few integers, and no header is hashed twice for one state |
+| Only the signers of a header's first certificate are tracked | They alone must keep it from a rival, and the chain invariant covers every certificate |
+
+The search is a small breadth-first one, not stateright's: the cache needs `&mut self`, and "a certificate stays reachable" needs
+the graph's edges, since stateright's `eventually` is about all paths. Two lost chains of two headers each exceeded 5 GB, so
+each loss is checked with a chain in turn.
+
+The first set of scenarios missed `loss-lock-not-strengthened`, which needs a restart before a snapshot. It caught
+`saturation-without-abstention` only by a unit test, because the app had no rival to propose at the saturated sequence. Both have a scenario now.

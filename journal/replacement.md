@@ -35,7 +35,7 @@ X and Y. The descendants of X and Y have ordinary signatures and different prede
 ## Price
 
 - With `c` validators silent or lying, a header on more than `f - c` validators waits. Validators that lost their disks since count among its holders.
-- An undetected rollback counts among the f until the sequences that it forgot are certified, not only until its full pass ends.
+- An undetected rollback counts among the f until the sequences that it forgot are certified (see below), not only until its full pass ends.
   With `f` holders, `f` liars and one forgotten vote, X has a certificate; without the liars' votes it must be replaceable; no message tells the two apart.
 
 ## What the independent check found
@@ -58,3 +58,5 @@ and for one full pass delay after that: a conflicting vote that it cast meanwhil
 
 **`Restart` locks do not withstand a liar.** Two signed headers with unknown predecessors fill a sequence, and are no rivals of the
 header that the validator then votes for. That stays within the budget, since the rollback counts among the f.
+
+The model check (`replacement/`) shows the first two. The other three are by argument; `chains/` passes with a rollback counted in that way.

@@ -94,7 +94,7 @@ impl Model for ReducedScenario {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        list_properties()
+        properties::list_properties()
     }
 }
 
