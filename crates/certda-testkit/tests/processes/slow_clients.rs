@@ -18,9 +18,9 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 /// Only ends a test that would otherwise hang.
-const IO_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(60);
 
-fn create_localnet(directory: &Path, spec: &LocalnetSpec) -> Localnet {
+pub(crate) fn create_localnet(directory: &Path, spec: &LocalnetSpec) -> Localnet {
     let command = LaunchCommand {
         executable: EXECUTABLE.into(),
         arguments: vec!["validator".into(), "--exit-with-parent".into()],
@@ -51,7 +51,7 @@ async fn blobs_are_read_beside_slow_readers_at_many_addresses() {
         writer.flush().await;
     }
 
-    // Beside writes, the rate limit would keep the flood from filling the buffers.
+    // While apps write, the rate limit would keep the flood from filling the buffers.
     sleep(Duration::from_secs(3)).await;
     let flood = Flood {
         kind: FloodKind::SlowReads,
@@ -104,14 +104,37 @@ async fn write_bytes(stream: &mut RawStream, bytes: &[u8]) {
     timeout(IO_TIMEOUT, write).await.unwrap().unwrap();
 }
 
-async fn read_response(stream: &mut RawStream) -> Response {
+/// Proves `credential`, and sends the header of a frame of `payload_bytes`.
+pub(crate) async fn open_authenticated_stream(
+    localnet: &Localnet,
+    target: ValidatorIndex,
+    credential: &Credential,
+    payload_bytes: usize,
+) -> RawStream {
+    let network = localnet.network();
+    let info = &network.validators()[target.to_usize()];
+    let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
+    let (mut stream, binding) = stream.await.unwrap();
+    let authentication = credential.authenticate(network.id(), &binding);
+    let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
+    let header = FrameHeader {
+        payload_bytes: payload_bytes.try_into().unwrap(),
+        request_id: 1,
+        is_one_way: false,
+    };
+    bytes.extend(certda_core::encode(&header));
+    write_bytes(&mut stream, &bytes).await;
+    stream
+}
+
+pub(crate) async fn read_response(stream: &mut RawStream) -> std::io::Result<Response> {
     let read = async {
         let mut header = [0; FRAME_HEADER_BYTES];
-        stream.read_exact(&mut header).await.unwrap();
+        stream.read_exact(&mut header).await?;
         let header: FrameHeader = decode(&header).unwrap();
         let mut payload = vec![0; header.payload_bytes as usize];
-        stream.read_exact(&mut payload).await.unwrap();
-        decode(&payload).unwrap()
+        stream.read_exact(&mut payload).await?;
+        Ok(decode(&payload).unwrap())
     };
     timeout(IO_TIMEOUT, read).await.unwrap()
 }
@@ -140,7 +163,7 @@ async fn send_slowly(
 async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
     let directory = tempfile::tempdir().unwrap();
     let mut spec = LocalnetSpec::new(28, 1);
-    // The 26 unfinished frames then exceed 512 MiB, the largest pool that senders share.
+    // The 26 unfinished frames then exceed 512 MiB, more than any pool that senders share.
     spec.parameters.max_blob_bytes = 192 << 20;
     let localnet = create_localnet(directory.path(), &spec);
     let (network, target) = (localnet.network(), ValidatorIndex(0));
@@ -154,21 +177,9 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
         }
     };
 
-    let start_frame = async |peer, payload_bytes: usize| {
-        let info = &network.validators()[target.to_usize()];
-        let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
-        let (mut stream, binding) = stream.await.unwrap();
-        let authentication =
-            read_credential(ValidatorIndex(peer)).authenticate(network.id(), &binding);
-        let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
-        let header = FrameHeader {
-            payload_bytes: payload_bytes.try_into().unwrap(),
-            request_id: 1,
-            is_one_way: false,
-        };
-        bytes.extend(certda_core::encode(&header));
-        write_bytes(&mut stream, &bytes).await;
-        stream
+    let start_frame = async |peer, payload_bytes| {
+        let credential = read_credential(ValidatorIndex(peer));
+        open_authenticated_stream(&localnet, target, &credential, payload_bytes).await
     };
     let max_frame_bytes = compute_max_response_bytes(&network.codec());
     assert!(26 * max_frame_bytes > 512 << 20, "{max_frame_bytes}");
@@ -176,7 +187,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
         let mut stream = start_frame(peer, 64 << 20).await;
         let (size, max_size) = (64 << 20, max_frame_bytes as u64);
         let expected = Response::Refused(Refusal::FrameTooLarge { size, max_size });
-        assert_eq!(read_response(&mut stream).await, expected);
+        assert_eq!(read_response(&mut stream).await.unwrap(), expected);
     }
     let mut slow_peers = Vec::new();
     for peer in (1..=27).filter(|peer| *peer != 10) {
@@ -212,7 +223,7 @@ async fn a_large_frame_is_read_beside_peers_that_never_finish_theirs() {
         stop_sender.send(()).unwrap();
         let (mut stream, missing_bytes) = task.await.unwrap();
         write_bytes(&mut stream, &vec![0; missing_bytes]).await;
-        let response = read_response(&mut stream).await;
+        let response = read_response(&mut stream).await.unwrap();
         let is_decoded = matches!(
             response,
             Response::Refused(Refusal::MalformedRequest { .. })

@@ -15,6 +15,10 @@ use std::time::Duration;
 
 /// The batches that a replay has in flight at most. A connection with more is in `WorkClass::Excess`.
 const MAX_FRAGMENT_READ_COUNT: usize = 64;
+/// A list in that class is charged this many times its size, so that a flood uses less of the
+/// uplink than the readers' rate allows. Reads of one blob are not: they arrive at their users'
+/// rate, so readers that had fallen behind would never catch up.
+const EXCESS_LIST_COST_FACTOR: usize = 2;
 /// Long lists cost CPU in proportion, so this many bytes of metadata count as one more request.
 const METADATA_BYTES_PER_REQUEST: usize = 2 << 10;
 /// While apps write, a list takes at most this fraction of a second of the readers' rate. Lists are
@@ -103,10 +107,14 @@ impl Admission {
             ReadOutput::Response(mut response) => {
                 let byte_count = measure_response(&response);
                 let metadata_bytes = if kind.has_fragments() { 0 } else { byte_count };
+                let cost_factor = match (class, kind) {
+                    (WorkClass::Excess, ReadKind::FragmentList) => EXCESS_LIST_COST_FACTOR,
+                    _ => 1,
+                };
                 self.charge_peer_response(connection, byte_count);
                 job.finish(Cost {
                     request_count: count_metadata_requests(metadata_bytes),
-                    byte_count,
+                    byte_count: cost_factor * byte_count,
                 });
                 if self.try_reserve_response(connection, byte_count, reservation) {
                     return Ok(response);

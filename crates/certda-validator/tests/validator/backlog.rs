@@ -76,3 +76,24 @@ async fn queued_reads_are_bounded_and_leave_the_reserved_frames_to_proposals() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_uploads_wait_for_a_slow_commit_and_are_not_refused() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let mut apps = Vec::new();
+    for seed in 1..=4 {
+        apps.push(fixture.connect_app(seed).await);
+    }
+    fixture.host.hold_jobs(JobClass::Commit);
+    let mut votes = Vec::new();
+    for app in &apps {
+        let fragment = app.encode_blob(16 << 20).get_fragment(VALIDATOR);
+        votes.push(app.propose_fragment(fragment, fixture.host.now()).await);
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fixture.host.release_jobs();
+    for vote in votes {
+        let response = vote.await.unwrap();
+        assert!(matches!(response, Response::Vote { .. }), "{response:?}");
+    }
+}
