@@ -19,8 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// Bounds the memory of connections where the descriptor limit is high.
-const MAX_CONNECTIONS: usize = 32_768;
+/// Bounds the memory of connections, about 17 KiB each, where the descriptor limit is high.
+const MAX_CONNECTIONS: usize = 16_384;
 /// Left for files and outgoing connections, but at most half of the descriptor limit.
 const RESERVED_DESCRIPTORS: usize = 2048;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
