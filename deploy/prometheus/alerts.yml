@@ -30,6 +30,21 @@ groups:
           summary: Validator {{ $labels.instance }} refuses writes after a storage error
           runbook: docs/runbooks.md#failed-or-damaged-storage
 
+      - alert: CertdaValidatorDiskStalled
+        expr: certda_validator_disk_stalled == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Validator {{ $labels.instance }} cannot vote because its disk does not complete writes
+          runbook: docs/runbooks.md#stalled-or-slow-disk
+
+      - alert: CertdaValidatorDiskSlow
+        expr: certda_validator_disk_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.instance }} takes over 250 ms for each sync
+          runbook: docs/runbooks.md#stalled-or-slow-disk
+
       - alert: CertdaValidatorFoundDamage
         expr: increase(certda_validator_damaged_records_total[1h]) > 0
         labels: {severity: warning}
@@ -104,13 +119,25 @@ groups:
         annotations:
           summary: Gateway {{ $labels.instance }} fails or refuses over 5% of requests
 
-      # For a Prometheus that scrapes the whole committee. Writes halt below two thirds.
+      # The last two are for a Prometheus that scrapes the whole committee.
       - alert: CertdaQuorumAtRisk
         expr: >-
-          (sum(certda_validator_voting) or vector(0)) / count(up{job="certda-validator"}) <= 0.75
+          (sum(certda_validator_accepting_writes) or vector(0)) / count(up{job="certda-validator"}) <= 0.75
           and count(up{job="certda-validator"}) >= 4
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Only {{ $value | humanizePercentage }} of the validators vote
-          runbook: docs/runbooks.md#more-than-a-third-of-the-validators-lost
+          summary: Only {{ $value | humanizePercentage }} of the validators accept writes
+          runbook: docs/runbooks.md#a-validator-does-not-vote
+
+      # More than f = floor((n - 1) / 3) validators do not accept writes.
+      - alert: CertdaWritesHalted
+        expr: >-
+          count(up{job="certda-validator"}) - (sum(certda_validator_accepting_writes) or vector(0))
+          > floor((count(up{job="certda-validator"}) - 1) / 3)
+          and count(up{job="certda-validator"}) >= 4
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Writes are halted, because {{ $value }} validators do not accept them
+          runbook: docs/runbooks.md#a-validator-does-not-vote

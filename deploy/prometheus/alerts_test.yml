@@ -193,13 +193,13 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{instance="0",job="certda-validator"}', values: 1x30}
-      - {series: 'certda_validator_voting{instance="0"}', values: 1x10 0x20}
+      - {series: 'certda_validator_accepting_writes{instance="0"}', values: 1x10 0x20}
       - {series: 'up{instance="1",job="certda-validator"}', values: 1x30}
-      - {series: 'certda_validator_voting{instance="1"}', values: 1x30}
+      - {series: 'certda_validator_accepting_writes{instance="1"}', values: 1x25 0x5}
       - {series: 'up{instance="2",job="certda-validator"}', values: 1x30}
-      - {series: 'certda_validator_voting{instance="2"}', values: 1x30}
+      - {series: 'certda_validator_accepting_writes{instance="2"}', values: 1x30}
       - {series: 'up{instance="3",job="certda-validator"}', values: 1x30}
-      - {series: 'certda_validator_voting{instance="3"}', values: 1x30}
+      - {series: 'certda_validator_accepting_writes{instance="3"}', values: 1x30}
     alert_rule_test:
       - {alertname: CertdaQuorumAtRisk, eval_time: 10m, exp_alerts: []}
       - alertname: CertdaQuorumAtRisk
@@ -207,5 +207,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: Only 75% of the validators vote
-              runbook: docs/runbooks.md#more-than-a-third-of-the-validators-lost
+              summary: Only 75% of the validators accept writes
+              runbook: docs/runbooks.md#a-validator-does-not-vote
+      - {alertname: CertdaWritesHalted, eval_time: 25m, exp_alerts: []}
+      - alertname: CertdaWritesHalted
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Writes are halted, because 2 validators do not accept them
+              runbook: docs/runbooks.md#a-validator-does-not-vote
+
+  - interval: 1m
+    input_series:
+      - {series: 'certda_validator_disk_stalled{instance="bad"}', values: 0 1x30}
+      - {series: 'certda_validator_disk_stalled{instance="good"}', values: 0x30}
+    alert_rule_test:
+      - alertname: CertdaValidatorDiskStalled
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: Validator bad cannot vote because its disk does not complete writes
+              runbook: docs/runbooks.md#stalled-or-slow-disk
+
+  - interval: 1m
+    input_series:
+      - {series: 'certda_validator_disk_slow{instance="bad"}', values: 0 1x30}
+      - {series: 'certda_validator_disk_slow{instance="good"}', values: 0x23 1x6}
+    alert_rule_test:
+      - alertname: CertdaValidatorDiskSlow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: Validator bad takes over 250 ms for each sync
+              runbook: docs/runbooks.md#stalled-or-slow-disk

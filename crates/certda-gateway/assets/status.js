@@ -1,25 +1,38 @@
 // Renders v1/status. Labels and validators' strings enter the page only as text nodes.
 
-const POLL_INTERVAL_MS = 2000;
+import { patchChildren } from "./patch.js";
+
+const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
+/** A snapshot lasts 2 s, and the next takes at most 1 s and a poll. */
+const MAX_SNAPSHOT_AGE_MS = 4500;
+const AGE_CHECK_INTERVAL_MS = 250;
 const MAX_APP_ROWS = 500;
 const NO_VALUE = "–";
 const STATE_NAMES = {
   ready: "Ready",
   repairing: "Repairing",
   catching_up: "Catching up",
+  refusing: "Refusing writes",
   unreachable: "Unreachable",
 };
 
 let status;
+/** When `status` first arrived, by the monotonic clock: the browser's time may be wrong. */
+let receivedAtMs = performance.now();
+let requestError;
 let selectedIndex;
 
 const findElement = (selector) => document.querySelector(selector);
-const getState = (validator) => validator.state ?? "unreachable";
-const isVoting = ({ state }) => state === "ready" || state === "repairing";
-const isHealthy = ({ state, problem }) => state === "ready" && problem === null;
+const isHealthy = (validator) => getState(validator) === "ready" && !hasProblem(validator);
+const hasProblem = ({ problem, warning }) => (problem ?? warning) !== null;
 const sortNumbers = (values) => values.filter((value) => value !== null).sort((a, b) => a - b);
 const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
+
+function getState({ state, accepts_writes }) {
+  if (state === null) return "unreachable";
+  return state === "catching_up" || accepts_writes ? state : "refusing";
+}
 
 function formatNumber(value, unit = "") {
   if (value === null || value === undefined) return NO_VALUE;
@@ -48,15 +61,49 @@ const createBadge = (state, text) => createElement("span", `badge ${state}`, tex
 const createNumberCell = (text) => createElement("td", "number", text);
 const createForeignCell = (text) => createElement("td", "foreign", text, text);
 const createHexCell = (hex) =>
-  createElement("td", "code", hex ? `${hex.slice(0, 20)}…` : NO_VALUE, hex);
+  createElement("td", "code", hex ? createElement("span", "id", hex, hex) : NO_VALUE);
+const renderText = (selector, text) => patchChildren(findElement(selector), [new Text(text)]);
 
-function renderVerdict(state, text) {
-  Object.assign(findElement("#verdict"), { className: `badge ${state}`, textContent: text });
+function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
 }
 
 function renderTile(id, value, detail) {
-  findElement(`#${id} strong`).textContent = value;
-  findElement(`#${id} p`).textContent = detail;
+  renderText(`#${id} strong`, value);
+  renderText(`#${id} p`, detail);
+}
+
+/** The number of validators that can fail before writes halt. */
+const computeMargin = ({ validators, quorum }) =>
+  validators.filter((validator) => validator.accepts_writes).length - quorum;
+
+/** Returns the class and the text of the verdict. */
+function getVerdict(ageMs) {
+  if (requestError) return ["unreachable", `Gateway unreachable: ${requestError.message}`];
+  if (ageMs > MAX_SNAPSHOT_AGE_MS) return ["unreachable", "The gateway sends no new figures"];
+  if (!status) return ["", "Loading"];
+  const margin = computeMargin(status);
+  const degradedCount = status.validators.filter((validator) => !isHealthy(validator)).length;
+  if (margin < 0) return ["unreachable", "No quorum: writes are halted"];
+  if (margin === 0) return ["at-risk", "One more failure halts writes"];
+  if (degradedCount > 0) return ["catching_up", `Quorum held, ${degradedCount} degraded`];
+  if (status.failed_write_count > 0) return ["catching_up", "All validators ready, but writes failed"];
+  return ["ready", "All validators ready"];
+}
+
+function renderHeader() {
+  const ageMs = performance.now() - receivedAtMs;
+  const [className, text] = getVerdict(ageMs);
+  findElement("#verdict").className = `badge ${className}`;
+  renderText("#verdict", text);
+  const isStale = Boolean(requestError) || ageMs > MAX_SNAPSHOT_AGE_MS;
+  document.body.classList.toggle("stale", isStale);
+  if (!status) return;
+  const time = new Date(status.timestamp_ms).toLocaleTimeString("en-GB", { timeZoneName: "short" });
+  renderText("#time", `as of ${time}${isStale ? `, ${formatAge(ageMs)} old` : ""}`);
+  renderText("#network .id", status.network_id);
+  renderText("#version", `v${status.version}`);
 }
 
 function renderLatencyTile(id, latency) {
@@ -66,17 +113,12 @@ function renderLatencyTile(id, latency) {
   renderTile(id, formatNumber(latency?.p50_ms, " ms"), detail);
 }
 
-function renderSummary({ validators, quorum, network_id, write_latency, read_latency }) {
-  const votingCount = validators.filter(isVoting).length;
-  const unhealthyCount = validators.length - validators.filter(isHealthy).length;
-  if (votingCount < quorum) renderVerdict("unreachable", "No quorum: writes are halted");
-  else if (unhealthyCount > 0) renderVerdict("catching_up", `Quorum held, ${unhealthyCount} degraded`);
-  else renderVerdict("ready", "All validators ready");
-  findElement("#network").textContent = `network ${network_id.slice(0, 16)}`;
-
-  const margin = votingCount - quorum;
+function renderSummary({ validators, quorum, write_latency, read_latency, failed_write_count }) {
+  const margin = computeMargin({ validators, quorum });
   const marginText = margin < 0 ? `${-margin} missing` : `${margin} more may fail`;
-  renderTile("voting", `${votingCount} / ${validators.length}`, `Quorum ${quorum}; ${marginText}`);
+  renderTile("voting", `${quorum + margin} / ${validators.length}`, `Quorum ${quorum}; ${marginText}`);
+  renderTile("failures", formatNumber(failed_write_count), "Last 30 s at this gateway");
+  findElement("#failures").classList.toggle("unreachable", failed_write_count > 0);
 
   // The median, because any validator may lie about its own rate.
   const voteRates = sortNumbers(validators.map((validator) => validator.votes_per_second));
@@ -97,38 +139,45 @@ function renderSummary({ validators, quorum, network_id, write_latency, read_lat
 
 function createValidatorButton(validator) {
   const state = getState(validator);
-  const className = validator.state && validator.problem ? `${state} has-problem` : state;
+  const className = validator.state && hasProblem(validator) ? `${state} has-problem` : state;
   const title = `Validator ${validator.index}: ${STATE_NAMES[state]}`;
   const button = createElement("button", className, String(validator.index), title);
   button.ariaPressed = String(validator.index === selectedIndex);
-  button.addEventListener("click", () => {
-    selectedIndex = selectedIndex === validator.index ? undefined : validator.index;
-    renderValidators(status);
-  });
-  return button;
+  return setKey(button, validator.index);
+}
+
+function createDetailsCell({ problem, warning, recovery }) {
+  const texts = [problem, warning, recovery?.reason].filter(Boolean);
+  const lines = texts.map((text) => createElement("div", "", text));
+  if (recovery?.total_count > 0) {
+    const { completed_count: value, total_count: max } = recovery;
+    lines.push(Object.assign(document.createElement("progress"), { max, value }));
+  }
+  return createElement("td", "details", lines);
 }
 
 function createValidatorRow(validator) {
   const state = getState(validator);
   const rate = validator.repaired_bytes_per_second;
-  return createElement("tr", "", [
+  const row = createElement("tr", "", [
     createNumberCell(String(validator.index)),
     createElement("td", "", createBadge(state, STATE_NAMES[state])),
+    createDetailsCell(validator),
     createElement("td", "code", validator.address),
+    createForeignCell(validator.version ?? NO_VALUE),
     createNumberCell(formatNumber(validator.round_trip_ms, " ms")),
     createNumberCell(validator.state ? formatBytes(validator.stored_bytes) : NO_VALUE),
     createNumberCell(validator.state ? formatNumber(validator.repair_backlog) : NO_VALUE),
     createNumberCell(rate === null ? NO_VALUE : formatBytes(rate, "/s")),
-    createForeignCell(validator.problem ?? ""),
   ]);
+  return setKey(row, validator.index);
 }
 
 function compareUrgency(a, b) {
   return (
     (a.index === selectedIndex) - (b.index === selectedIndex) ||
-    isVoting(b) - isVoting(a) ||
-    (a.problem !== null) - (b.problem !== null) ||
-    a.repair_backlog - b.repair_backlog
+    b.accepts_writes - a.accepts_writes ||
+    hasProblem(a) - hasProblem(b)
   );
 }
 
@@ -137,36 +186,34 @@ function renderValidators({ validators }) {
     const count = validators.filter((validator) => getState(validator) === state).length;
     return createBadge(state, `${count} ${name.toLowerCase()}`);
   });
-  findElement("#legend").replaceChildren(...badges);
-
-  const grid = findElement("#validators");
-  const focusedIndex = [...grid.children].indexOf(document.activeElement);
-  grid.replaceChildren(...validators.map(createValidatorButton));
-  grid.children[focusedIndex]?.focus({ preventScroll: true });
+  patchChildren(findElement("#legend"), badges);
+  patchChildren(findElement("#validators"), validators.map(createValidatorButton));
 
   const listed = validators
     .filter((validator) => validator.index === selectedIndex || !isHealthy(validator))
     .sort((a, b) => compareUrgency(b, a));
   findElement("#validator-details").hidden = listed.length === 0;
-  findElement("#validator-details tbody").replaceChildren(...listed.map(createValidatorRow));
+  patchChildren(findElement("#validator-details tbody"), listed.map(createValidatorRow));
 }
 
 function createAppRow({ label, app_id, head, is_held, has_equivocated }) {
-  return createElement("tr", "", [
+  const row = createElement("tr", "", [
     createForeignCell(label ?? NO_VALUE),
-    createHexCell(app_id),
     createNumberCell(formatNumber(head?.sequence)),
+    createNumberCell(head ? formatAge(status.timestamp_ms - head.timestamp_ms) : NO_VALUE),
+    createHexCell(app_id),
     createHexCell(head?.state_root),
     createNumberCell(formatNumber(head?.signer_count)),
-    createNumberCell(head ? formatAge(status.timestamp_ms - head.timestamp_ms) : NO_VALUE),
     createElement("td", "", [
       has_equivocated ? createBadge("unreachable", "Equivocated") : "",
       is_held ? createBadge("", "Key held here") : "",
     ]),
   ]);
+  return setKey(row, app_id);
 }
 
-function renderApps({ apps, apps_problem }) {
+function renderApps({ apps: currentApps, last_known_apps, apps_problem }) {
+  const apps = apps_problem === null ? currentApps : last_known_apps;
   const filter = findElement("#app-filter").value.trim().toLowerCase();
   const { compare } = new Intl.Collator("en", { numeric: true });
   const listed = apps
@@ -174,23 +221,25 @@ function renderApps({ apps, apps_problem }) {
     .sort((a, b) => b.has_equivocated - a.has_equivocated || compare(a.label, b.label))
     .slice(0, MAX_APP_ROWS);
   const count = listed.length < apps.length ? `${listed.length} of ${apps.length}` : apps.length;
-  findElement("#app-summary").textContent = apps_problem ?? `${count}, with verified heads`;
-  findElement("#apps tbody").replaceChildren(...listed.map(createAppRow));
+  const heads = apps_problem === null ? "verified heads" : `last known heads: ${apps_problem}`;
+  renderText("#app-summary", `${count}, with ${heads}`);
+  patchChildren(findElement("#apps tbody"), listed.map(createAppRow));
 }
 
 async function refreshStatus() {
   try {
     const response = await fetch("v1/status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`status ${response.status}`);
-    status = await response.json();
+    const snapshot = await response.json();
+    if (snapshot.timestamp_ms !== status?.timestamp_ms) receivedAtMs = performance.now();
+    [status, requestError] = [snapshot, undefined];
     renderSummary(status);
     renderValidators(status);
     renderApps(status);
-    document.body.classList.remove("stale");
   } catch (error) {
-    renderVerdict("unreachable", `Gateway unreachable: ${error.message}`);
-    document.body.classList.add("stale");
+    requestError = error;
   }
+  renderHeader();
 }
 
 async function pollStatus() {
@@ -199,4 +248,11 @@ async function pollStatus() {
 }
 
 findElement("#app-filter").addEventListener("input", () => status && renderApps(status));
+findElement("#validators").addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  const index = Number(target.dataset.key);
+  selectedIndex = selectedIndex === index ? undefined : index;
+  renderValidators(status);
+});
+setInterval(renderHeader, AGE_CHECK_INTERVAL_MS);
 await pollStatus();

@@ -8,6 +8,7 @@
 mod access;
 mod app_directories;
 mod app_scanner;
+mod background_query;
 mod blob_response;
 mod budget;
 mod config;

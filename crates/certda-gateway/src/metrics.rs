@@ -33,6 +33,8 @@ pub struct Metrics {
     pub retrieved_bytes: Counter,
     pub write_latency: RecentLatency,
     pub read_latency: RecentLatency,
+    /// Writes that ended with 429 or 5xx.
+    pub failed_writes: RecentLatency,
 }
 
 impl Metrics {
@@ -46,6 +48,14 @@ impl Metrics {
             "Time from a request's headers to its response's headers",
             request_duration.clone(),
         );
+        let build_info: Family<[(&str, &str); 1], Gauge> = register_default(
+            &mut registry,
+            "build_info",
+            "1, with the version as a label",
+        );
+        build_info
+            .get_or_create(&[("version", env!("CARGO_PKG_VERSION"))])
+            .set(1);
         let [open_connections, buffered_write_bytes, buffered_read_bytes] = [
             ("open_connections", "Open HTTP connections"),
             ("buffered_write_bytes", "Reserved bytes of the write budget"),
@@ -67,12 +77,16 @@ impl Metrics {
             retrieved_bytes,
             write_latency: RecentLatency::default(),
             read_latency: RecentLatency::default(),
+            failed_writes: RecentLatency::default(),
         }
     }
 
     pub fn record_request(&self, labels: &RequestLabels, duration: Duration) {
         let histogram = self.request_duration.get_or_create(labels);
         histogram.observe(duration.as_secs_f64());
+        if labels.access == "write" && matches!(labels.status, 429 | 500..) {
+            self.failed_writes.record_since(Instant::now() - duration);
+        }
     }
 
     pub fn encode_text(&self) -> String {
@@ -91,14 +105,14 @@ where
     metric
 }
 
-/// The end time and duration of the latest successful calls.
+/// The end time and duration of the latest calls.
 #[derive(Default)]
 pub struct RecentLatency(Mutex<VecDeque<(Instant, Duration)>>);
 
 /// Over the successful calls of the last 30 seconds, at most 4,096.
 #[derive(Serialize, ToSchema)]
 pub struct LatencySummary {
-    sample_count: usize,
+    pub sample_count: usize,
     p50_ms: f64,
     p99_ms: f64,
 }

@@ -3,12 +3,17 @@
 //! One task queries the validators, only on demand and with a pause between rounds, so that their
 //! load does not depend on the number of viewers.
 
+use crate::background_query::BackgroundQuery;
 use crate::context::GatewayContext;
 use crate::metrics::LatencySummary;
 use bytes::Bytes;
 use certda_client::{AppView, Client, Reader};
-use certda_core::{AppId, BootId, Request, Response, ValidatorIndex, ValidatorStatus};
+use certda_core::{
+    AppId, BootId, Request, Response, ValidatorIndex, ValidatorState, ValidatorStatus,
+};
+use parking_lot::Mutex;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, watch};
@@ -18,32 +23,46 @@ const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(2);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Rates over a longer gap between viewers would not describe the present.
 const MAX_RATE_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_PROBLEM_LENGTH: usize = 300;
+/// In characters. Longer than any text of an honest validator, which may include a path.
+const MAX_TEXT_LENGTH: usize = 5000;
 
 #[derive(Serialize, ToSchema)]
 pub struct NetworkStatus {
     network_id: String,
     /// When the snapshot was taken, in milliseconds since the Unix epoch.
     timestamp_ms: u64,
+    /// The version of the gateway.
+    version: &'static str,
     quorum: usize,
     data_fragment_count: usize,
     validators: Vec<ValidatorEntry>,
     apps: Vec<AppEntry>,
     /// Why `apps` is empty, if no quorum answered.
     apps_problem: Option<String>,
+    /// Empty unless `apps_problem` is set. Then it has the latest verified heads that the gateway
+    /// has seen or can still get; later ones may exist.
+    last_known_apps: Vec<AppEntry>,
+    /// Writes that this gateway answered with 429 or 5xx in the last 30 seconds, at most 4,096.
+    failed_write_count: usize,
     write_latency: Option<LatencySummary>,
     read_latency: Option<LatencySummary>,
 }
 
 /// A validator's own report, which cannot be verified.
-#[derive(Default, Serialize, ToSchema)]
+#[derive(Clone, Default, Serialize, ToSchema)]
 struct ValidatorEntry {
     index: u16,
     address: String,
     /// `ready`, `repairing` or `catching_up`; null if the validator did not answer.
     #[schema(value_type = Option<String>)]
-    state: Option<certda_core::ValidatorState>,
+    state: Option<ValidatorState>,
+    /// Whether a proposal would get its vote. Writes succeed while `quorum` validators report this.
+    accepts_writes: bool,
     problem: Option<String>,
+    /// What delays its votes without preventing them.
+    warning: Option<String>,
+    recovery: Option<RecoveryEntry>,
+    version: Option<String>,
     round_trip_ms: Option<f64>,
     stored_bytes: u64,
     /// Blobs whose fragment the validator lacks, without uncertified ones that repair has given up.
@@ -53,8 +72,17 @@ struct ValidatorEntry {
     repaired_bytes_per_second: Option<f64>,
 }
 
+/// The current step of a validator that is not `ready`.
+#[derive(Clone, Serialize, ToSchema)]
+struct RecoveryEntry {
+    reason: String,
+    completed_count: u64,
+    /// 0 if the size of the step is unknown.
+    total_count: u64,
+}
+
 /// Verified against the network file.
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 struct AppEntry {
     app_id: String,
     label: Option<String>,
@@ -64,7 +92,7 @@ struct AppEntry {
     head: Option<HeadEntry>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 struct HeadEntry {
     sequence: u64,
     state_root: String,
@@ -99,29 +127,50 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
     let reader = Reader::new(client.clone());
     let thresholds = client.network.thresholds();
     let mut monitors: Vec<_> = (thresholds.validator_indexes())
-        .map(|index| ValidatorMonitor {
-            index,
-            previous_sample: None,
+        .map(|index| {
+            let monitor = ValidatorMonitor {
+                index,
+                previous_sample: Arc::default(),
+            };
+            (monitor, BackgroundQuery::new())
         })
         .collect();
+    let mut apps_query = BackgroundQuery::new();
+    let mut known_apps = BTreeMap::new();
     loop {
         context.status.demand.notified().await;
-        let queries = monitors
-            .iter_mut()
-            .map(|monitor| monitor.query_status(&client));
+        let queries = (monitors.iter_mut()).map(|(monitor, query)| {
+            query.refresh_result(monitor.clone().query_status(client.clone()))
+        });
         // In sequence, so that round trips do not include the time to verify the apps' heads.
-        let validators = futures::future::join_all(queries).await;
-        let apps = reader.list_apps().await;
+        let entries = futures::future::join_all(queries).await;
+        let validators: Vec<ValidatorEntry> = entries.into_iter().flatten().cloned().collect();
+        let current_count = (validators.iter().filter_map(|entry| entry.state))
+            .filter(|state| *state != ValidatorState::CatchingUp)
+            .count();
+        let listing = list_apps(context.clone(), reader.clone(), current_count);
+        let (entries, apps_problem) = apps_query
+            .refresh_result(listing)
+            .await
+            .cloned()
+            .unwrap_or_default();
+        record_apps(&mut known_apps, &entries);
+        let (apps, last_known_apps) = match apps_problem {
+            None => (entries, Vec::new()),
+            Some(_) => (Vec::new(), known_apps.values().cloned().collect()),
+        };
+        let failed_writes = context.metrics.failed_writes.summarize();
         let status = NetworkStatus {
             network_id: client.network.id().to_string(),
             timestamp_ms: client.environment.now().0,
+            version: env!("CARGO_PKG_VERSION"),
             quorum: thresholds.quorum(),
             data_fragment_count: thresholds.data_fragment_count(),
             validators,
-            apps_problem: apps.as_ref().err().map(ToString::to_string),
-            apps: (apps.into_iter().flatten())
-                .map(|(app_id, view)| describe_app(&context, app_id, view))
-                .collect(),
+            apps,
+            apps_problem,
+            last_known_apps,
+            failed_write_count: failed_writes.map_or(0, |summary| summary.sample_count),
             write_latency: context.metrics.write_latency.summarize(),
             read_latency: context.metrics.read_latency.summarize(),
         };
@@ -130,6 +179,45 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
         tokio::time::sleep(SNAPSHOT_LIFETIME).await;
         context.status.snapshot.send_replace(None);
     }
+}
+
+/// The apps, and why their heads may be old. `current_count` validators have caught up.
+async fn list_apps(
+    context: Arc<GatewayContext>,
+    reader: Reader,
+    current_count: usize,
+) -> (Vec<AppEntry>, Option<String>) {
+    let quorum = context.client.network.thresholds().quorum();
+    let (result, problem) = if current_count < quorum {
+        let problem = format!(
+            "{current_count} validators are reachable and have caught up, and the quorum is {quorum}"
+        );
+        (reader.list_known_apps().await, Some(problem))
+    } else {
+        let result = reader.list_apps().await;
+        let problem = result.as_ref().err().map(ToString::to_string);
+        (result, problem)
+    };
+    let apps = result.into_iter().flatten();
+    (
+        apps.map(|(app_id, view)| describe_app(&context, app_id, view))
+            .collect(),
+        problem,
+    )
+}
+
+/// Keeps the entry with the highest head of each app.
+fn record_apps(known_apps: &mut BTreeMap<String, AppEntry>, entries: &[AppEntry]) {
+    let get_sequence = |entry: &AppEntry| entry.head.as_ref().map(|head| head.sequence);
+    for entry in entries {
+        if known_apps.get(&entry.app_id).and_then(get_sequence) <= get_sequence(entry) {
+            known_apps.insert(entry.app_id.clone(), entry.clone());
+        }
+    }
+}
+
+fn truncate_text(text: &str) -> String {
+    text.chars().take(MAX_TEXT_LENGTH).collect()
 }
 
 fn describe_app(context: &GatewayContext, app_id: AppId, view: AppView) -> AppEntry {
@@ -151,9 +239,10 @@ fn describe_app(context: &GatewayContext, app_id: AppId, view: AppView) -> AppEn
     }
 }
 
+#[derive(Clone)]
 struct ValidatorMonitor {
     index: ValidatorIndex,
-    previous_sample: Option<CounterSample>,
+    previous_sample: Arc<Mutex<Option<CounterSample>>>,
 }
 
 struct CounterSample {
@@ -164,7 +253,7 @@ struct CounterSample {
 }
 
 impl ValidatorMonitor {
-    async fn query_status(&mut self, client: &Client) -> ValidatorEntry {
+    async fn query_status(self, client: Client) -> ValidatorEntry {
         let start = Instant::now();
         let call = client.transport.call(self.index, &Request::GetStatus);
         let mut entry = ValidatorEntry {
@@ -182,15 +271,23 @@ impl ValidatorMonitor {
             Ok(Err(error)) => Some(error.to_string()),
             Err(_) => Some(format!("no response within {:?}", client.timeout)),
         };
-        entry.problem = problem.map(|text| text.chars().take(MAX_PROBLEM_LENGTH).collect());
+        entry.problem = problem.as_deref().map(truncate_text);
         entry
     }
 
-    fn record_status(&mut self, status: &ValidatorStatus, entry: &mut ValidatorEntry) {
+    fn record_status(&self, status: &ValidatorStatus, entry: &mut ValidatorEntry) {
         entry.state = Some(status.state);
+        entry.accepts_writes = status.accepts_writes;
+        entry.warning = status.warning.as_deref().map(truncate_text);
+        entry.version = Some(truncate_text(&status.version));
+        entry.recovery = status.recovery.as_ref().map(|recovery| RecoveryEntry {
+            reason: truncate_text(&recovery.reason),
+            completed_count: recovery.completed_count,
+            total_count: recovery.total_count,
+        });
         entry.stored_bytes = status.stored_bytes;
         entry.repair_backlog = status.repair_backlog;
-        let previous = self.previous_sample.replace(CounterSample {
+        let previous = self.previous_sample.lock().replace(CounterSample {
             time: Instant::now(),
             boot_id: status.boot_id,
             vote_count: status.vote_count,

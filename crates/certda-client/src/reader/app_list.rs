@@ -29,6 +29,34 @@ impl Reader {
         }
     }
 
+    /// The apps that the reachable validators know, however few those are. Every entry is verified,
+    /// but apps may be missing and heads may be old.
+    pub async fn list_known_apps(&self) -> Result<Vec<(AppId, AppView)>, ReadError> {
+        let (mut apps, mut after) = (Vec::new(), None);
+        loop {
+            let read = |attempt| async move {
+                let mut poll = Poll::new_broadcast(self, Request::ListApps { after }, attempt);
+                let mut pages = Pages::default();
+                while let Some(answer) = poll.receive_answer().await {
+                    if let Response::Apps(page) = answer.response {
+                        pages.add_page((answer.validator, page), after);
+                    }
+                }
+                Ok(pages)
+            };
+            let pages = retry_read(self.client.timeout, read).await?;
+            let end = pages.ends.first().copied().unwrap_or(PageEnd::Unbounded);
+            let verifier = self.create_verifier();
+            let page = self.run_compute_job(move |_| pages.merge_apps(verifier, end));
+            let previous_count = apps.len();
+            apps.extend(page.await);
+            match end {
+                PageEnd::Through(app_id) if apps.len() > previous_count => after = Some(app_id),
+                _ => return Ok(apps),
+            }
+        }
+    }
+
     /// The merged page ends where a quorum's pages still reach, so it omits no app. It holds a
     /// verified app or covers a correct validator's page, so invented entries cannot prolong the listing.
     async fn read_apps_page(

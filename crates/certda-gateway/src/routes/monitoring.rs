@@ -22,13 +22,19 @@ pub fn create_asset_router() -> Router<Arc<GatewayContext>> {
     let page = include_str!("../../assets/status.html");
     let style = include_str!("../../assets/status.css");
     let script = include_str!("../../assets/status.js");
-    let assets: [(&str, &str, Bytes); 4] = [
+    let patch_script = include_str!("../../assets/patch.js");
+    let assets: [(&str, &str, Bytes); 5] = [
         ("/", "text/html; charset=utf-8", page.into()),
         ("/status.css", "text/css; charset=utf-8", style.into()),
         (
             "/status.js",
             "text/javascript; charset=utf-8",
             script.into(),
+        ),
+        (
+            "/patch.js",
+            "text/javascript; charset=utf-8",
+            patch_script.into(),
         ),
         (
             "/openapi.json",
