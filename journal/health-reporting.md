@@ -28,8 +28,12 @@ although a write with a timeout of 30 s gets through. Slowness is the minimum of
 median, which lies between two correct clocks. Whether a validator refuses depends on the writer: it adopts the time of `f + 1`
 refusing validators, so with three of seven 20 s behind, all seven accept. The monitor tries both timestamps.
 
+Checked with `libfaketime` on three of seven validators: in eight settings from -3600 s to +3600 s, mixed ones included,
+the exit code of `certda status` equalled that of `certda post`.
+
 **Page.** A silent validator cost each snapshot 3 s, and 3 s more without a quorum, so a warning at 5 s would have flickered.
-Queries now continue in the background, and a snapshot waits 0.5 s for each of its two steps.
+Queries now continue in the background, and a snapshot waits 0.5 s for each of its two steps. With one of 31
+validators paused, a snapshot followed every 2.5 s.
 
 A wrong guess: that the quorum listing of apps fails whenever writes do. A wiped validator answers it, so the page labelled
 heads as current with two of four validators caught up. The gateway now decides by the validators' states.
