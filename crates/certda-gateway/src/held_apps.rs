@@ -8,8 +8,11 @@ use certda_core::{AppId, BlobId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 const MAX_RECENT_BLOB_COUNT: usize = 256;
+/// The writer keeps the encoding of its newest blob for longer than this.
+const CACHED_BLOB_TTL: Duration = Duration::from_secs(2);
 
 pub struct HeldApp {
     pub writer: Writer,
@@ -20,21 +23,24 @@ pub struct HeldApp {
     pub blob_sizes: RecentBlobSizes,
 }
 
-/// The sizes of an app's latest blobs, newest first.
+/// The sizes and completion times of an app's latest blob posts, newest first.
 #[derive(Default)]
-pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64)>>);
+pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64, Instant)>>);
 
 impl RecentBlobSizes {
     pub fn record_size(&self, blob_id: BlobId, size: u64) {
         let mut sizes = self.0.lock();
         sizes.truncate(MAX_RECENT_BLOB_COUNT - 1);
-        sizes.push_front((blob_id, size));
+        sizes.push_front((blob_id, size, Instant::now()));
     }
 
-    pub fn get_size(&self, blob_id: BlobId) -> Option<u64> {
+    /// The blob bytes that a state post may have to retrieve: 0 for a blob that the writer still holds.
+    pub fn get_retrieval_size(&self, blob_id: BlobId) -> Option<u64> {
         let sizes = self.0.lock();
-        let entry = sizes.iter().find(|(other, _)| *other == blob_id);
-        entry.map(|(_, size)| *size)
+        let index = sizes.iter().position(|(other, ..)| *other == blob_id)?;
+        let (_, size, posted_at) = sizes[index];
+        let is_cached = index == 0 && posted_at.elapsed() < CACHED_BLOB_TTL;
+        Some(if is_cached { 0 } else { size })
     }
 }
 

@@ -69,7 +69,8 @@ impl GatewayContext {
         app: &HeldApp,
         blob_id: BlobId,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let size = (app.blob_sizes.get_size(blob_id)).unwrap_or(self.get_max_blob_bytes());
+        let size =
+            (app.blob_sizes.get_retrieval_size(blob_id)).unwrap_or(self.get_max_blob_bytes());
         (self.write_budget.reserve_body(self.select_share(app), size)).await
     }
 

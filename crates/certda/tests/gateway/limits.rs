@@ -125,6 +125,7 @@ async fn a_state_post_reserves_the_size_of_its_blob() {
     let options = "--app-dir apps/app-0 --max-buffered 1MiB --timeout 10m";
     let gateway = network.start_gateway(options).await;
     let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(512 << 10))).await;
+    expect_json(gateway.put(BLOB_PATH, "the newest blob needs no retrieval")).await;
     let state = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
     network.run_localnet("pause 2-3");
     let begin_state_post = |gateway: &TestGateway| {
