@@ -43,9 +43,12 @@ silent validator would have added that much to each head of a busy app, because 
 
 **The list of apps.** Pages are bounded in bytes, so they end at different apps. The merged page ends where `q` pages still reach. A liar
 could end every page at once, so a merged page must hold a verified app or cover `f + 1` pages, and the poll waits for the second.
+A page also says whether its validator has caught up: with `q` wiped validators, `audit replay --all` could list no app and pass.
 
 **Expiry.** A later state that had been expired for a vote window used to show, by itself, that an earlier one had expired. A completion
 dates an ancestor after its successor, so that now takes `q` answers without the state.
+
+**Exit codes.** An equivocation that splits the votes leaves a state pending for ever, so a replay ranks findings (5) above pending states (3).
 
 ## What still waits
 

@@ -142,6 +142,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             boot_id,
             apps: List(vec![(app_id, app_state)]),
             has_more: true,
+            is_current: true,
         }),
         Response::Status(Box::new(status)),
         Response::Summaries(List(vec![BucketSummary {

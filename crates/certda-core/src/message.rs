@@ -166,4 +166,6 @@ pub struct AppsPage {
     pub apps: List<(AppId, AppState)>,
     /// Whether further apps follow. Then `apps` is not empty.
     pub has_more: bool,
+    /// Whether the page counts toward a reader's quorum: the validator has caught up.
+    pub is_current: bool,
 }

@@ -126,6 +126,7 @@ impl Validator {
     }
 
     pub(crate) fn list_apps(&self, after: Option<AppId>) -> Response {
+        let is_current = self.can_vote();
         let apps = self.log.lock_apps();
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let mut remaining = apps.range((start, Bound::Unbounded));
@@ -141,6 +142,7 @@ impl Validator {
             boot_id: self.boot_id,
             apps: List(page),
             has_more: remaining.next().is_some(),
+            is_current,
         })
     }
 

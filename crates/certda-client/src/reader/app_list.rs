@@ -70,8 +70,12 @@ impl Reader {
         while !pages.covers_correct_page(thresholds)
             && let Some(answer) = poll.receive_answer().await
         {
-            if let Response::Apps(page) = answer.response {
-                pages.add_page((answer.validator, page), after);
+            match answer.response {
+                Response::Apps(page) if page.is_current => {
+                    pages.add_page((answer.validator, page), after)
+                }
+                Response::Apps(_) => poll.repeat_request(answer.validator),
+                _ => {}
             }
         }
         let Some(end) = pages.find_quorum_end(thresholds) else {

@@ -118,6 +118,7 @@ impl ScriptedValidator {
                 page.apps.0 = app_ids.map(|id| (AppId(id), state.clone())).collect();
                 page.has_more = true;
             }
+            (_, Response::Apps(page)) => page.is_current = self.behavior != Behavior::CatchingUp,
             (Request::ListCertificateKeys { after, .. }, Response::CertificateKeys(keys))
                 if self.is_forging() =>
             {
@@ -290,6 +291,7 @@ impl ScriptedValidator {
                     boot_id: BootId::ZERO,
                     apps: take_page(apps.by_ref().take(page_length)),
                     has_more: apps.next().is_some(),
+                    is_current: true,
                 })
             }
             Request::GetSummaries { parent } => {

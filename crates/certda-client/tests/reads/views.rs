@@ -2,7 +2,8 @@
 
 use crate::scripted_network::{ROUND_TRIP, ScriptedNetwork};
 use crate::scripted_validator::{Behavior, FAULTS};
-use certda_client::AppView;
+use assert_matches::assert_matches;
+use certda_client::{AppView, ReadError};
 use certda_core::*;
 use tokio::time::{Instant, sleep};
 
@@ -116,4 +117,13 @@ async fn list_of_apps_is_complete_when_pages_are_short_and_unequal() {
             "{fault:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_of_apps_needs_a_quorum_of_validators_that_have_caught_up() {
+    let network = ScriptedNetwork::new(4);
+    network.add_app();
+    network.set_behavior(0..3, Behavior::CatchingUp);
+    let apps = network.create_reader().list_apps().await;
+    assert_matches!(apps, Err(ReadError::Unavailable { .. }));
 }

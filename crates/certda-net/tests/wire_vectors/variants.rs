@@ -97,6 +97,7 @@ pub fn list_responses() -> Vec<Response> {
             boot_id: BOOT_ID,
             apps: List(vec![(APP_ID, create_app_state())]),
             has_more: true,
+            is_current: false,
         }),
         Response::Status(Box::new(create_status())),
         Response::Summaries(List(vec![BucketSummary {

@@ -127,6 +127,7 @@ impl Transport for Host {
             boot_id,
             apps,
             has_more: false,
+            is_current: true,
         })))
         .boxed()
     }
