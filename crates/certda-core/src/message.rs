@@ -34,10 +34,6 @@ impl<T: BorshDeserialize> BorshDeserialize for List<T> {
 
 /// Each variant names its response. Any request may get [`Response::Refused`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is the common one"
-)]
 pub enum Request {
     /// `Done`. Takes effect before the connection's next request.
     Authenticate(Authentication),
