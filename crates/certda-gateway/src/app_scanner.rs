@@ -5,9 +5,8 @@ use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity};
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes};
-use crate::pacing::WritePacer;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{APP_GRANT_FILE, WriteError, Writer, read_grant_file};
+use certda_client::{WriteError, Writer};
 use certda_core::AppId;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -210,7 +209,6 @@ async fn open_app(
     }
     let open = async {
         let mut identity = directory.identity.clone()?;
-        let grant = read_grant_file(&path.join(APP_GRANT_FILE))?;
         let writer = Writer::open(context.client.clone(), path).await?;
         // The key may have been replaced since the listing.
         identity.app_id = writer.app_id();
@@ -218,7 +216,6 @@ async fn open_app(
             writer,
             token: Mutex::new(directory.token.clone()),
             share: context.write_budget.create_app_share(),
-            pacer: WritePacer::new(grant.quota),
             blob_sizes: RecentBlobSizes::default(),
         };
         Ok((path.to_owned(), identity, app))

@@ -144,12 +144,8 @@ impl From<WriteError> for ApiError {
                 ..Reason::SequenceGap.with_message(error)
             },
             WriteError::Read(error) => error.into(),
-            WriteError::PendingUnrecoverable { .. } if error.is_retryable() => {
-                Reason::Unavailable.with_message(error)
-            }
-            WriteError::PendingUnrecoverable { .. } | WriteError::Equivocated { .. } => {
-                Reason::SequenceBlocked.with_message(error)
-            }
+            WriteError::PendingUnrecoverable { .. } => Reason::Unavailable.with_message(error),
+            WriteError::Equivocated { .. } => Reason::SequenceBlocked.with_message(error),
             WriteError::WrongBlobCertificate { .. } => {
                 Reason::InvalidCertificate.with_message(error)
             }

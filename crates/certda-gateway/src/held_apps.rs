@@ -1,7 +1,6 @@
 //! The apps whose keys the gateway holds at present.
 
 use crate::access::AppToken;
-use crate::pacing::WritePacer;
 use crate::write_budget::AppShare;
 use certda_client::Writer;
 use certda_core::{AppId, BlobId};
@@ -17,9 +16,8 @@ const CACHED_BLOB_TTL: Duration = Duration::from_secs(2);
 pub struct HeldApp {
     pub writer: Writer,
     pub token: Mutex<AppToken>,
-    /// `share` and `pacer` protect the other apps, so neither limits the only app.
+    /// `share` protects the other apps, so it does not limit the only app.
     pub share: AppShare,
-    pub pacer: WritePacer,
     pub blob_sizes: RecentBlobSizes,
 }
 

@@ -3,7 +3,7 @@
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
 //! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `request_body` and
-//! `write_budget` (memory), and `pacing` (the app's quota). `app_scanner` adds and removes the apps.
+//! `write_budget` (memory). `app_scanner` adds and removes the apps.
 
 mod access;
 mod app_directories;
@@ -16,7 +16,6 @@ mod context;
 mod error;
 mod held_apps;
 mod metrics;
-mod pacing;
 mod request_body;
 mod routes;
 mod server;

@@ -1,4 +1,4 @@
-//! The steps that every write goes through: authorization, memory, pacing, and a task of its own.
+//! The steps that every write goes through: authorization, memory, and a task of its own.
 
 use crate::access::AppToken;
 use crate::budget::Reservation;
@@ -11,9 +11,8 @@ use axum::extract::Request;
 use bytes::Bytes;
 use certda_client::Writer;
 use certda_core::{AppId, BlobId, Certificate, Subject, Verified};
-use certda_net::sleep_unless_zero;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 type WriteResult = Result<Verified<Certificate>, ApiError>;
 
@@ -29,9 +28,7 @@ impl GatewayContext {
         let (app, body) = self.receive_write(app_id, request, max_body_bytes).await?;
         let size = body.bytes.len() as u64;
         let write = post(app.writer.clone(), body.bytes);
-        let certificate = self
-            .spawn_write(&app, size, body.reservations, write)
-            .await?;
+        let certificate = self.spawn_write(size, body.reservations, write).await?;
         if let Subject::Blob { blob_id, .. } = certificate.subject {
             app.blob_sizes.record_size(blob_id, size);
         }
@@ -78,19 +75,13 @@ impl GatewayContext {
     /// the client were waiting, and a retry finds its result.
     pub async fn spawn_write(
         &self,
-        app: &HeldApp,
         body_size: u64,
         reservations: Vec<Reservation>,
         write: impl Future<Output = WriteResult> + Send + 'static,
     ) -> WriteResult {
         let start = Instant::now();
-        let delay = match self.has_several_apps() {
-            true => app.pacer.reserve_write(body_size)?,
-            false => Duration::ZERO,
-        };
         let task = self.write_tasks.spawn(async move {
             let _reservations = reservations;
-            sleep_unless_zero(delay).await;
             write.await
         });
         let certificate = task.await??;
@@ -99,11 +90,7 @@ impl GatewayContext {
         Ok(certificate)
     }
 
-    fn has_several_apps(&self) -> bool {
-        self.apps.count_apps() > 1
-    }
-
     fn select_share<'a>(&self, app: &'a HeldApp) -> Option<&'a AppShare> {
-        self.has_several_apps().then_some(&app.share)
+        (self.apps.count_apps() > 1).then_some(&app.share)
     }
 }

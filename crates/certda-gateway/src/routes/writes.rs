@@ -137,9 +137,7 @@ pub async fn put_state(
     let reservations = context.reserve_blob(&app, blob.subject.blob_id()).await?;
     let writer = app.writer.clone();
     let write = async move { Ok(writer.post_state(&blob, state_root, Some(sequence)).await?) };
-    let certificate = context
-        .spawn_write(&app, body_size, reservations, write)
-        .await?;
+    let certificate = context.spawn_write(body_size, reservations, write).await?;
     describe_state_certificate(&context, &certificate)
 }
 

@@ -40,6 +40,18 @@ async fn posts_and_reads_blobs_blocks_and_states() {
 }
 
 #[tokio::test]
+async fn concurrent_blocks_are_linked_in_any_order_of_arrival() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let put_block = |sequence: u64| expect_json(gateway.put_block(sequence, sequence.to_string()));
+    let states = futures::future::join_all((0..32).rev().map(put_block)).await;
+    assert_eq!(states[0]["sequence"], 31);
+    for pair in states.windows(2) {
+        assert_eq!(pair[0]["previous_header_hash"], pair[1]["header_hash"]);
+    }
+}
+
+#[tokio::test]
 async fn a_repeated_block_is_the_same_state_and_other_content_conflicts() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway("--app-dir apps/app-0").await;

@@ -138,10 +138,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_reopened_log_is_read_from_the_device_and_not_the_page_cache() {
-        let Some(directory) = create_device_directory() else {
-            eprintln!("skipped: no eviction is observable in $TMPDIR or /var/tmp");
-            return;
-        };
+        let directory = create_device_directory();
+        let directory = directory.expect("no eviction is observable in $TMPDIR or /var/tmp");
         for slot in [LogSlot::First, LogSlot::Second] {
             let mut log = FileLog::open(directory.path()).await.unwrap();
             log.write_slot(slot, 0, &[RECORD]).unwrap();
