@@ -53,9 +53,6 @@ pub enum Refusal {
     StorageFailed { cause: String },
     #[error("the validator is shutting down")]
     ShuttingDown,
-    /// The proposal's fragment is kept, so the retry needs none.
-    #[error("the validator is shedding load; retry after {retry_after_ms} ms")]
-    LoadShed { retry_after_ms: u64 },
     #[error("the app requested a denial at {fence}, and signed this header no later")]
     Fenced { fence: Timestamp },
     #[error(
@@ -90,7 +87,6 @@ impl Refusal {
             Self::DiskFull => "disk_full",
             Self::StorageFailed { .. } => "storage_failed",
             Self::ShuttingDown => "shutting_down",
-            Self::LoadShed { .. } => "load_shed",
             Self::Fenced { .. } => "fenced",
             Self::TooManyUnresolved { .. } => "too_many_unresolved",
         }

@@ -44,10 +44,6 @@ impl Validator {
         account.reserve_certificate()?;
         let (reply, result) = (!is_one_way).then(oneshot::channel).unzip();
         if self.log.lock_apps().get_state(account.app_id).head.as_ref() != Some(&certificate) {
-            if is_one_way {
-                let age = self.environment.now().duration_since(certificate.timestamp);
-                self.repair.write_lag.record_submission(account.app_id, age);
-            }
             self.certificates.submitted.push_submission(Submission {
                 item: account.create_batch_item(certificate, signature_hint),
                 account: account.clone(),

@@ -253,6 +253,11 @@ impl Validator {
                 f64::from(status.state != ValidatorState::CatchingUp),
             ),
             (
+                "vote_delay_seconds",
+                "The load signal: the average time to sign and sync a vote, beyond commit_interval",
+                self.admission.load.get_vote_delay().as_secs_f64(),
+            ),
+            (
                 "overdue_votes",
                 "Votes whose certificate is overdue",
                 self.completion.get_overdue_count() as f64,

@@ -295,7 +295,7 @@ impl ValidatorSession {
     ) -> Result<Response, Refusal> {
         let (peer, admission) = (self.state.lock().peer, &self.validator.admission);
         if kind.has_fragments() && peer.is_some() {
-            sleep_unless_zero(admission.overload.compute_read_pause()).await;
+            sleep_unless_zero(admission.load.compute_read_pause()).await;
         }
         (admission.run_read(&self.connection, kind, reservation, read)).await
     }

@@ -1,4 +1,4 @@
-//! The timers and limits of voting, certificate batches and completions.
+//! The timers and limits of voting, certificate batches, load control and completions.
 
 use std::time::Duration;
 
@@ -24,6 +24,19 @@ pub const MAX_QUEUED_CERTIFICATE_COUNT: usize = 16_384;
 pub const READER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Of a longer list from a peer, one certificate is verified first, so that forgeries are cheap to refuse.
 pub const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
+
+// Load
+
+/// How long after the last vote the validator counts as idle.
+pub const LOAD_SAMPLE_TTL: Duration = Duration::from_secs(2);
+/// Background work pauses for `PAUSE_FACTOR` times the vote delay beyond this.
+pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
+pub const PAUSE_FACTOR: u32 = 50;
+pub const MAX_BACKGROUND_PAUSE: Duration = Duration::from_secs(1);
+/// Grace periods grow by `GRACE_EXTENSION_FACTOR` times the vote delay beyond this.
+pub const BACKLOG_VOTE_DELAY: Duration = Duration::from_millis(20);
+pub const GRACE_EXTENSION_FACTOR: u32 = 200;
+pub const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(30);
 
 // Completions
 

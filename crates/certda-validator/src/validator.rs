@@ -180,13 +180,8 @@ impl Validator {
         environment.spawn(validator.clone().run_health_log());
         environment.spawn(validator.clone().run_anti_entropy());
         environment.spawn(validator.clone().run_recovery());
-        let controlled = validator.clone();
-        environment.spawn(async move {
-            controlled
-                .admission
-                .run_background_tasks(&controlled.environment)
-                .await
-        });
+        let scheduled = validator.clone();
+        environment.spawn(async move { scheduled.admission.run_scheduler_timer().await });
         Ok(validator)
     }
 

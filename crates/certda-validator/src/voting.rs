@@ -31,18 +31,7 @@ impl Validator {
         self.check_overdue_votes(&subject)?;
         let now = self.environment.now();
         let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
-        let overload = &self.admission.overload;
-        let queue_entry = match overload.admit_proposal(account.app_id, now, fragment_bytes) {
-            Ok(queue_entry) => queue_entry,
-            Err(retry_after_ms) => {
-                // Storing a fragment costs a tenth of a vote, and far less than repairing it would.
-                if fragment.is_some() {
-                    let promise = self.create_promise(&subject, timestamp.min(now), fragment);
-                    self.log.append_unawaited(&[promise.await?.record])?;
-                }
-                return Err(Refusal::LoadShed { retry_after_ms });
-            }
-        };
+        self.admission.load.record_upload(fragment_bytes);
 
         let body = self.verify_body(body).await.inspect_err(|refusal| {
             if let Refusal::InvalidCertificate { .. } = refusal {
@@ -63,7 +52,7 @@ impl Validator {
                 .err();
             self.apply_voting_rule(state, records, &body, timestamp, refusal)
         });
-        drop((queue_entry, order));
+        drop(order);
         let position = match decision {
             Err(Refusal::MissingPredecessor { .. }) => {
                 Box::pin(self.wait_for_predecessor(account, &body, timestamp)).await?
@@ -117,7 +106,7 @@ impl Validator {
         let delay = started_at
             .elapsed()
             .saturating_sub(self.limits.commit_interval);
-        self.admission.overload.record_vote_delay(delay);
+        self.admission.load.record_vote_delay(delay);
         // A sign of lost locks may have appeared during the sync.
         self.check_can_vote()?;
         self.metrics.votes.inc();

@@ -145,10 +145,7 @@ impl VoteRequest {
 
     pub fn is_overloaded(&self) -> bool {
         self.has_dropped_upload()
-            || matches!(
-                self.get_refusal(),
-                Some(Refusal::LoadShed { .. } | Refusal::TooManyUnresolved { .. })
-            )
+            || matches!(self.get_refusal(), Some(Refusal::TooManyUnresolved { .. }))
     }
 
     fn has_dropped_upload(&self) -> bool {
@@ -220,11 +217,6 @@ impl VoteRequest {
                 Refusal::OutsideVoteWindow { .. } | Refusal::Fenced { .. } => next.fragment = false,
                 Refusal::QuotaExceeded { retry_after_ms } => {
                     delay = delay.max(Duration::from_millis(*retry_after_ms).min(MAX_RETRY_AFTER));
-                }
-                Refusal::LoadShed { retry_after_ms } => {
-                    delay = Duration::from_millis(*retry_after_ms)
-                        .clamp(FIRST_BACKOFF, MAX_RETRY_AFTER);
-                    next.fragment = false;
                 }
                 _ => {}
             }

@@ -153,9 +153,6 @@ pub fn list_refusals() -> Vec<Refusal> {
         Refusal::DiskFull,
         Refusal::StorageFailed { cause: cause() },
         Refusal::ShuttingDown,
-        Refusal::LoadShed {
-            retry_after_ms: 400,
-        },
         Refusal::Fenced { fence: TIMESTAMP },
         Refusal::TooManyUnresolved { count: 128 },
     ]

@@ -10,8 +10,8 @@ mod buffer_pool;
 mod connection;
 mod connection_limit;
 mod fair_queue;
+mod load;
 mod memory;
-mod overload;
 mod read_rate;
 mod reads;
 mod scheduler;
@@ -29,10 +29,10 @@ use buffer_pool::{BufferPermit, LargeBufferPool, SmallBufferPool};
 use certda_core::{
     AppGrant, AppId, Network, Quota, Refusal, ValidatorIndex, compute_max_response_bytes,
 };
-use certda_net::{ConnectionOwner, RateLimiter, SharedEnvironment, sleep_unless_zero};
+use certda_net::{ConnectionOwner, RateLimiter, sleep_unless_zero};
 use connection_limit::ConnectionLimitMonitor;
+use load::LoadMonitor;
 use memory::*;
-use overload::OverloadControl;
 use parking_lot::Mutex;
 use read_rate::{Cost, CostLimiter, ReadRate};
 use scheduler::{Scheduler, WorkClass};
@@ -57,7 +57,7 @@ const PENALTY: Cost = Cost {
 };
 
 pub(crate) struct Admission {
-    pub overload: OverloadControl,
+    pub load: LoadMonitor,
     pub backlog: backlog::Backlog,
     pub connection_limit: ConnectionLimitMonitor,
     scheduler: Scheduler,
@@ -122,7 +122,7 @@ impl Admission {
             LargeBufferPool::new(min_bytes.max(MIN_LARGE_BUFFER_COUNT * max_buffer_bytes))
         };
         Self {
-            overload: OverloadControl::default(),
+            load: LoadMonitor::default(),
             backlog: backlog::Backlog::default(),
             connection_limit: ConnectionLimitMonitor::default(),
             scheduler: Scheduler::new(ReadRate::new(limits)),
@@ -141,10 +141,9 @@ impl Admission {
         }
     }
 
-    /// Runs the scheduler's timer and the overload controller. Never returns.
-    pub async fn run_background_tasks(&self, environment: &SharedEnvironment) {
-        let controller = self.overload.run_controller(environment);
-        futures::future::join(self.scheduler.run_timer(), controller).await;
+    /// Never returns.
+    pub async fn run_scheduler_timer(&self) {
+        self.scheduler.run_timer().await;
     }
 
     pub fn open_connection(&self, owner: ConnectionOwner) -> Arc<ConnectionAccount> {

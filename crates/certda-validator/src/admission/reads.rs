@@ -190,7 +190,7 @@ impl Admission {
 
     /// Returns the bytes a second for all readers together, or `None` if no app is writing.
     fn update_read_rate(&self) -> Option<u64> {
-        (self.scheduler).set_write_rate(self.overload.get_write_rate())
+        (self.scheduler).set_write_rate(self.load.get_write_rate())
     }
 
     fn select_list_bytes(&self, connection: &ConnectionAccount, read_rate: Option<u64>) -> usize {

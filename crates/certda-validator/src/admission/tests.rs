@@ -6,8 +6,7 @@ mod read_floods;
 use super::*;
 use certda_core::testing::{create_admin_key, create_network, create_placeholder_fragment};
 use certda_core::{
-    FRAGMENT_LIST_BYTES, FragmentAnswer, List, NetworkId, Parameters, Response, Timestamp,
-    hash_with_domain,
+    FRAGMENT_LIST_BYTES, FragmentAnswer, List, NetworkId, Parameters, Response, hash_with_domain,
 };
 use certda_net::ClientProgress;
 use futures::future::join_all;
@@ -202,11 +201,7 @@ async fn readers_take_a_small_rate_only_while_apps_write() {
             .iter()
             .sum::<usize>()
     };
-    drop(
-        admission
-            .overload
-            .admit_proposal(AppId::ZERO, Timestamp(0), 0),
-    );
+    admission.load.record_upload(0);
     let byte_count = measure_bytes(Duration::from_secs(1)).await;
     assert!((20 << 20..32 << 20).contains(&byte_count), "{byte_count}");
     sleep(Duration::from_secs(2)).await;
@@ -279,11 +274,7 @@ async fn unread_metadata_responses_are_bounded() {
 #[tokio::test(start_paused = true)]
 async fn a_source_with_many_connections_puts_little_debt_ahead_of_another() {
     let admission = create_admission();
-    drop(
-        admission
-            .overload
-            .admit_proposal(AppId::ZERO, Timestamp(0), 0),
-    );
+    admission.load.record_upload(0);
     let read_metadata = async |host| {
         let (connection, reservation) = (open_connection(&admission, host), Reservation::new(0));
         let read = |_| async { Ok(ReadOutput::Response(Response::Done)) };

@@ -4,6 +4,7 @@ use super::schedule::{Goal, Outcome, Schedule, Task};
 use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, ValidatorIndex};
+use certda_net::sleep_unless_zero;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -108,7 +109,6 @@ impl Validator {
     fn can_complete(&self) -> bool {
         self.can_vote()
             && self.is_history_compared()
-            && !self.admission.overload.is_shedding()
             && self.store.get_statistics().write_error.is_none()
     }
 
@@ -117,7 +117,7 @@ impl Validator {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
         schedule.scan_apps(&self.log.lock_apps());
         schedule.update_phases(
-            self.repair.write_lag.compute_grace_extension(),
+            self.admission.load.compute_grace_extension(),
             now,
             can_start,
         );
@@ -209,6 +209,7 @@ impl Validator {
         task: Task,
         holders: Vec<ValidatorIndex>,
     ) -> (Task, Outcome) {
+        sleep_unless_zero(self.admission.load.compute_background_pause()).await;
         let result = self.attempt_completion(&task, &holders).await;
         let outcome = result.unwrap_or_else(|refusal| {
             tracing::debug!(%refusal, "completion failed");

@@ -196,7 +196,7 @@ impl Validator {
                 biased;
                 Some(_) = turns.next() => {}
                 () = sleep_until(next_turn_at) => {
-                    let extension = self.repair.write_lag.compute_grace_extension();
+                    let extension = self.admission.load.compute_grace_extension();
                     next_turn_at = Instant::now() + COMPARISON_INTERVAL + extension / 8;
                     if peers.is_empty() {
                         peers = self.shuffle_peers();
@@ -211,12 +211,11 @@ impl Validator {
 
     /// Returns whether this validator has all of `peer`'s certificates. A periodic turn leaves out the latest writes.
     async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
-        self.admission.overload.pause_repair().await;
         let now = self.environment.now();
         let until = match is_full {
             true => now + 2 * self.network.parameters().clock_allowance,
             false => {
-                now - (SUBMISSION_GRACE_PERIOD + self.repair.write_lag.compute_grace_extension())
+                now - (SUBMISSION_GRACE_PERIOD + self.admission.load.compute_grace_extension())
             }
         };
         (self.fetch_missing_certificates(peer, until).await)

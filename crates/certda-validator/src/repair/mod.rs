@@ -17,7 +17,6 @@ mod recovery;
 mod repairer;
 mod repairer_selection;
 mod window;
-mod write_lag;
 
 use crate::config::Limits;
 use crate::validator::Validator;
@@ -30,7 +29,6 @@ use proof_voting::ProofVoting;
 use repairer::Repairer;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use write_lag::WriteLag;
 
 /// Fewer than the background threads, so that decoding and checkpoints never queue behind imports.
 const CONCURRENT_IMPORT_COUNT: usize = 3;
@@ -43,7 +41,6 @@ pub(crate) struct Repair {
     repairer: Repairer,
     proof_queue: ProofQueue,
     proof_voting: ProofVoting,
-    pub write_lag: WriteLag,
 }
 
 impl Repair {
@@ -56,7 +53,6 @@ impl Repair {
             repairer: Repairer::new(limits),
             proof_queue: ProofQueue::default(),
             proof_voting: ProofVoting::new(thresholds),
-            write_lag: WriteLag::default(),
         }
     }
 }

@@ -171,7 +171,6 @@ impl Validator {
         if let Some(error) = self.store.get_statistics().write_error {
             return Err(crate::validator::to_refusal(error));
         }
-        self.admission.overload.pause_repair().await;
         let page_length = PAGE_LENGTH.min(2 * MAX_BATCH_LENGTH * thresholds.validator_count());
         let page = self
             .run_on_store(JobClass::Read, move |store| {
@@ -187,7 +186,7 @@ impl Validator {
         let mut candidates = Vec::from_iter(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
 
         // Until the inventory is restored, a missing blob may be one that this validator signed for.
-        let extension = self.repair.write_lag.compute_grace_extension() * u32::from(is_restored);
+        let extension = self.admission.load.compute_grace_extension() * u32::from(is_restored);
         let latest_due = self.environment.now() - (UPLOAD_GRACE_PERIOD + extension);
         let now = Instant::now();
         candidates.retain(|(blob_id, timestamp)| {

@@ -182,9 +182,6 @@ impl Validator {
         {
             return Err(Refusal::CatchingUp);
         }
-        if !is_own && self.admission.overload.is_shedding() {
-            return Err(Refusal::Overloaded);
-        }
         let thresholds = self.network.thresholds();
         let fair_share = self.store.get_statistics().stored_bytes
             / thresholds.validator_count() as u64
@@ -229,7 +226,7 @@ impl Validator {
         let permit = repairer.batches.acquire().await;
         has_work(&mut blob_ids)?;
         let delay = repairer.rate.lock().get_delay(Instant::now());
-        sleep_unless_zero(delay.max(self.admission.overload.compute_batch_pause())).await;
+        sleep_unless_zero(delay.max(self.admission.load.compute_background_pause())).await;
         has_work(&mut blob_ids)?;
 
         let mut recovering = repairer.list_recovering();

@@ -15,7 +15,7 @@ fn create_admission_with_writer() -> Arc<Admission> {
     let writer_admission = admission.clone();
     tokio::spawn(async move {
         loop {
-            drop((writer_admission.overload).admit_proposal(AppId::ZERO, Timestamp(0), 0));
+            writer_admission.load.record_upload(0);
             sleep(Duration::from_millis(500)).await;
         }
     });
