@@ -119,3 +119,25 @@ async fn the_status_and_the_metrics_have_the_version() {
     let line = format!("certda_validator_build_info{{version=\"{version}\"}} 1\n");
     assert!(fixture.validator.encode_metrics().contains(&line));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_reports_its_step_and_its_backlog() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let get_recovery = || fixture.validator.get_status().recovery.unwrap();
+    assert!(get_recovery().reason.contains("comparing its inventory"));
+
+    let app = fixture.connect_app(1).await;
+    let subject = Subject::Blob {
+        app_id: app.key.app_id(),
+        blob_id: app.encode_blob(100).blob_id(),
+    };
+    let certificate = fixture.certify(subject, [1, 2, 3]);
+    call(&app.session, Request::from_certificate(certificate)).await;
+    sleep(3 * SECOND).await;
+    let expected = RecoveryProgress {
+        reason: "restoring fragments: 0 of 1".to_owned(),
+        completed_count: 0,
+        total_count: 1,
+    };
+    assert_eq!(get_recovery(), expected);
+}
