@@ -2,7 +2,7 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, AppState, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
+    AppId, AppState, AppUsage, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
     Certificate, CertificateKey, Codec, Completion, Denial, Fragment, Proposal, Refusal,
     SignatureHint, Timestamp, ValidatorStatus, Vote,
 };
@@ -97,6 +97,8 @@ pub enum Request {
         denial: Denial,
         timestamp: Timestamp,
     },
+    /// `Usage`, for each of `app_ids`. Needs no authentication. Refused unless the validator is `ready`.
+    GetUsage { app_ids: List<AppId> },
 }
 
 impl Request {
@@ -130,6 +132,7 @@ pub enum Response {
     Repaired {
         attempted_count: u16,
     },
+    Usage(List<AppUsage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

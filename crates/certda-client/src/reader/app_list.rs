@@ -17,14 +17,23 @@ enum PageEnd {
 impl Reader {
     /// Every app that has a grant or a certified state, in ascending order.
     pub async fn list_apps(&self) -> Result<Vec<(AppId, AppView)>, ReadError> {
-        let (mut apps, mut after) = (Vec::new(), None);
+        self.list_apps_after(None, usize::MAX).await
+    }
+
+    /// The first `limit` of those above `after`.
+    pub(super) async fn list_apps_after(
+        &self,
+        mut after: Option<AppId>,
+        limit: usize,
+    ) -> Result<Vec<(AppId, AppView)>, ReadError> {
+        let mut apps = Vec::new();
         loop {
-            let read = |attempt| self.read_apps_page(after, attempt);
+            let read = |attempt| self.read_apps_page(after, limit - apps.len(), attempt);
             let (page, end) = retry_read(self.client.timeout, read).await?;
             apps.extend(page);
             match end {
-                PageEnd::Through(app_id) => after = Some(app_id),
-                PageEnd::Unbounded => return Ok(apps),
+                PageEnd::Through(app_id) if apps.len() < limit => after = Some(app_id),
+                _ => return Ok(apps),
             }
         }
     }
@@ -47,7 +56,7 @@ impl Reader {
             let pages = retry_read(self.client.timeout, read).await?;
             let end = pages.ends.first().copied().unwrap_or(PageEnd::Unbounded);
             let verifier = self.create_verifier();
-            let page = self.run_compute_job(move |_| pages.merge_apps(verifier, end));
+            let page = self.run_compute_job(move |_| pages.merge_apps(verifier, end, usize::MAX));
             let previous_count = apps.len();
             apps.extend(page.await);
             match end {
@@ -62,6 +71,7 @@ impl Reader {
     async fn read_apps_page(
         &self,
         after: Option<AppId>,
+        limit: usize,
         attempt: Attempt,
     ) -> Result<(Vec<(AppId, AppView)>, PageEnd), ReadError> {
         let thresholds = self.client.network.thresholds();
@@ -83,7 +93,7 @@ impl Reader {
         };
         let covers_correct_page = pages.covers_correct_page(thresholds);
         let verifier = self.create_verifier();
-        let apps = self.run_compute_job(move |_| pages.merge_apps(verifier, end));
+        let apps = self.run_compute_job(move |_| pages.merge_apps(verifier, end, limit));
         match apps.await {
             apps if apps.is_empty() && !covers_correct_page => Err(ReadError::Unavailable {
                 cause: "the pages of a quorum of validators end before the next app".to_owned(),
@@ -127,7 +137,12 @@ impl Pages {
             .is_some_and(|end| self.ends[thresholds.max_faulty()] <= end)
     }
 
-    fn merge_apps(self, mut verifier: ClaimVerifier, end: PageEnd) -> Vec<(AppId, AppView)> {
+    fn merge_apps(
+        self,
+        mut verifier: ClaimVerifier,
+        end: PageEnd,
+        limit: usize,
+    ) -> Vec<(AppId, AppView)> {
         // Anyone can sign a lock for an app of their own invention.
         let is_admitted =
             |(_, state): &Claim<AppState>| state.grant.is_some() || state.head.is_some();
@@ -141,6 +156,7 @@ impl Pages {
                 )
             })
             .filter(|(_, view)| view.grant.is_some() || view.head.is_some())
+            .take(limit)
             .collect()
     }
 }

@@ -13,6 +13,7 @@
 //! | [`ReadError::Unavailable`] | none of these within the client's timeout |
 
 mod app_list;
+mod app_usage;
 mod app_view;
 mod apps;
 mod arrival;
@@ -29,6 +30,7 @@ mod state;
 mod state_wait;
 mod validator_clock;
 
+pub use app_usage::{AppSummary, AppSummaryPage};
 pub use app_view::AppView;
 pub use blob_fetch::FetchOutcome;
 

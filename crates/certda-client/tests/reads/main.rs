@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod app_usage;
 mod availability;
 mod blobs;
 mod clocks;

@@ -52,6 +52,7 @@ pub struct ScriptedValidator {
     pub fragments: BTreeMap<BlobId, Fragment>,
     pub certificates: BTreeMap<CertificateKey, Certificate>,
     pub apps: BTreeMap<AppId, AppState>,
+    pub usage: BTreeMap<AppId, AppUsage>,
     pub last_expired: Option<Certificate>,
     pub apps_per_page: Option<usize>,
     pub clock_offset_ms: i64,
@@ -135,6 +136,10 @@ impl ScriptedValidator {
                 (summaries.0.iter_mut()).for_each(|summary| summary.certificate_count = u64::MAX);
             }
             (_, Response::Status(status)) if self.is_forging() => status.time = Timestamp(u64::MAX),
+            (_, Response::Usage(_)) if self.behavior == Behavior::CatchingUp => {
+                return Some(Err(CallError::Refused(Refusal::CatchingUp)));
+            }
+            (_, Response::Usage(usages)) => self.shorten_list(&mut usages.0),
             (_, Response::Certificates(certificates)) => {
                 self.alter_certificates(&mut certificates.0)
             }
@@ -325,6 +330,10 @@ impl ScriptedValidator {
                     borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
                 status.time = self.time;
                 Response::Status(Box::new(status))
+            }
+            Request::GetUsage { app_ids } => {
+                let get_usage = |app_id| self.usage.get(app_id).copied().unwrap_or_default();
+                Response::Usage(take_page(app_ids.0.iter().map(get_usage)))
             }
             _ => panic!("a reader sent {request:?}"),
         }
