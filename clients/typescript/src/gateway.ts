@@ -56,6 +56,20 @@ export interface Block {
   bytes: Uint8Array;
 }
 
+/** Only `head` is verified by this package. The other fields are the gateway's word. */
+export interface App {
+  appId: string;
+  /** Undefined, like `quota`, if the validators lack the app's grant. */
+  label: string | undefined;
+  quota: { bytesPerSecond: number; requestsPerSecond: number } | undefined;
+  head: StateCertificate | undefined;
+  /** Whether a later state may be certified; `getHead` waits for it. */
+  hasPendingState: boolean;
+  /** Distinct certified blobs that have not expired, with or without a state. */
+  certifiedBlobCount: number;
+  certifiedBytes: number;
+}
+
 export class GatewayClient {
   readonly #options: GatewayOptions;
 
@@ -138,6 +152,35 @@ export class GatewayClient {
     }
   }
 
+  /** Yields every app in ascending order of id, with one request for each `pageSize` apps. */
+  async *listApps(pageSize = 100): AsyncGenerator<App> {
+    const query = new URLSearchParams({ limit: String(pageSize) });
+    for (;;) {
+      const page = parseJsonBody((await this.#sendRequest(`/v1/apps?${query.toString()}`)).body);
+      if (!Array.isArray(page?.apps)) {
+        throw new VerificationError("malformed", "the response has no list of apps");
+      }
+      for (const { app_id: appId, quota, head, ...app } of page.apps) {
+        yield {
+          appId,
+          label: app.label ?? undefined,
+          quota: quota
+            ? {
+                bytesPerSecond: quota.bytes_per_second,
+                requestsPerSecond: quota.requests_per_second,
+              }
+            : undefined,
+          head: head ? this.#verifyState(head.certificate, appId) : undefined,
+          hasPendingState: app.has_pending_state,
+          certifiedBlobCount: app.certified_blob_count,
+          certifiedBytes: app.certified_bytes,
+        };
+      }
+      if (!page.next_after) return;
+      query.set("after", page.next_after);
+    }
+  }
+
   /** Yields the blocks that follow `after`, or all, up to the present head. Verifies each link. */
   async *replayBlocks(appId: string, after?: StateCertificate): AsyncGenerator<Block> {
     const lastSequence = (await this.getHead(appId))?.subject.sequence ?? -1n;
@@ -192,7 +235,19 @@ function buildAppPath(appId: string): string {
   return `/v1/apps/${normalizeHash(appId)}`;
 }
 
+interface JsonApp {
+  app_id: string;
+  label: string | null;
+  quota: { bytes_per_second: number; requests_per_second: number } | null;
+  head: { certificate: string } | null;
+  has_pending_state: boolean;
+  certified_blob_count: number;
+  certified_bytes: number;
+}
+
 interface JsonBody {
+  apps?: JsonApp[];
+  next_after?: string | null;
   certificate?: unknown;
   error?: { reason?: string; message?: string };
 }

@@ -15,7 +15,7 @@ use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -26,6 +26,8 @@ const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 /// `max_connections` divided by this is the number of reads that may wait for a state.
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
+/// Each holds a page of apps from every validator, and verifies their heads.
+const MAX_APP_LISTING_COUNT: usize = 2;
 /// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
 const LOOKUP_BYTES: u64 = 256 << 10;
 
@@ -45,6 +47,7 @@ pub struct GatewayContext {
     pub status: StatusCache,
     pub access: WriteAccess,
     state_waits: Semaphore,
+    app_listings: Semaphore,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
 }
@@ -86,6 +89,7 @@ impl GatewayContext {
                     .div_ceil(CONNECTIONS_PER_STATE_WAIT))
                 .min(Semaphore::MAX_PERMITS),
             ),
+            app_listings: Semaphore::new(MAX_APP_LISTING_COUNT),
             shutdown: CancellationToken::new(),
         })
     }
@@ -147,6 +151,15 @@ impl GatewayContext {
         };
         let environment = &self.client.environment;
         Ok(environment.run_job(JobClass::Background, job).await)
+    }
+
+    pub async fn reserve_app_listing(&self) -> Result<SemaphorePermit<'_>, ApiError> {
+        let permit = tokio::time::timeout(READ_QUEUE_TIMEOUT, self.app_listings.acquire()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
+            Reason::Overloaded.with_message(format!(
+                "{MAX_APP_LISTING_COUNT} requests are already listing the apps; retry later"
+            ))
+        })
     }
 
     async fn reserve_lookup(&self) -> Result<Reservation, ApiError> {

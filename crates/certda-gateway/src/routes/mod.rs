@@ -2,6 +2,7 @@
 
 mod alt_da;
 mod alt_da_path;
+mod app_list;
 mod headers;
 mod monitoring;
 mod openapi;
@@ -45,6 +46,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(writes::put_blob))
         .routes(routes!(writes::put_block, reads::get_block))
         .routes(routes!(writes::put_state, reads::get_state))
+        .routes(routes!(app_list::list_apps))
         .routes(routes!(reads::get_head))
         .routes(routes!(reads::get_blob))
         .routes(routes!(reads::get_invalid_encoding_proof))

@@ -77,6 +77,9 @@ pub fn list_requests() -> Vec<Request> {
             denial: DENIAL,
             timestamp: TIMESTAMP,
         },
+        Request::GetUsage {
+            app_ids: List(vec![DENIAL.app_id]),
+        },
     ]
 }
 
@@ -111,6 +114,10 @@ pub fn list_responses() -> Vec<Response> {
         Response::Promises(List(vec![Some(TIMESTAMP), None])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 2 },
+        Response::Usage(List(vec![AppUsage {
+            blob_count: 3,
+            blob_bytes: 4,
+        }])),
     ]
 }
 
