@@ -7,7 +7,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { GatewayClient, VerificationError, verifyStateLink } from "../src/index.js";
+import { GatewayClient, VerificationError, verifyStateLink, type App } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
 
 const localNetwork = await LocalNetwork.start(4, 4);
@@ -44,6 +44,25 @@ test("posts in one and in two steps, and replays the linked chain", async () => 
     reason: "conflict",
     isRetryable: false,
   });
+});
+
+test("lists the apps in pages, with their heads and usage", async () => {
+  const listApps = async () => {
+    const apps = new Map<string, App>();
+    for await (const app of client.listApps(1)) apps.set(app.appId, app);
+    return apps;
+  };
+  let apps = await listApps();
+  for (let attempt = 0; attempt < 600 && apps.get(chainApp)?.certifiedBlobCount !== 2; attempt++) {
+    await setTimeout(100);
+    apps = await listApps();
+  }
+  const app = apps.get(chainApp);
+  assert.deepEqual([app?.certifiedBlobCount, app?.certifiedBytes], [2, 100_000]);
+  assert.equal(app?.head?.subject.sequence, 1n);
+  assert.match(app.label ?? "", /^app-/);
+  assert.equal(typeof app.quota?.bytesPerSecond, "number");
+  assert.deepEqual([...apps.keys()], [...apps.keys()].sort());
 });
 
 test("reports an app without states", async () => {

@@ -5,6 +5,7 @@
 //! only through `certda_net`'s traits and `certda_store::Disk`.
 
 mod admission;
+mod app_usage;
 mod catch_up;
 mod certificates;
 mod clock_monitor;

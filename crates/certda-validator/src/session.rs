@@ -132,6 +132,7 @@ fn is_public_read(request: &Request) -> bool {
             | Request::GetSummaries { .. }
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
+            | Request::GetUsage { .. }
     )
 }
 
@@ -313,6 +314,7 @@ impl ValidatorSession {
                 count,
             } => validator.read_states(app_id, from, count).await,
             Request::ListApps { after } => Ok(validator.list_apps(after)),
+            Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
             Request::GetSummaries { parent } => {
                 let is_peer = self.state.lock().peer.is_some();

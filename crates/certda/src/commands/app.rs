@@ -1,5 +1,7 @@
 //! `certda app`.
 
+use super::app_list::list_apps;
+use super::block_on;
 use super::parameters::QuotaArguments;
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
@@ -17,6 +19,8 @@ use std::path::PathBuf;
 pub enum AppCommand {
     /// Admit an app: sign a grant, which the app saves as grant.toml in its directory
     Grant(GrantArguments),
+    /// Print each app's label, quota, head, and certified blobs and bytes
+    List,
     /// Print the app id and grant of --app-dir
     Show,
 }
@@ -45,6 +49,7 @@ pub struct GrantArguments {
 pub fn run_app(options: &GlobalOptions, command: AppCommand) -> Result<()> {
     match command {
         AppCommand::Grant(arguments) => create_grant(options, arguments),
+        AppCommand::List => block_on(list_apps(options)),
         AppCommand::Show => print_app(options),
     }
 }

@@ -1,6 +1,7 @@
 //! Argument parsing and dispatch. Each command has its own file.
 
 mod app;
+mod app_list;
 mod audit;
 mod bench;
 mod certificate_summary;
@@ -58,7 +59,7 @@ enum Command {
     /// Create or inspect a network file
     #[command(subcommand)]
     Network(network::NetworkCommand),
-    /// Admit or inspect an app
+    /// Admit, inspect or list apps
     #[command(subcommand)]
     App(app::AppCommand),
     /// Run one validator

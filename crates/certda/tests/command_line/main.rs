@@ -2,6 +2,7 @@
 
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
+mod app_list;
 mod audit;
 mod audit_expiry;
 mod audit_export;
@@ -17,3 +18,4 @@ mod localnet;
 mod setup;
 mod states;
 mod stored_formats;
+mod upgrade;

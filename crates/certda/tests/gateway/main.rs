@@ -4,6 +4,7 @@
 mod access;
 mod alt_da;
 mod api;
+mod app_list;
 mod apps;
 mod cancellation;
 mod dishonest_app;

@@ -1,0 +1,130 @@
+//! Starts this build on `tests/vectors/store-v1-network`: a network of the release, as SIGKILL left it.
+//! Its `generate.sh` says what was posted.
+
+use crate::app_list::read_usage;
+use crate::harness::*;
+use certda::localnet::find_free_ports;
+use certda_core::{decode, encode};
+use certda_store::{Changes, open_directory};
+use serde_json::Value;
+use std::{fs, path::Path};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FIXTURE_PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../tests/vectors/store-v1-network"
+);
+/// The validators' ports start here, and their metrics ports follow.
+const FIXTURE_BASE_PORT: usize = 16600;
+const VALIDATOR_COUNT: usize = 4;
+/// The envelope's magic, version and length, and the owner.
+const PAYLOAD_OFFSET: usize = 12 + 34;
+
+/// Replaces bytes of the envelope at the start of `bytes`, and its checksum.
+fn edit_envelope(bytes: &mut [u8], offset: usize, value: &[u8]) {
+    bytes[offset..][..value.len()].copy_from_slice(value);
+    let end = 12 + decode::<u32>(&bytes[8..12]).unwrap() as usize;
+    let checksum = xxh3_64(&bytes[..end]);
+    bytes[end..][..8].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// A copy counts as a restored backup. This gives the mark, the only segment and the index the
+/// identities of the copied files, so that they open as the originals would. See docs/storage.md.
+fn rebind_data_directory(path: &Path) {
+    let disk = open_directory(path).unwrap();
+    let get_identity = |name: &str| disk.open_file(name).unwrap().get_identity().unwrap();
+    let mut mark = fs::read(path.join("format")).unwrap();
+    let anchor_number: u64 = decode(&mark[PAYLOAD_OFFSET..][..8]).unwrap();
+    let anchor = get_identity(&format!("anchor-{anchor_number}"));
+    let identity = (anchor.inode, anchor.birth_time_ns, anchor.change_time_ns);
+    edit_envelope(&mut mark, PAYLOAD_OFFSET + 8, &encode(&identity));
+    fs::write(path.join("format"), mark).unwrap();
+
+    let (segment_id, name) = (1u32, "segment-0000000001.log");
+    let identity = get_identity(name);
+    let salt = xxh3_64(&encode(&(
+        identity.inode,
+        identity.birth_time_ns,
+        segment_id,
+    )));
+    let mut segment = fs::read(path.join(name)).unwrap();
+    edit_envelope(&mut segment, PAYLOAD_OFFSET + 4, &salt.to_le_bytes());
+    let mut offset = 128;
+    while let Some(header) = segment.get_mut(offset..offset + 29)
+        && header != [0; 29]
+    {
+        let checksum = xxh3_64_with_seed(&header[8..], salt ^ offset as u64);
+        header[..8].copy_from_slice(&checksum.to_le_bytes());
+        offset += 29 + decode::<u32>(&header[8..12]).unwrap() as usize;
+    }
+    fs::write(path.join(name), segment).unwrap();
+
+    let (index, key) = (
+        disk.open_index().unwrap(),
+        [b"g", &segment_id.to_be_bytes()[..]].concat(),
+    );
+    let mut entry = index.get_value(&key).unwrap().unwrap();
+    entry[..8].copy_from_slice(&salt.to_le_bytes());
+    index
+        .write_batch(&Changes::from([(key, Some(entry))]))
+        .unwrap();
+}
+
+fn copy_fixture() -> Workspace {
+    let workspace = Workspace::new();
+    dircpy::copy_dir(FIXTURE_PATH, workspace.resolve_path("")).unwrap();
+    let addresses = find_free_ports(2 * VALIDATOR_COUNT).unwrap();
+    let replace_addresses = |name: &str| {
+        let text = String::from_utf8(workspace.read_file(name)).unwrap();
+        // Two steps, since a new port can equal an old one.
+        let mut text = text.replace("127.0.0.1:", "old:");
+        for (port, address) in (FIXTURE_BASE_PORT..).zip(&addresses) {
+            text = text.replace(&format!("old:{port}"), &address.to_string());
+        }
+        workspace.write_file(name, text);
+    };
+    replace_addresses("net/network.toml");
+    for index in 0..VALIDATOR_COUNT {
+        replace_addresses(&format!("net/validators/{index}/validator.toml"));
+        rebind_data_directory(&workspace.resolve_path(&format!("net/validators/{index}/data")));
+    }
+    workspace
+}
+
+#[test]
+fn a_killed_network_of_the_release_replays_and_completes_its_hidden_certificates() {
+    let workspace = copy_fixture();
+    // If two validators reported a lock loss, none would get a quorum's answers, or become ready.
+    workspace.run_json("localnet up --dir net");
+    workspace.wait_until_ready();
+    for index in 0..VALIDATOR_COUNT {
+        let log = workspace.read_file(&format!("net/validators/{index}/validator.log"));
+        let log = String::from_utf8(log).unwrap();
+        assert!(!log.contains("locks may be lost"), "{log}");
+    }
+    let read_output = |name: &str| -> Value {
+        serde_json::from_slice(&workspace.read_file(&format!("{name}.json"))).unwrap()
+    };
+    for name in ["block-0", "block-1", "blob-0", "blob-1"] {
+        let blob_id = get_text(&read_output(name), "blob_id");
+        workspace.assert_retrieves(&format!("--blob-id {blob_id}"), name);
+    }
+    wait_until(|| read_usage(&workspace, "app-0") == Some((4, 10_000)));
+
+    // Only a certificate makes a blob count, and the app submitted none.
+    wait_until(|| read_usage(&workspace, "app-1") == Some((3, 1500)));
+    let hidden_state = read_output("hidden-state");
+    let head = workspace.run_json(&format!(
+        "head --app-id {}",
+        get_text(&hidden_state, "app_id")
+    ));
+    assert_eq!(head["blob_id"], hidden_state["certificates"][0]["blob_id"]);
+
+    workspace.write_blob("block-2", 100);
+    let state = workspace.run_json(&format!("post block-2 --state-root {}", format_root(8)));
+    assert_eq!(
+        state["previous_header_hash"],
+        read_output("block-1")["header_hash"]
+    );
+    assert_exit_code(&workspace.run_command("audit replay --all"), 0);
+}
