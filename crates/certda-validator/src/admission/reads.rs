@@ -12,6 +12,7 @@ use certda_core::{FRAGMENT_LIST_BYTES, Refusal, Response};
 use certda_net::ConnectionOwner;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// The batches that a replay has in flight at most. A connection with more is in `WorkClass::Excess`.
 const MAX_FRAGMENT_READ_COUNT: usize = 64;
@@ -27,10 +28,11 @@ const MIN_LISTS_PER_SECOND: u64 = 100;
 /// A reader has asked others by then. Serving abandoned reads in order would make every later one
 /// late too.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// For large responses and peers' reads, which are not abandoned that soon. Also for an anonymous
-/// connection's excess while the readers are over their rate: the connection is not read meanwhile,
-/// which costs less than refusals do.
+/// For large responses and peers' reads, which are not abandoned that soon.
 const LONG_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For an anonymous connection's excess while the readers are over their rate. The connection is not
+/// read meanwhile, which costs less than refusals do.
+const EXCESS_QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The list size that needs no share of the pool of large responses, unless one fragment does.
 const SHORT_LIST_BYTES: usize = 32 << 10;
 const SMALL_RESPONSE_BYTES: usize = 96 << 10;
@@ -89,10 +91,11 @@ impl Admission {
             reservation.hold(acquire_permits(connection.get_read_slots(kind), 1).await);
             self.scheduler.start_job(class, connection, cost).await
         };
+        let queued_at = Instant::now();
         let job = connection.wait_in_queue(queue_timeout, start_job).await?;
         let list_bytes = match class {
             WorkClass::PeerRead(_) => FRAGMENT_LIST_BYTES,
-            _ if job.is_rate_limited() => SHORT_LIST_BYTES,
+            _ if self.scheduler.was_rate_limited(queued_at.elapsed()) => SHORT_LIST_BYTES,
             _ => self.select_list_bytes(connection, read_rate),
         };
         let limits = ReadLimits {
@@ -173,8 +176,10 @@ impl Admission {
                 LONG_QUEUE_TIMEOUT,
             ),
             ConnectionOwner::Peer(_) => (WorkClass::PeerRead(kind), LONG_QUEUE_TIMEOUT),
-            ConnectionOwner::Anonymous(_) if is_excess && self.scheduler.is_over_read_rate() => {
-                (WorkClass::Excess, LONG_QUEUE_TIMEOUT)
+            ConnectionOwner::Anonymous(_)
+                if is_excess && self.scheduler.was_rate_limited(QUEUE_TIMEOUT) =>
+            {
+                (WorkClass::Excess, EXCESS_QUEUE_TIMEOUT)
             }
             _ if is_excess => (WorkClass::Excess, QUEUE_TIMEOUT),
             _ => (WorkClass::Read(kind), QUEUE_TIMEOUT),

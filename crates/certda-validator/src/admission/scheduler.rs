@@ -10,8 +10,9 @@ use super::read_rate::{Cost, ReadRate};
 use certda_net::ConnectionOwner;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ReadKind {
@@ -79,8 +80,8 @@ struct State {
     running_counts: BTreeMap<WorkClass, usize>,
     rate: ReadRate,
     next_id: u64,
-    /// `next_id` when the read rate last left jobs waiting. It delayed those with lower ids.
-    first_undelayed_id: u64,
+    /// When the read rate last left jobs waiting.
+    rate_limited_at: Option<Instant>,
 }
 
 /// A job's entry in the queue, and then its slot. Dropping it frees either.
@@ -98,7 +99,7 @@ impl Scheduler {
             running_counts: BTreeMap::new(),
             rate,
             next_id: 0,
-            first_undelayed_id: 0,
+            rate_limited_at: None,
         };
         Self {
             state: Mutex::new(state),
@@ -111,8 +112,9 @@ impl Scheduler {
         self.state.lock().rate.set_write_rate(write_rate)
     }
 
-    pub fn is_over_read_rate(&self) -> bool {
-        !self.state.lock().rate.get_delay().is_zero()
+    /// Whether the read rate has left jobs waiting within the last `duration`.
+    pub fn was_rate_limited(&self, duration: Duration) -> bool {
+        (self.state.lock().rate_limited_at).is_some_and(|at| at.elapsed() <= duration)
     }
 
     /// Waits until the job may start. `cost` is the part of its cost that is known now.
@@ -165,7 +167,7 @@ impl Scheduler {
         let queue = &mut state.queues[usize::from(uses_read_rate)];
         while !queue.is_empty() {
             if uses_read_rate && !state.rate.get_delay().is_zero() {
-                state.first_undelayed_id = state.next_id;
+                state.rate_limited_at = Some(Instant::now());
                 return self.timer_request.notify_one();
             }
             let has_free_slot = |key: &FlowKey| {
@@ -191,11 +193,6 @@ impl State {
 }
 
 impl Job<'_> {
-    /// Whether the read rate has left jobs waiting since this one was queued.
-    pub fn is_rate_limited(&self) -> bool {
-        self.class.uses_read_rate() && self.id < self.scheduler.state.lock().first_undelayed_id
-    }
-
     /// Charges the rest of the job's cost, and frees its slot.
     pub fn finish(self, cost: Cost) {
         let mut state = self.scheduler.state.lock();

@@ -106,9 +106,9 @@ fn assert_rate_percent(byte_count: usize, expected: Range<usize>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_leaves_a_replay_half_of_the_rate() {
-    for (kind, max_frame_count, flood_percent) in [
-        (ReadKind::Fragment, 20_000, 30..50),
-        (ReadKind::FragmentList, 10_000, 15..25),
+    for (kind, flood_percent) in [
+        (ReadKind::Fragment, 30..50),
+        (ReadKind::FragmentList, 15..25),
     ] {
         let admission = create_admission_with_writer();
         let (mut tasks, counts) = spawn_read_flood(&admission, kind);
@@ -117,10 +117,7 @@ async fn a_flood_leaves_a_replay_half_of_the_rate() {
         let byte_count = measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 64).await;
         assert_rate_percent(byte_count, 40..55);
         let [frame_count, _, served_bytes] = counts.take_counts();
-        assert!(
-            frame_count < max_frame_count,
-            "{frame_count} of 30,000 frames read"
-        );
+        assert!(frame_count < 10_000, "{frame_count} of 30,000 frames read");
         assert_rate_percent(served_bytes, flood_percent);
         assert!(tasks.try_join_next().is_none());
     }
@@ -149,9 +146,9 @@ async fn an_address_with_many_connections_leaves_another_half_of_the_rate() {
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_is_pushed_back_and_delays_a_single_read_little() {
-    for (kind, max_refusal_count, flood_percent) in [
-        (ReadKind::Fragment, 5000, 70..85),
-        (ReadKind::FragmentList, 10_000, 40..50),
+    for (kind, flood_percent) in [
+        (ReadKind::Fragment, 70..85),
+        (ReadKind::FragmentList, 40..50),
     ] {
         let admission = create_admission_with_writer();
         let (_tasks, counts) = spawn_read_flood(&admission, kind);
@@ -168,7 +165,7 @@ async fn a_flood_is_pushed_back_and_delays_a_single_read_little() {
         }
         let [_, refusal_count, served_bytes] = counts.take_counts();
         assert!(
-            refusal_count < max_refusal_count,
+            refusal_count < 1000,
             "{refusal_count} of 30,000 reads refused"
         );
         assert_rate_percent(served_bytes, flood_percent);
