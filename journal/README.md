@@ -22,6 +22,7 @@ at its own time. [docs/](../docs) describes the present.
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
 | [backlog.md](backlog.md) | Draining a backlog beside slow validators |
 | [tail-latency.md](tail-latency.md) | The tail with a third of the validators out |
+| [writer-window.md](writer-window.md) | The writer's window, admission and log format 2 |
 | [write-ahead-log.md](write-ahead-log.md) | The app's write-ahead log |
 
 ## Reads and audits

@@ -149,18 +149,23 @@ impl Reservation {
     /// waiting uploads, and counts toward the concurrency limit without waiting for it.
     pub async fn acquire_permit(&self) -> Result<Permit, WriteError> {
         let admission = &self.admission;
-        let wait_for_admission = async {
-            match self.upload_bytes {
-                Some(upload_bytes) => self.wait_for_upload(upload_bytes).await,
-                None => {
-                    let delay = admission.state.lock().charge_write(0);
-                    sleep_unless_zero(delay).await;
-                    admission.create_permit()
-                }
+        if let Some(upload_bytes) = self.upload_bytes {
+            let result = timeout_at(self.start_deadline, self.wait_for_upload(upload_bytes)).await;
+            return result.map_err(|_| admission.state.lock().create_error());
+        }
+        let delay = {
+            let mut state = admission.state.lock();
+            let max_delay = self
+                .start_deadline
+                .saturating_duration_since(Instant::now());
+            // A refusal costs nothing, or the debt of a backlog would never be paid.
+            if state.get_quota_delay() > max_delay {
+                return Err(state.create_error());
             }
+            state.charge_write(0)
         };
-        let result = timeout_at(self.start_deadline, wait_for_admission).await;
-        result.map_err(|_| admission.state.lock().create_error())
+        sleep_unless_zero(delay).await;
+        Ok(admission.create_permit())
     }
 
     async fn wait_for_upload(&self, upload_bytes: u64) -> Permit {

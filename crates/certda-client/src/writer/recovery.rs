@@ -19,6 +19,7 @@ use super::dispersal::{CONTENDED_REASON_CODE, Upload};
 use super::replacement::{describe_denial_error, prepare_replacement};
 use super::state_post::CallId;
 use super::submission::submit_certificate;
+use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
 use certda_core::{BlobId, Denials, EncodedBlob, StateHeader, StateProposal, Verified};
 use futures::future::join_all;
@@ -61,6 +62,10 @@ impl Chain {
         }
         self.contention.is_resolved = false;
         while !self.contention.is_resolved {
+            // The refusals may last until the validators have verified the head.
+            if self.contention.is_denial_refused || !self.contention.refused_headers.is_empty() {
+                tokio::time::sleep(FIRST_BACKOFF).await;
+            }
             if (self.confirmed_at).is_none_or(|time| time.elapsed() > MAX_VIEW_AGE) {
                 self.refresh_view(deadline).await?;
             }

@@ -1,4 +1,5 @@
-//! Signing a new header where a lost log may have signed another (S16). See journal/replacement.md.
+//! Signing a new header where a lost log may have signed another (S16). See journal/replacement.md
+//! and journal/writer-window.md.
 
 use super::WriteError;
 use super::chain::Chain;

@@ -108,3 +108,25 @@ async fn slow_quorums_lower_the_concurrency_and_fast_ones_restore_it() {
         "{latency:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_state_posts_do_not_use_the_quota() {
+    let quota = Quota {
+        requests_per_second: REQUESTS_PER_SECOND,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    let writer = cluster.start_writer().await;
+    let blob = writer.post_blob(create_block(0)).await.unwrap();
+    let post_later = async |index: u32| {
+        sleep(Duration::from_secs(1) * index / (10 * REQUESTS_PER_SECOND)).await;
+        writer.post_state(&blob, ROOT, None).await
+    };
+    let offered_count = 10 * REQUESTS_PER_SECOND * DURATION_SECONDS;
+    let results = futures::future::join_all((0..offered_count).map(post_later)).await;
+    let certified_count = results.iter().flatten().count();
+    assert!(
+        certified_count >= (REQUESTS_PER_SECOND * DURATION_SECONDS) as usize,
+        "{certified_count}"
+    );
+}

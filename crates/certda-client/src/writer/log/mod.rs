@@ -2,7 +2,7 @@
 //!
 //! A record overwrites the start of the other slot if that holds no pending header, and is appended
 //! to the current slot otherwise. So a torn write damages only headers that were never signed, or
-//! that a logged certificate covers. See journal/write-ahead-log.md.
+//! that a logged certificate covers. See journal/writer-window.md.
 
 mod file;
 mod memory;

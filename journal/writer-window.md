@@ -1,0 +1,74 @@
+# The writer's window
+
+## Problem
+
+At `8c8d821` a writer held a mutex from a header's log write to its certificate, so one app got one state a round trip.
+Blobs were not limited at all: in the two-call flow they used up the quota, and the states behind them timed out.
+
+## Structure
+
+One task owns the chain, and runs while a caller waits. It prepares one call at a time, syncs all new headers with one
+write, queues each header's first requests in sequence order, and releases certificates from the front of the window.
+
+| Option | Why not |
+|---|---|
+| Each call drives its own header | A dropped future leaves a hole that its successors wait for |
+| A task that always runs | It would upload and sign through an outage with nobody waiting. Validators complete what matters |
+| Recovery finishes a chain of locks in parallel | Each sequence may have a rival, and validators complete a long chain within seconds anyway |
+
+A call is assigned a sequence, and is answered when the head covers it. It then compares the content itself. So a retry, a
+conflict, a header that validators completed and a header that another copy superseded all take one path.
+
+Whether a caller *received* its state is recorded by the caller. A sent answer can be lost with a dropped future.
+
+## Admission
+
+- **Quota.** A validator holds a proposal over quota for 0.5 s and then refuses it. A window of 64 at 40 requests a second is 1.6 s,
+  so refusals would hit the middle of the chain. The writer therefore keeps the token buckets itself, and the gateway's pacer is gone.
+  It uses the whole rate: at the gateway's 90%, an app that posts exactly its quota would fall behind.
+- **Finishing first.** `post_state` takes its token before waiting blobs, and does not wait for the concurrency limit. The first version
+  charged it before it checked its deadline, so refused calls ran up a debt that refused the next ones.
+- **Concurrency.** A write slower than 1 s lowers the limit to the number of other writes in flight, and a faster one raises it by one.
+  A fixed 64 would let 300 apps put 19,200 proposals in front of overloaded validators.
+- **Refusal.** A call must start in the first half of its timeout, which leaves time for the second call of a block. Only the quota
+  predicts a refusal. A prediction from the latency would refuse the backlog of a short pause, which drains quickly.
+- A blob is encoded after admission, so a refused call costs no CPU.
+
+## After a lost log
+
+Denials for the first new header are not enough. An app usually posts the lost block again, so its replacement *is* the lost header, whose
+lost successor may be on an unreachable or lying validator. The next ordinary signature would then be an equivocation. So every sequence
+that the lost window can have reached, 64 beyond the highest lock seen, gets a replacement, and the log records that bound.
+It ends early if the writer replaces a known ordinary header with a different one: an app signs only one after each predecessor.
+
+The price is 64 states at two round trips each, with no pipelining: about 20 s at 150 ms. Denying all 64 sequences at the start would
+put 64 votes and pairings on every validator for a single `certda post`.
+
+## The log
+
+Two self-contained slots would rewrite every block in flight with each sync. In format version 2 a record has only the new headers.
+It overwrites the other slot if the *synced* head covers all of that slot's headers, and is appended otherwise. One write at a time
+thus alternates between the slots as before, with one sync. Records are page-aligned, so a torn one damages no earlier one.
+A slot's records share a random salt: the bytes after the last record are remains of blocks, whose content an app's users choose.
+
+A version 1 record reads as a record with one header, and is overwritten by the same rule. So there is no migration step to interrupt.
+
+## Measurements
+
+`certda bench`, 7 validator processes, one app. The 32-core machine was shared, at a load average of 80 to 150, so latencies are upper bounds.
+
+| Load | `8c8d821` | Now |
+|---|---|---|
+| 16 KiB, 100 a second for 15 s, 150 ms round trip, one call, in memory | 144 of 1,500 within 10 s | 1,500; p50 157 ms, p99 174 ms |
+| The same in two calls | 137 of 1,500 | 1,500; p50 336 ms, p99 378 ms |
+| The same two runs on disk, at the highest load average | | 1,500 each; p99 830 and 1,277 ms |
+| Two calls, 80 a second for 60 s, quota of 20 blocks | | 1,560: the quota for 60 s, the burst and the queue |
+| One call, 400 a second for 60 s, quota of 40 | | 3,120, likewise |
+| 16 KiB, 20 a second, in memory, both builds at once: p50 of three runs | 15.9, 14.3, 10.4 ms | 11.1, 9.3, 7.7 ms |
+| The same on disk, alternately | 8.5, 20.9, 16.1 ms | 13.3, 6.3, 20.4 ms |
+
+20 apps with 4 KiB blocks against 4 validators on one shared core, for 20 s: 800 offered a second gave 14,109 blocks and 4,000 gave 14,782.
+In two calls they gave 8,151 and 8,497.
+
+100 kills of a gateway with 64 shuffled requests in flight, and its log deleted after every second one, blocked nothing and caused no
+equivocation finding. All 4,876 acknowledged blocks read back.
