@@ -1,0 +1,153 @@
+//! The operations on blst alone, and the blst calls that the lanes share.
+//!
+//! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
+
+use crate::{Backend, Point, SignedMessage, WeightedPoint};
+use blst::min_sig::{SecretKey, Signature};
+use blst::{BLST_ERROR, MultiPoint, blst_fp, blst_p1, blst_scalar};
+use std::ptr::null;
+
+const SCALAR_BITS: usize = 255;
+const HALF_WEIGHT_BITS: usize = u64::BITS as usize;
+/// A cube root of unity in the base field. Multiplying `x` by it multiplies a point by `lambda`.
+const BETA_WORDS: [u64; 6] = [
+    0x2e01_ffff_fffe_fffe,
+    0xde17_d813_620a_0002,
+    0xddb3_a93b_e6f8_9688,
+    0xba69_c607_6a0f_77ea,
+    0x5f19_672f_df76_ce51,
+    0,
+];
+
+pub struct Blst;
+
+impl Backend for Blst {
+    fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {
+        self.map_to_group(&expand_messages(messages, domain))
+    }
+
+    fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point> {
+        convert_to_affine(&inputs.iter().map(map_input).collect::<Vec<_>>())
+    }
+
+    fn sign_messages(
+        &self,
+        messages: &[&[u8]],
+        domain: &[u8],
+        key: &SecretKey,
+    ) -> Vec<SignedMessage> {
+        let scalar: &blst_scalar = key.into();
+        let sign_input = |input| {
+            let (hash, mut signature) = (map_input(input), blst_p1::default());
+            // SAFETY: the scalar has `SCALAR_BITS` bits. blst's signing uses the same constant-time
+            // multiplication, followed by a slower inversion.
+            unsafe { blst::blst_p1_mult(&mut signature, &hash, scalar.b.as_ptr(), SCALAR_BITS) };
+            [hash, signature]
+        };
+        convert_signed_messages(
+            (expand_messages(messages, domain).iter().map(sign_input)).collect(),
+        )
+    }
+
+    fn decompress_points(&self, encodings: &[[u8; 48]]) -> Vec<Result<Point, BLST_ERROR>> {
+        encodings.iter().map(decompress_point).collect()
+    }
+
+    fn check_subgroup(&self, points: &[Point]) -> Vec<bool> {
+        // SAFETY: the argument is a reference.
+        let check_point = |point: &Point| unsafe { blst::blst_p1_affine_in_g1(point) };
+        points.iter().map(check_point).collect()
+    }
+
+    fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {
+        let mut beta = blst_fp::default();
+        // SAFETY: blst reads exactly six words.
+        unsafe { blst::blst_fp_from_uint64(&mut beta, BETA_WORDS.as_ptr()) };
+        let sum_group = |terms: &&[WeightedPoint]| {
+            let (mut points, mut weights) = (Vec::new(), Vec::new());
+            for (weight, point) in *terms {
+                let mut image = *point;
+                // SAFETY: all pointers are references. Zero, the `x` of infinity, stays zero.
+                unsafe { blst::blst_fp_mul(&mut image.x, &point.x, &beta) };
+                points.extend([*point, image]);
+                weights.extend(weight.to_le_bytes());
+            }
+            match points.is_empty() {
+                true => blst_p1::default(),
+                false => points.mult(&weights, HALF_WEIGHT_BITS),
+            }
+        };
+        convert_to_affine(&groups.iter().map(sum_group).collect::<Vec<_>>())
+    }
+}
+
+/// RFC 9380's `expand_message_xmd` with SHA-256, for two field elements.
+pub fn expand_messages(messages: &[&[u8]], domain: &[u8]) -> Vec<[u8; 128]> {
+    let expand_message = |message: &&[u8]| {
+        let mut bytes = [0; 128];
+        // SAFETY: each pointer comes with its slice's length.
+        unsafe {
+            blst::blst_expand_message_xmd(
+                bytes.as_mut_ptr(),
+                bytes.len(),
+                message.as_ptr(),
+                message.len(),
+                domain.as_ptr(),
+                domain.len(),
+            );
+        }
+        bytes
+    };
+    messages.iter().map(expand_message).collect()
+}
+
+fn map_input(input: &[u8; 128]) -> blst_p1 {
+    let [first, second] = [&input[..64], &input[64..]].map(reduce_integer);
+    let mut point = blst_p1::default();
+    // SAFETY: all pointers are references.
+    unsafe { blst::blst_map_to_g1(&mut point, &first, &second) };
+    point
+}
+
+/// Reduces a big-endian integer of 64 bytes modulo `p`.
+fn reduce_integer(bytes: &[u8]) -> blst_fp {
+    let [high, low] = [&bytes[..32], &bytes[32..]].map(|half| {
+        let (mut padded, mut element) = ([0; 48], blst_fp::default());
+        padded[16..].copy_from_slice(half);
+        // SAFETY: blst reads exactly 48 bytes.
+        unsafe { blst::blst_fp_from_bendian(&mut element, padded.as_ptr()) };
+        element
+    });
+    let [mut factor, mut product, mut sum] = [blst_fp::default(); 3];
+    // SAFETY: blst reads exactly six words, and the other pointers are references.
+    unsafe {
+        blst::blst_fp_from_uint64(&mut factor, [0, 0, 0, 0, 1, 0].as_ptr());
+        blst::blst_fp_mul(&mut product, &high, &factor);
+        blst::blst_fp_add(&mut sum, &product, &low);
+    }
+    sum
+}
+
+pub fn decompress_point(encoding: &[u8; 48]) -> Result<Point, BLST_ERROR> {
+    Signature::uncompress(encoding).map(Point::from)
+}
+
+/// Converts `points` with one constant-time inversion.
+pub fn convert_to_affine(points: &[blst_p1]) -> Vec<Point> {
+    let mut affine = vec![Point::default(); points.len()];
+    let pointers = [points.as_ptr(), null()];
+    // SAFETY: a null second pointer marks the first as an array of `points.len()` points.
+    unsafe { blst::blst_p1s_to_affine(affine.as_mut_ptr(), pointers.as_ptr(), points.len()) };
+    affine
+}
+
+/// Converts pairs of a hash and its signature. A signature's projective coordinates depend on the
+/// digits of the key, so they are zeroized.
+pub fn convert_signed_messages(mut pairs: Vec<[blst_p1; 2]>) -> Vec<SignedMessage> {
+    let affine = convert_to_affine(pairs.as_flattened());
+    pairs.fill(Default::default());
+    zeroize::optimization_barrier(pairs.as_slice());
+    (affine.as_chunks().0.iter())
+        .map(|&[hash, signature]| SignedMessage { hash, signature })
+        .collect()
+}

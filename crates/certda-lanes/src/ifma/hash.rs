@@ -1,0 +1,121 @@
+//! The map to the curve of RFC 9380: simplified SWU (appendix F.2) and the isogeny (appendix E.2).
+
+use super::constants::*;
+use super::field::{Fp, LANE_COUNT, Limbs, parse_words};
+use super::roots::raise_to_root_exponent;
+use super::wide::WidePoints;
+
+const HALF_LANE_COUNT: usize = LANE_COUNT / 2;
+
+/// Maps up to eight outputs of `expand_message` to the curve. The cofactor is not cleared.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
+    let mut integers = [[[0; 64]; LANE_COUNT]; 2];
+    for (lane, input) in inputs.iter().enumerate() {
+        integers[0][lane].copy_from_slice(&input[..64]);
+        integers[1][lane].copy_from_slice(&input[64..]);
+    }
+    let [mut first, second] = integers;
+    let [first, second] = if inputs.len() <= HALF_LANE_COUNT {
+        // Both integers of every input fit into one vector, which halves the square roots.
+        first[HALF_LANE_COUNT..].copy_from_slice(&second[..HALF_LANE_COUNT]);
+        let [both] = map_to_isogenous_curve([reduce_integers(&first)]);
+        let [x, y, z] = [both.x, both.y, both.z].map(|both| both.permute([4, 5, 6, 7, 0, 1, 2, 3]));
+        [both, WidePoints { x, y, z }]
+    } else {
+        map_to_isogenous_curve([reduce_integers(&first), reduce_integers(&second)])
+    };
+    apply_isogeny(&first.add_on_isogenous_curve(&second))
+}
+
+/// Reduces big-endian `integers` modulo `p`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn reduce_integers(integers: &[[u8; 64]; LANE_COUNT]) -> Fp {
+    let high = integers.each_ref().map(|bytes| parse_words(&bytes[..32]));
+    let low = integers.each_ref().map(|bytes| parse_words(&bytes[32..]));
+    Fp::from_words(&high, &FROM_HIGH_INTEGER).add(&Fp::from_words(&low, &FROM_INTEGER))
+}
+
+/// The map's first candidate for `x`, and the `y^2` that belongs to it, as fractions.
+struct Candidate {
+    u: Fp,
+    /// `Z u^2`, the ratio of the second candidate to the first.
+    ratio: Fp,
+    x_numerator: Fp,
+    x_denominator: Fp,
+    numerator: Fp,
+    denominator: Fp,
+}
+
+impl Candidate {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn new(u: Fp) -> Self {
+        let [a, b, z] = [ISOGENOUS_A, ISOGENOUS_B, SSWU_Z].map(|limbs| Fp::splat(&limbs));
+        let ratio = z.mul(&u.square());
+        let sum = ratio.square().add(&ratio);
+        let x_numerator = b.mul(&sum.add(&Fp::splat(&ONE)));
+        let x_denominator = a.mul(&sum.negate().blend(sum.get_zero_mask(), &z));
+        let square = x_denominator.square();
+        let denominator = square.mul(&x_denominator);
+        let factor = x_numerator.square().add(&a.mul(&square));
+        Self {
+            u,
+            ratio,
+            x_numerator,
+            x_denominator,
+            numerator: Fp::sum_products(&factor, &x_numerator, &b, &denominator),
+            denominator,
+        }
+    }
+
+    /// `root` is the square root of the fraction `y^2`, or else of its negation.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn select_point(&self, root: &Fp) -> WidePoints {
+        let difference = root.square().mul(&self.denominator).sub(&self.numerator);
+        let is_square = difference.get_zero_mask();
+        let second_x = self.ratio.mul(&self.x_numerator);
+        let second_y = (root.mul(&Fp::splat(&ROOT_OF_MINUS_Z))).mul(&self.ratio.mul(&self.u));
+        let y = second_y.blend(is_square, root);
+        let y = y.blend(y.get_odd_mask() ^ self.u.get_odd_mask(), &y.negate());
+        WidePoints {
+            x: second_x.blend(is_square, &self.x_numerator),
+            y: y.mul(&self.x_denominator),
+            z: self.x_denominator,
+        }
+    }
+}
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn map_to_isogenous_curve<const COUNT: usize>(inputs: [Fp; COUNT]) -> [WidePoints; COUNT] {
+    let candidates = inputs.map(|u| Candidate::new(u));
+    let products = (candidates.each_ref()).map(|square| square.numerator.mul(&square.denominator));
+    let powers: [Fp; COUNT] = raise_to_root_exponent(std::array::from_fn(|index| {
+        candidates[index].denominator.square().mul(&products[index])
+    }));
+    std::array::from_fn(|index| {
+        candidates[index].select_point(&powers[index].mul(&products[index]))
+    })
+}
+
+/// A point of the kernel gives `(0, 0, 0)`. So do its multiples, and it is exported as infinity.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn apply_isogeny(points: &WidePoints) -> WidePoints {
+    let mut z_powers = [Fp::splat(&ONE); Y_NUMERATOR.len()];
+    for index in 1..z_powers.len() {
+        z_powers[index] = z_powers[index - 1].mul(&points.z);
+    }
+    let evaluate_polynomial = |coefficients: &[Limbs]| {
+        let mut value = Fp::zero();
+        for (coefficient, z_power) in coefficients.iter().rev().zip(&z_powers) {
+            value = Fp::sum_products(&value, &points.x, &Fp::splat(coefficient), z_power);
+        }
+        value
+    };
+    let x_denominator = evaluate_polynomial(&X_DENOMINATOR);
+    let y_denominator = evaluate_polynomial(&Y_DENOMINATOR);
+    WidePoints {
+        x: evaluate_polynomial(&X_NUMERATOR).mul(&y_denominator),
+        y: (evaluate_polynomial(&Y_NUMERATOR).mul(&points.y)).mul(&x_denominator),
+        z: x_denominator.mul(&y_denominator).mul(&points.z),
+    }
+}

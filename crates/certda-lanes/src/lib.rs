@@ -1,0 +1,99 @@
+//! Batched operations on G1 of BLS12-381, in eight AVX-512 IFMA lanes if the CPU has them.
+//!
+//! blst is the fallback and the reference: both backends return the same bytes for every input.
+//! The secret key is used only by [`Backend::sign_messages`], with no branch or memory address
+//! that depends on it. Messages, and the number of inputs, are public.
+
+mod fallback;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod self_test;
+
+use blst::min_sig::SecretKey;
+use blst::{BLST_ERROR, blst_p1_affine};
+use std::sync::LazyLock;
+
+/// If this environment variable is `1`, [`get_backend`] returns the fallback.
+pub const DISABLE_VARIABLE: &str = "CERTDA_DISABLE_IFMA";
+
+/// A point on the curve of G1. The default is the point at infinity.
+pub type Point = blst_p1_affine;
+
+/// A point of G1 and its weight. The weight stands for the scalar `low + high * lambda`, where
+/// `low` and `high` are its 64-bit halves and `lambda` is `-z^2` for the curve parameter `z`.
+///
+/// This takes half the doublings of a 128-bit scalar. Distinct weights give distinct scalars:
+/// `lambda` is a cube root of unity, so `a + b * lambda` is zero only if the 255-bit group order
+/// divides `a^2 - ab + b^2`, which is below 2^130.
+pub type WeightedPoint = (u128, Point);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignedMessage {
+    pub hash: Point,
+    pub signature: Point,
+}
+
+/// Why a process uses blst alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FallbackReason {
+    UnsupportedCpu,
+    /// See [`DISABLE_VARIABLE`].
+    Disabled,
+    /// The lanes gave a wrong result, which points to a fault of the CPU or the compiler.
+    SelfTestFailed,
+}
+
+/// An implementation of the operations. Each returns one result for each input, in order.
+pub trait Backend: Sync {
+    /// Hashes to G1 as RFC 9380 does for the suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
+    fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point>;
+
+    /// Maps the outputs of RFC 9380's `expand_message` to G1. No known message leads to the
+    /// exceptional cases of the map, so they can be tested only through this step.
+    fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point>;
+
+    /// Hashes each message, and multiplies the hash by `key` in constant time.
+    fn sign_messages(
+        &self,
+        messages: &[&[u8]],
+        domain: &[u8],
+        key: &SecretKey,
+    ) -> Vec<SignedMessage>;
+
+    /// Does not check the subgroup.
+    fn decompress_points(&self, encodings: &[[u8; 48]]) -> Vec<Result<Point, BLST_ERROR>>;
+
+    /// Returns whether each point is in G1.
+    fn check_subgroup(&self, points: &[Point]) -> Vec<bool>;
+
+    /// Returns the weighted sum of each group.
+    fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point>;
+}
+
+pub const BLST_BACKEND: &dyn Backend = &fallback::Blst;
+
+/// The lanes if the CPU has them, whatever the environment says and without the self-test.
+pub fn detect_ifma_backend() -> Option<&'static dyn Backend> {
+    #[cfg(target_arch = "x86_64")]
+    return ifma::Ifma::detect().map(|backend| backend as _);
+    #[cfg(not(target_arch = "x86_64"))]
+    None
+}
+
+static SELECTION: LazyLock<Result<&dyn Backend, FallbackReason>> = LazyLock::new(|| {
+    if std::env::var_os(DISABLE_VARIABLE).is_some_and(|value| value == "1") {
+        return Err(FallbackReason::Disabled);
+    }
+    let backend = detect_ifma_backend().ok_or(FallbackReason::UnsupportedCpu)?;
+    (self_test::run_self_test(backend).then_some(backend)).ok_or(FallbackReason::SelfTestFailed)
+});
+
+/// The backend of this process. The first call selects it and runs the self-test.
+pub fn get_backend() -> &'static dyn Backend {
+    SELECTION.unwrap_or(BLST_BACKEND)
+}
+
+/// `None` if [`get_backend`] returns the lanes.
+pub fn get_fallback_reason() -> Option<FallbackReason> {
+    SELECTION.err()
+}

@@ -1,0 +1,52 @@
+//! A known-answer test of every operation, in every lane. It takes under a millisecond.
+
+use crate::Backend;
+use blst::min_sig::{SecretKey, Signature};
+
+/// Eight messages fill the lanes, and the other two take the layout for short batches.
+const MESSAGE_COUNT: u8 = 10;
+/// The result of [`compute_checksum`] with blst.
+const EXPECTED_CHECKSUM: [u8; 32] = [
+    0x3d, 0x84, 0xc8, 0xe6, 0x2c, 0xe6, 0xfe, 0x16, 0x2f, 0xfd, 0x5a, 0x29, 0xb7, 0x73, 0x7b, 0x45,
+    0x22, 0xa4, 0xc1, 0x65, 0x6c, 0xe5, 0x69, 0xa6, 0x32, 0xcf, 0x42, 0x04, 0xab, 0x60, 0xd5, 0xc4,
+];
+
+pub fn run_self_test(backend: &dyn Backend) -> bool {
+    compute_checksum(backend) == Some(EXPECTED_CHECKSUM)
+}
+
+fn compute_checksum(backend: &dyn Backend) -> Option<[u8; 32]> {
+    let key = SecretKey::key_gen(&[1; 32], &[]).ok()?;
+    let bytes: Vec<u8> = (0..MESSAGE_COUNT).collect();
+    let signed = backend.sign_messages(&bytes.chunks(1).collect::<Vec<_>>(), b"self-test", &key);
+    let encodings: Vec<_> = (signed.iter())
+        .map(|signed| Signature::from(signed.signature).compress())
+        .collect();
+    let points: Result<Vec<_>, _> = backend.decompress_points(&encodings).into_iter().collect();
+    let mut points = points.ok()?;
+    let terms: Vec<_> = (u128::MAX / 7..).zip(points.iter().copied()).collect();
+    let sum = *backend.sum_weighted(&[&terms]).first()?;
+    // The compressed point with `x = 4` is on the curve and outside G1.
+    let mut outside = [0; 48];
+    (outside[0], outside[47]) = (0x80, 4);
+    *points.first_mut()? = Signature::uncompress(&outside).ok()?.into();
+
+    let mut output = encodings.into_flattened();
+    output.extend(Signature::from(sum).compress());
+    output.extend(backend.check_subgroup(&points).into_iter().map(u8::from));
+    let mut checksum = [0; 32];
+    // SAFETY: blst writes 32 bytes, and the input's pointer comes with its length.
+    unsafe { blst::blst_sha256(checksum.as_mut_ptr(), output.as_ptr(), output.len()) };
+    Some(checksum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expected_checksum_is_that_of_blst() {
+        let checksum = compute_checksum(crate::BLST_BACKEND);
+        assert_eq!(checksum, Some(EXPECTED_CHECKSUM));
+    }
+}

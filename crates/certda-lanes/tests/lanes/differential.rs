@@ -1,0 +1,201 @@
+//! Compares a backend with blst's own single operations.
+
+use crate::inputs::*;
+use blst::min_sig::{SecretKey, Signature};
+use blst::{blst_fp, blst_p1};
+use certda_lanes::{Backend, Point, SignedMessage, WeightedPoint};
+use fastrand::Rng;
+
+/// Covers both layouts, with and without a full vector before them.
+const MAX_BATCH_LENGTH: usize = 17;
+const LONG_KEY_COUNT: u64 = 250_000;
+/// The square root of `-1/Z`, for which the denominator of the SWU map is zero.
+const EXCEPTIONAL_INPUT: &str = "01f7462c8b6cbf74db38f4a9a3d71bda12f01df4948d09ff\
+                                 046edbdd403fc31088b69520ee5c57fb7cc51062bde821b8";
+/// The primes that divide the cofactor. The exponent of the curve's group is their product times
+/// the group order.
+const COFACTOR_PRIMES: [u64; 5] = [3, 11, 10_177, 859_267, 52_437_899];
+
+fn compare_signatures(backend: &dyn Backend, key: &SecretKey, count: usize, random: &mut Rng) {
+    let buffers: Vec<_> = (0..count).map(|_| generate_bytes::<200>(random)).collect();
+    let messages: Vec<_> = (buffers.iter())
+        .map(|buffer| &buffer[..random.usize(..200)])
+        .collect();
+    let hashes: Vec<_> = messages.iter().copied().map(hash_message).collect();
+    let expected: Vec<_> = (hashes.iter())
+        .map(|hash| SignedMessage {
+            hash: *hash,
+            signature: sign_point(hash, key),
+        })
+        .collect();
+    let actual = backend.sign_messages(&messages, DOMAIN, key);
+    assert_eq!(actual, expected, "key {}", hex::encode(key.to_bytes()));
+    assert_eq!(backend.hash_messages(&messages, DOMAIN), hashes);
+}
+
+/// Returns the number of signatures. Each seed gives a key and a batch.
+fn compare_random_signatures(backend: &dyn Backend, seeds: impl Iterator<Item = u64>) -> usize {
+    let compare_batch = |seed| {
+        let random = &mut Rng::with_seed(seed);
+        let count = random.usize(0..=MAX_BATCH_LENGTH);
+        compare_signatures(backend, &generate_key(random), count, random);
+        count
+    };
+    seeds.map(compare_batch).sum()
+}
+
+pub fn signatures_equal_those_of_blst(backend: &dyn Backend) {
+    compare_random_signatures(backend, 0..200);
+}
+
+pub fn millions_of_signatures_equal_those_of_blst(backend: &dyn Backend) {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let signature_count: usize = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count as u64)
+            .map(|first_seed| (first_seed..LONG_KEY_COUNT).step_by(thread_count))
+            .map(|seeds| scope.spawn(move || compare_random_signatures(backend, seeds)))
+            .collect();
+        (threads.into_iter())
+            .map(|thread| thread.join().expect("a comparison failed"))
+            .sum()
+    });
+    println!("{signature_count} signatures under {LONG_KEY_COUNT} keys");
+}
+
+/// Zero digits, the largest digits, carries through all digits, and a zero or largest half.
+pub fn exceptional_keys_sign_as_in_blst(backend: &dyn Backend) {
+    let repeat_digit = |digit: u128| (0..25).fold(0, |sum, index| sum | digit << (5 * index));
+    let small_keys = [1, 2, 15, 16, 17, 31, 32, 1 << 127, u128::MAX]
+        .into_iter()
+        .chain([15, 16, 17, 31].map(repeat_digit))
+        .chain(Z_SQUARED - 2..=Z_SQUARED + 2);
+    let large_keys = [
+        "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000000",
+        "73eda753299d7d483339d80809a1d80553bda402fffe5bfefffffffeffffffff",
+        "4000000000000000000000000000000000000000000000000000000000000000",
+        "3fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+    ];
+    let random = &mut Rng::with_seed(1);
+    for digits in (small_keys.map(|key| format!("{key:x}"))).chain(large_keys.map(String::from)) {
+        compare_signatures(backend, &parse_key(&digits), 10, random);
+    }
+}
+
+/// Zero, a zero denominator, and pairs whose points are equal or opposite.
+pub fn exceptional_inputs_map_as_in_blst(backend: &dyn Backend) {
+    let minus_one = MODULUS.replace("aaab", "aaaa");
+    // Each integer, and its value modulo `p`.
+    let integers = [
+        ("0", "0"),
+        (MODULUS, "0"),
+        ("1", "1"),
+        (&minus_one, &minus_one),
+        (EXCEPTIONAL_INPUT, EXCEPTIONAL_INPUT),
+    ];
+    let (mut inputs, mut expected) = (Vec::new(), Vec::new());
+    for (first, second) in (integers.iter()).flat_map(|first| integers.map(|other| (first, other)))
+    {
+        inputs.push(parse_hex(&format!("{:0>128}{:0>128}", first.0, second.0)));
+        let ([mut u, mut v], mut point) = ([blst_fp::default(); 2], blst_p1::default());
+        // SAFETY: blst reads 48 bytes for each element, and the other pointers are references.
+        unsafe {
+            blst::blst_fp_from_bendian(&mut u, parse_hex::<48>(first.1).as_ptr());
+            blst::blst_fp_from_bendian(&mut v, parse_hex::<48>(second.1).as_ptr());
+            blst::blst_map_to_g1(&mut point, &u, &v);
+        }
+        expected.push(convert_to_affine(&point));
+    }
+    assert!(expected.contains(&Point::default()));
+    compare_in_batches(&inputs, &expected, |batch| backend.map_to_group(batch));
+}
+
+/// Runs `operation` on batches of every length, which moves each input through the lanes.
+fn compare_in_batches<T, R: PartialEq + std::fmt::Debug>(
+    inputs: &[T],
+    expected: &[R],
+    operation: impl Fn(&[T]) -> Vec<R>,
+) {
+    for length in 1..=MAX_BATCH_LENGTH {
+        let actual: Vec<_> = inputs.chunks(length).flat_map(&operation).collect();
+        assert_eq!(actual, expected, "batches of {length}");
+    }
+}
+
+/// Covers infinity, points of each small prime order, and their sums with points of G1.
+pub fn subgroup_checks_equal_those_of_blst(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(2);
+    let mut points = vec![Point::default()];
+    for prime in COFACTOR_PRIMES.repeat(4) {
+        let (outside, inside) = (generate_curve_point(random), generate_group_point(random));
+        let torsion = multiply_point(&outside, &parse_hex::<32>(GROUP_ORDER));
+        let factor = COFACTOR_PRIMES.iter().product::<u64>() / prime;
+        let torsion = multiply_point(&torsion, &factor.to_be_bytes());
+        points.extend([outside, inside, torsion, add_points(&inside, &torsion)]);
+    }
+    let expected: Vec<_> = (points.iter())
+        .map(|point| Signature::from(*point).subgroup_check())
+        .collect();
+    assert!(expected.iter().filter(|is_inside| !**is_inside).count() > 50);
+    compare_in_batches(&points, &expected, |batch| backend.check_subgroup(batch));
+}
+
+/// Covers all flags with `x` on the curve, off it, zero, and at least `p`.
+pub fn decompression_equals_that_of_blst(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(3);
+    let above_modulus = MODULUS.replace("aaab", "aaaf");
+    let mut coordinates = Vec::from(["0", "4", MODULUS, &above_modulus].map(parse_hex::<48>));
+    coordinates.extend((0..30).map(|_| generate_bytes::<48>(random)));
+    let mut encodings = Vec::new();
+    for mut encoding in coordinates {
+        for flags in 0..8 {
+            encoding[0] = encoding[0] & 0x1f | flags << 5;
+            encodings.push(encoding);
+        }
+    }
+    let expected: Vec<_> = (encodings.iter())
+        .map(|encoding| Signature::uncompress(encoding).map(Point::from))
+        .collect();
+    assert!(expected.iter().flatten().count() > 10);
+    compare_in_batches(&encodings, &expected, |batch| {
+        backend.decompress_points(batch)
+    });
+}
+
+fn multiply_by_weight((weight, point): &WeightedPoint) -> Point {
+    let bytes = weight.to_be_bytes();
+    let high = multiply_point(point, &bytes[..8]);
+    let high = negate_point(&multiply_point(&high, &Z_SQUARED.to_be_bytes()));
+    add_points(&multiply_point(point, &bytes[8..]), &high)
+}
+
+/// Few distinct points and weights make equal and opposite summands frequent.
+pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(4);
+    let (first, second) = (generate_group_point(random), generate_group_point(random));
+    let points = [first, negate_point(&first), second, Point::default()];
+    let weights = [0, 1, 1 << 64, u128::MAX, random.u128(..)];
+    let shapes: [&[usize]; 7] = [
+        &[],
+        &[1],
+        &[0, 2],
+        &[1; 19],
+        &[9],
+        &[3, 0, 70, 1, 1, 12],
+        &[200],
+    ];
+    for (shape, is_random) in shapes.iter().flat_map(|s| [(s, false), (s, true)]) {
+        let mut generate_term = || match is_random {
+            true => (random.u128(..), generate_group_point(random)),
+            false => (weights[random.usize(..5)], points[random.usize(..4)]),
+        };
+        let groups: Vec<Vec<_>> = (shape.iter())
+            .map(|length| (0..*length).map(|_| generate_term()).collect())
+            .collect();
+        let sum_group = |group: &Vec<_>| {
+            (group.iter().map(multiply_by_weight))
+                .fold(Point::default(), |sum, term| add_points(&sum, &term))
+        };
+        let actual = backend.sum_weighted(&groups.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        assert_eq!(actual, groups.iter().map(sum_group).collect::<Vec<_>>());
+    }
+}

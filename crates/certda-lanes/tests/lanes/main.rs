@@ -1,0 +1,59 @@
+//! Tests of both backends. Those of the lanes are reported as ignored on a CPU without them.
+
+mod differential;
+mod inputs;
+mod key_secrecy;
+
+use certda_lanes::{BLST_BACKEND, Backend, DISABLE_VARIABLE, FallbackReason};
+use libtest_mimic::{Arguments, Trial};
+
+type BackendTest = (&'static str, fn(&'static dyn Backend));
+
+macro_rules! list_tests {
+    ($($module:ident::$name:ident,)*) => { &[$((stringify!($name), $module::$name)),*] };
+}
+
+const COMMON_TESTS: &[BackendTest] = list_tests![
+    differential::signatures_equal_those_of_blst,
+    differential::exceptional_keys_sign_as_in_blst,
+    differential::exceptional_inputs_map_as_in_blst,
+    differential::subgroup_checks_equal_those_of_blst,
+    differential::decompression_equals_that_of_blst,
+    differential::weighted_sums_equal_those_of_blst,
+];
+const LANE_TESTS: &[BackendTest] = list_tests![
+    self::lanes_pass_the_self_test_and_are_selected_unless_disabled,
+    key_secrecy::signing_leaves_nothing_on_the_stack_that_depends_on_the_key,
+];
+/// These take minutes: run them with `cargo test --release -p certda-lanes -- --ignored`.
+const LONG_TESTS: &[BackendTest] = list_tests![
+    differential::millions_of_signatures_equal_those_of_blst,
+    key_secrecy::signing_time_does_not_depend_on_the_key,
+];
+
+fn lanes_pass_the_self_test_and_are_selected_unless_disabled(_: &dyn Backend) {
+    let is_disabled = std::env::var(DISABLE_VARIABLE).as_deref() == Ok("1");
+    let expected = is_disabled.then_some(FallbackReason::Disabled);
+    assert_eq!(certda_lanes::get_fallback_reason(), expected);
+}
+
+fn main() {
+    let ifma = certda_lanes::detect_ifma_backend();
+    let suites = [
+        ("blst", Some(BLST_BACKEND), COMMON_TESTS, false),
+        ("ifma", ifma, COMMON_TESTS, false),
+        ("ifma", ifma, LANE_TESTS, false),
+        ("ifma", ifma, LONG_TESTS, true),
+    ];
+    let mut trials = Vec::new();
+    for (backend_name, backend, tests, is_long) in suites {
+        trials.extend(tests.iter().map(|&(name, run_test)| {
+            let trial = Trial::test(format!("{backend_name}::{name}"), move || {
+                run_test(backend.ok_or("the CPU lacks AVX-512 IFMA")?);
+                Ok(())
+            });
+            trial.with_ignored_flag(is_long || backend.is_none())
+        }));
+    }
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+}
