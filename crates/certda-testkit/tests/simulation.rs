@@ -32,17 +32,26 @@ fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> BTreeMap<String
 fn quick_seeds_pass_and_exercise_the_faults() {
     let event_counts = assert_seeds_pass(0..QUICK_SEED_COUNT);
     for name in [
+        "abandoner/k_minus_one",
+        "app/burst",
+        "app/lost_directory",
         "app/stale_or_missing_log",
         "app/state_certified",
         "app/torn_log",
+        "chain/Fork",
+        "chain/HiddenChain",
+        "chain/ReplayedDenials",
+        "completion/round",
         "equivocator/completed",
         "fault/BitFlip",
         "fault/NetworkPowerLoss",
         "fault/UndetectedRollback",
         "fault/Wipe",
         "read/bytes",
+        "read/head",
         "read/invalid_encoding",
         "recovery",
+        "validator/LyingCompleter",
     ] {
         assert!(
             event_counts.contains_key(name),

@@ -42,6 +42,9 @@ pub(super) struct Node {
     /// The kind and the time of the last loss.
     loss: Option<(Loss, Instant)>,
     has_ever_lost_data: bool,
+    /// The last loss is one that the validator can detect.
+    is_loss_detectable: bool,
+    first_start_after_loss: Option<Instant>,
     starts_at: Instant,
 }
 
@@ -83,6 +86,8 @@ impl Cluster {
                 recover: false,
                 loss: None,
                 has_ever_lost_data: false,
+                is_loss_detectable: false,
+                first_start_after_loss: None,
                 starts_at: Instant::now(),
             }
         };
@@ -105,6 +110,12 @@ impl Cluster {
         self.nodes[index.to_usize()].has_ever_lost_data
     }
 
+    /// Whether `process` started on the disk that a wipe or a restore left.
+    pub fn follows_detected_loss(&self, process: &Process) -> bool {
+        let node = &self.nodes[process.host];
+        node.is_loss_detectable && node.first_start_after_loss == Some(process.started_at)
+    }
+
     /// Counts `index` among at most `max_count` honest validators with a loss, if there is room.
     pub fn reserve_loss(&mut self, index: ValidatorIndex, loss: Loss, max_count: usize) -> bool {
         let count = self.nodes.iter().filter(|node| node.is_faulty()).count();
@@ -112,6 +123,7 @@ impl Cluster {
         if count >= max_count && !node.is_faulty() {
             return false;
         }
+        (node.is_loss_detectable, node.first_start_after_loss) = (loss == Loss::Detected, None);
         let loss = node.loss.map_or(loss, |(earlier, _)| earlier.max(loss));
         node.loss = Some((loss, Instant::now()));
         node.has_ever_lost_data = true;
@@ -178,6 +190,7 @@ fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     }
     let mut cluster = world.cluster.lock();
     let node = cluster.get_node(index);
+    (node.first_start_after_loss).get_or_insert(running.process.started_at);
     (node.running, node.recover) = (Some(running), false);
 }
 

@@ -6,19 +6,14 @@
 //! need to aggregate them.
 
 use super::faults::{Fault, MAX_FAULT_DURATION, inject_fault, take_backup};
-use super::honest_app::derive_block;
-use super::process::Process;
+use super::scripted_app::{Draft, ScriptedApp, repeat_attack};
 use super::world::World;
-use certda_client::Client;
-use certda_core::{
-    Credential, Ed25519SecretKey, Fragment, Principal, Proposal, ProposalBody, Refusal, Request,
-    SignedHeader, StateHeader, StateRoot, Timestamp, ValidatorIndex, to_milliseconds,
-};
+use certda_core::{Refusal, Timestamp, ValidatorIndex, to_milliseconds};
 use certda_net::CallError;
 use futures::future::{join, join_all};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -33,36 +28,17 @@ enum Timing {
     AfterRecovery,
 }
 
-struct Draft {
-    header: StateHeader,
-    /// By fragment index.
-    fragments: Vec<Fragment>,
-}
-
 struct Equivocator {
     world: Arc<World>,
-    client: Client,
-    key: Ed25519SecretKey,
+    app: ScriptedApp,
 }
 
-/// An attack blocks its app's sequence, so each one uses a new app.
 pub(super) async fn run_equivocator(world: Arc<World>) {
-    let host = world.add_host();
-    while world.is_injecting_faults() {
-        sleep(world.random.draw_duration(500..=5000)).await;
-        let process = Process::start(&world, host);
-        let (key, grant) = world.admit_app("equivocator");
-        let client = world.create_client(&process, None);
-        client.transport.add_credential(Credential {
-            principal: Principal::App(grant),
-            key: key.clone(),
-        });
-        let remaining = (world.scenario.fault_duration).saturating_sub(world.started_at.elapsed());
-        let world = world.clone();
-        let equivocator = Equivocator { world, client, key };
-        let _ = timeout(remaining, process.run_task(equivocator.run_attack())).await;
-        process.kill();
-    }
+    let run_attack = |app: ScriptedApp| async move {
+        let world = app.world.clone();
+        Equivocator { world, app }.run_attack().await;
+    };
+    repeat_attack(&world, "equivocator", run_attack).await;
 }
 
 impl Equivocator {
@@ -75,7 +51,7 @@ impl Equivocator {
             random.choose_item(&[Timing::Immediate, Timing::LastMoment, Timing::AfterRecovery]);
         tracing::info!(?signers, ?timing, "forgotten-vote attack");
         world.count_event(&format!("equivocator/{timing:?}"));
-        let (first, second) = (self.create_draft(), self.create_draft());
+        let (first, second) = (self.app.draw_draft(None), self.app.draw_draft(None));
         for signer in signers {
             take_backup(world, *signer);
         }
@@ -120,49 +96,10 @@ impl Equivocator {
         world.count_event("equivocator/completed");
     }
 
-    /// Some drafts are invalid encodings, whose proofs must survive the same wipes.
-    fn create_draft(&self) -> Draft {
-        let (world, app_id) = (&self.world, self.key.app_id());
-        let (codec, state_root) = (world.network.codec(), StateRoot(world.random.draw_bytes()));
-        let blob = codec.encode_blob(app_id, derive_block(state_root));
-        let blob = blob.expect("a derived block is within the size limit");
-        let validators = world.scenario.thresholds.validator_indexes();
-        let mut fragments: Vec<_> = validators.map(|index| blob.get_fragment(index)).collect();
-        fragments.sort_by_key(|fragment| fragment.index);
-        if world.random.draw_chance(0.25) {
-            let mut data: Vec<_> = fragments
-                .into_iter()
-                .map(|fragment| fragment.data)
-                .collect();
-            data[0] = data[0].iter().map(|byte| !byte).collect();
-            fragments = (codec.commit_fragments(app_id, blob.header().size, data))
-                .expect("the fragments keep their count and length");
-        }
-        let blob_id = codec.compute_blob_id(&fragments[0].header);
-        let header = StateHeader::new_successor(app_id, None, blob_id, state_root);
-        Draft { header, fragments }
-    }
-
     /// Applies the worst fault that the budget allows, then proposes `draft` until `target` decides.
     async fn erase_lock(&self, target: ValidatorIndex, signers: &[ValidatorIndex], draft: &Draft) {
         let (world, random) = (&self.world, &self.world.random);
-        if random.draw_chance(0.5) {
-            let hosts: Vec<_> = signers.iter().map(|signer| signer.to_usize()).collect();
-            let duration = random.draw_duration(0..=to_milliseconds(MAX_FAULT_DURATION));
-            world.block_links(&hosts, &[target.to_usize()], duration);
-        }
-        let fault = random.choose_item(&[
-            Fault::Wipe,
-            Fault::Wipe,
-            Fault::Wipe,
-            Fault::RestoreCopy,
-            Fault::DeclaredRollback,
-            Fault::UndetectedRollback,
-            Fault::PowerLoss,
-        ]);
-        if !(signers.contains(&target) && inject_fault(world, fault, target, Duration::ZERO)) {
-            inject_fault(world, Fault::PowerLoss, target, Duration::ZERO);
-        }
+        erase_votes(world, target, signers);
         while !self
             .propose_draft(draft, world.read_true_time(), target)
             .await
@@ -201,23 +138,32 @@ impl Equivocator {
         timestamp: Timestamp,
         target: ValidatorIndex,
     ) -> bool {
-        let network = &self.client.network;
-        let index = network
-            .codec()
-            .assign_fragment(draft.header.blob_id, target);
-        let request = Request::Propose(Proposal {
-            body: ProposalBody::State(
-                SignedHeader::sign(&self.key, network.id(), draft.header, timestamp).into(),
-            ),
-            fragment: Some(draft.fragments[index.to_usize()].clone()),
-        });
-        let response = timeout(
-            Duration::from_secs(1),
-            self.client.transport.call(target, &request),
-        );
+        let body = self.app.sign_header(draft, timestamp, None);
         matches!(
-            response.await,
-            Ok(Ok(_) | Err(CallError::Refused(Refusal::Locked { .. })))
+            self.app.send_proposal(body, draft, target).await,
+            Some(Ok(_) | Err(CallError::Refused(Refusal::Locked { .. })))
         )
+    }
+}
+
+/// Applies the worst fault that the budget allows, and may keep `signers` out of the catch-up.
+pub(super) fn erase_votes(world: &Arc<World>, target: ValidatorIndex, signers: &[ValidatorIndex]) {
+    let random = &world.random;
+    if random.draw_chance(0.5) {
+        let hosts: Vec<_> = signers.iter().map(|signer| signer.to_usize()).collect();
+        let duration = random.draw_duration(0..=to_milliseconds(MAX_FAULT_DURATION));
+        world.block_links(&hosts, &[target.to_usize()], duration);
+    }
+    let fault = random.choose_item(&[
+        Fault::Wipe,
+        Fault::Wipe,
+        Fault::Wipe,
+        Fault::RestoreCopy,
+        Fault::DeclaredRollback,
+        Fault::UndetectedRollback,
+        Fault::PowerLoss,
+    ]);
+    if !(signers.contains(&target) && inject_fault(world, fault, target, Duration::ZERO)) {
+        inject_fault(world, Fault::PowerLoss, target, Duration::ZERO);
     }
 }

@@ -1,12 +1,14 @@
 //! After the faults end, the network must converge by itself.
 
 use super::honest_app::HonestApp;
-use super::probe::{find_missing_blob, query_validator};
+use super::ledger::Certifiable;
+use super::probe::{find_missing_blob, list_app_states, query_index};
 use super::process::Process;
-use super::read_checks::{Availability, check_blob, check_state};
+use super::read_checks::{Availability, check_blob, check_head, check_state};
 use super::world::World;
 use certda_client::Reader;
-use certda_core::{AppId, Request, Response, ValidatorIndex, ValidatorState};
+use certda_core::{AppId, AppState, Request, Response, ValidatorState};
+use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +20,17 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READER_COUNT: usize = 2;
 
 /// The number of certified states of each app that has one.
-type Heads = BTreeMap<AppId, u64>;
+pub(super) type Heads = BTreeMap<AppId, u64>;
 
-pub(super) async fn check_healing(world: &Arc<World>, apps: &mut [HonestApp]) {
-    wait_for_success(world, "healing_not_ready", async || check_readiness(world)).await;
-    futures::future::join_all(apps.iter_mut().map(HonestApp::check_progress)).await;
+pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
+    let entries = world.ledger.lock().list_certifiable();
+    let count_holders = async || check_holders(world, &entries).await;
+    futures::join!(
+        wait_for_success(world, "healing_too_few_holders", count_holders),
+        wait_for_success(world, "healing_not_ready", async || check_readiness(world)
+            .await),
+    );
+    let live_apps = join_all(apps.iter().map(HonestApp::check_progress)).await;
     let heads = wait_for_success(world, "healing_not_converged", async || {
         check_convergence(world).await
     });
@@ -30,6 +38,18 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &mut [HonestApp]) {
     for reader_index in 0..READER_COUNT {
         read_from_random_validators(world, (reader_index == 0).then_some(&heads)).await;
     }
+    let process = Process::start(world, world.add_host());
+    let reader = Reader::new(world.create_client(&process, None));
+    let app_ids = world.ledger.lock().count_final_states().into_keys();
+    let read_head = |app_id| {
+        let availability = match live_apps.contains(&Some(app_id)) {
+            true => Availability::Required,
+            false => Availability::MayBeUnavailable,
+        };
+        check_head(world, &reader, app_id, availability)
+    };
+    process.run_task(join_all(app_ids.map(read_head))).await;
+    process.kill();
 }
 
 /// After the timeout it reports `check` with the last error, which ends the run.
@@ -49,52 +69,96 @@ async fn wait_for_success<T>(
     }
 }
 
-fn check_readiness(world: &World) -> Result<(), String> {
-    world
-        .scenario
-        .list_honest()
-        .into_iter()
-        .try_for_each(
-            |index| match world.cluster.lock().get_node(index).get_status() {
-                Some(status)
-                    if status.state == ValidatorState::Ready
-                        && status.problem.is_none()
-                        && status.repair_backlog == 0 =>
-                {
-                    Ok(())
-                }
-                status => Err(format!("validator {index} has status {status:?}")),
-            },
-        )
-}
-
-async fn check_convergence(world: &World) -> Result<Heads, String> {
-    check_readiness(world)?;
-    let mut common_heads = None;
+async fn check_readiness(world: &World) -> Result<(), String> {
     for index in world.scenario.list_honest() {
-        let heads = inspect_validator(world, index).await;
-        let heads = heads.ok_or_else(|| format!("validator {index} does not answer"))??;
-        let expected = common_heads.get_or_insert_with(|| heads.clone());
-        if heads != *expected {
-            return Err(format!(
-                "validator {index} has heads {heads:?}, and another has {expected:?}"
-            ));
+        let status = world.cluster.lock().get_node(index).get_status();
+        let is_ready = status.as_ref().is_some_and(|status| {
+            (status.state, status.repair_backlog, &status.problem)
+                == (ValidatorState::Ready, 0, &None)
+        });
+        if !is_ready {
+            return Err(format!("validator {index} has status {status:?}"));
         }
     }
-    Ok(common_heads.unwrap_or_default())
+    Ok(())
 }
 
-/// Returns the validator's heads if it holds every certifiable blob.
-async fn inspect_validator(world: &World, index: ValidatorIndex) -> Option<Result<Heads, String>> {
-    let running = world.cluster.lock().get_node(index).running.clone()?;
+/// Reads the fragments themselves, whatever the validators report about their state or backlog.
+pub(super) async fn check_holders(world: &World, entries: &[Certifiable]) -> Result<(), String> {
+    for index in world.scenario.list_honest() {
+        let running = world.cluster.lock().get_node(index).running.clone();
+        let running = running.ok_or_else(|| format!("validator {index} is not running"))?;
+        let result = find_missing_blob(world, index, &running, entries).await;
+        result.ok_or_else(|| format!("validator {index} does not answer"))??;
+    }
+    Ok(())
+}
+
+pub(super) async fn check_convergence(world: &World) -> Result<Heads, String> {
+    check_readiness(world).await?;
+    let (mut heads, final_counts) = (Heads::new(), world.ledger.lock().count_final_states());
+    for (app_id, final_count) in final_counts {
+        let states = list_app_states(world, app_id).await;
+        let state_counts = Vec::from_iter(states.iter().map(AppState::next_sequence));
+        let state_count = state_counts.iter().copied().max().unwrap_or(0);
+        if state_counts != vec![state_count; world.scenario.list_honest().len()]
+            || (state_count < final_count && can_complete(world, app_id, state_count, &states))
+        {
+            return Err(format!(
+                "app {app_id} has {final_count} final states, and the validators {state_counts:?}"
+            ));
+        }
+        check_state_certificates(world, app_id, state_count).await?;
+        heads.insert(app_id, state_count);
+    }
     let entries = world.ledger.lock().list_certifiable();
-    let result = find_missing_blob(world, index, &running, &entries).await?;
-    let Response::Apps(page) = query_validator(&running, Request::ListApps { after: None }).await?
-    else {
-        return None;
-    };
-    let heads = (page.apps.0.iter()).map(|(app_id, state)| (*app_id, state.next_sequence()));
-    Some(result.map(|()| heads.filter(|(_, state_count)| *state_count > 0).collect()))
+    check_holders(world, &entries).await?;
+    Ok(heads)
+}
+
+/// Whether the locks and fences leave an honest quorum for the final header at `sequence`.
+fn can_complete(world: &World, app_id: AppId, sequence: u64, states: &[AppState]) -> bool {
+    let entry = world.ledger.lock().find_final_entry(app_id, sequence);
+    entry.is_some_and(|entry| {
+        let can_vote = |state: &&AppState| {
+            let header = entry.subject.state_header();
+            state.fence < Some(entry.timestamp)
+                && header.is_some_and(|header| state.locks.list_rivals(header).next().is_none())
+        };
+        !world.may_be_expired(entry.timestamp)
+            && states.iter().filter(can_vote).count() >= world.scenario.thresholds.quorum()
+    })
+}
+
+/// Every honest validator stores a certificate of its own for each unexpired state.
+async fn check_state_certificates(
+    world: &World,
+    app_id: AppId,
+    state_count: u64,
+) -> Result<(), String> {
+    for index in world.scenario.list_honest() {
+        let count = u16::try_from(state_count).unwrap_or(u16::MAX);
+        let request = Request::GetStates {
+            app_id,
+            from: 0,
+            count,
+        };
+        let Some(Response::States(answer)) = query_index(world, index, request).await else {
+            return Err(format!("validator {index} does not answer"));
+        };
+        let ledger = world.ledger.lock();
+        for entry in (0..state_count).filter_map(|index| ledger.find_final_entry(app_id, index)) {
+            let mut stored = answer.certificates.0.iter();
+            if !stored.any(|certificate| certificate.subject == entry.subject)
+                && !world.may_be_expired(entry.timestamp)
+            {
+                return Err(format!(
+                    "validator {index} has no certificate for {entry:?}"
+                ));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Reads every blob, and the states below `heads`, with only `k` honest validators reachable.
@@ -118,6 +182,6 @@ async fn read_from_random_validators(world: &Arc<World>, heads: Option<&Heads>) 
             check_state(world, &reader, entry, Availability::Required).await;
         }
     });
-    process.run_task(futures::future::join_all(reads)).await;
+    process.run_task(join_all(reads)).await;
     process.kill();
 }

@@ -1,12 +1,17 @@
 //! An app that posts through the product's `Writer`, while its process and its log fail.
 
+use super::probe::list_app_states;
 use super::process::{Host, Process};
 use super::world::World;
 use bytes::Bytes;
 use certda_client::{MemoryLog, WriteError, Writer};
 use certda_core::{
-    AppGrant, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified, to_milliseconds,
+    AppGrant, AppId, AppState, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified,
+    to_milliseconds,
 };
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -20,10 +25,11 @@ pub(super) struct HonestApp {
     key: Ed25519SecretKey,
     grant: AppGrant,
     log: MemoryLog,
-    /// Replaces the log once. An empty one stands for a missing log.
+    /// Replaces the log once, unless the directory was lost before.
     backup: Option<MemoryLog>,
-    /// A header whose block must be posted again before any other, because no log holds it.
-    required_header: Option<StateHeader>,
+    /// A stale log may look current, so the blocks of these headers must be posted again first.
+    required_headers: Mutex<VecDeque<StateHeader>>,
+    has_lost_directory: bool,
 }
 
 /// The block that goes with `state_root`, so that the app can produce it again.
@@ -42,15 +48,19 @@ pub(super) fn derive_block(state_root: StateRoot) -> Bytes {
 impl HonestApp {
     pub fn new(world: &Arc<World>) -> Self {
         let (key, grant) = world.admit_app("honest");
-        world.ledger.lock().add_honest_app(key.app_id());
+        world.proposals.lock().add_honest_app(key.app_id());
+        let host = world.add_host();
+        // A distant app keeps more states in flight.
+        world.set_added_latency(host, world.scenario.added_app_latency);
         Self {
             world: world.clone(),
-            host: world.add_host(),
+            host,
             key,
             grant,
             log: MemoryLog::default(),
             backup: Some(MemoryLog::default()),
-            required_header: None,
+            required_headers: Mutex::default(),
+            has_lost_directory: false,
         }
     }
 
@@ -65,12 +75,16 @@ impl HonestApp {
                 if is_crash && random.draw_chance(0.3) {
                     self.log.crash_during_next_write(random.draw_seed());
                 }
-                let round_trip_ms = 2 * scenario.max_latency_ms + scenario.max_commit_delay_ms;
+                let round_trip_ms = 2
+                    * (scenario.max_latency_ms + to_milliseconds(scenario.added_app_latency))
+                    + scenario.max_commit_delay_ms;
                 let lifetime = match is_crash {
-                    true => random.draw_duration(0..=3 * round_trip_ms),
+                    true => random.draw_duration(
+                        0..=(3 + 3 * u64::from(self.has_lost_directory)) * round_trip_ms,
+                    ),
                     false => Duration::MAX,
                 };
-                let _ = timeout(lifetime, process.run_task(self.post_next(&writer))).await;
+                let _ = timeout(lifetime, process.run_task(self.post_burst(&writer))).await;
                 if is_crash {
                     break;
                 }
@@ -86,7 +100,9 @@ impl HonestApp {
     }
 
     /// P4: with all honest validators ready, a new state is certified within seconds.
-    pub async fn check_progress(&mut self) {
+    ///
+    /// Returns the app unless the fault model lets its chain wait.
+    pub async fn check_progress(&self) -> Option<AppId> {
         let (process, writer) = self.start_process();
         let mut last_error = None;
         let post = async {
@@ -95,11 +111,11 @@ impl HonestApp {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        if timeout(PROGRESS_TIMEOUT, process.run_task(post))
-            .await
-            .is_err()
-        {
-            let app_id = self.key.app_id();
+        let has_progress = (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_ok();
+        let app_id = self.key.app_id();
+        if !has_progress && self.is_split_by_faults().await {
+            self.world.count_event("app/split_by_faults");
+        } else if !has_progress {
             let detail = format!(
                 "app {app_id} had no state certified in {PROGRESS_TIMEOUT:?}: {last_error:?}"
             );
@@ -107,6 +123,42 @@ impl HonestApp {
         }
         process.run_task(writer.flush()).await;
         process.kill();
+        has_progress.then_some(app_id)
+    }
+
+    /// Whether every header at the next sequence has rival locks on more than `f - c` honest
+    /// validators. That takes a lost directory, and a Byzantine validator or a validator's loss.
+    async fn is_split_by_faults(&self) -> bool {
+        let world = &self.world;
+        let states = list_app_states(world, self.key.app_id()).await;
+        let sequence = states.iter().map(AppState::next_sequence).max();
+        let locks = (states.iter()).flat_map(|state| state.locks.iter());
+        let mut headers = locks
+            .map(|lock| lock.header())
+            .filter(|header| Some(header.sequence) == sequence)
+            .peekable();
+        let has_quorum = |header| {
+            let is_free = |state: &&AppState| {
+                (state.locks.list_rivals(header)).all(|rival| !rival.is_binding())
+            };
+            states.iter().filter(is_free).count() >= world.scenario.thresholds.quorum()
+        };
+        let is_faulty = |index| {
+            !world.scenario.is_honest(index) || world.cluster.lock().has_ever_lost_data(index)
+        };
+        self.has_lost_directory
+            && (world.scenario.thresholds.validator_indexes()).any(is_faulty)
+            && headers.peek().is_some()
+            && !headers.any(has_quorum)
+    }
+
+    /// Whether the honest validators alone can deny the sequence of `header`.
+    async fn is_replaceable(&self, header: &StateHeader) -> bool {
+        let states = list_app_states(&self.world, header.app_id).await;
+        let deniers = states.iter().filter(|state| {
+            (state.locks.get_at_sequence(header.sequence).iter()).all(|lock| !lock.is_binding())
+        });
+        deniers.count() >= self.world.scenario.thresholds.quorum()
     }
 
     fn start_process(&self) -> (Arc<Process>, Writer) {
@@ -129,53 +181,70 @@ impl HonestApp {
             "app/restart"
         });
         self.log = self.log.create_copy();
-        if let Some(backup) = self.backup.take_if(|_| world.random.draw_chance(0.25)) {
-            tracing::info!(host = self.host, "app log lost");
+        let app_id = self.key.app_id();
+        if (world.random).draw_chance(world.scenario.directory_loss_probability) {
+            tracing::info!(host = self.host, "app directory lost");
+            world.count_event("app/lost_directory");
+            (self.log, self.backup, self.has_lost_directory) = (MemoryLog::default(), None, true);
+            self.required_headers.get_mut().clear();
+        } else if let Some(backup) = self.backup.take_if(|_| world.random.draw_chance(0.25)) {
+            tracing::info!(host = self.host, "app log restored");
             world.count_event("app/stale_or_missing_log");
             self.log = backup;
             // No quorum has to know of a header with few votes, so only the app itself can avoid
             // signing another. A certifiable one is left for the writer to find.
-            self.required_header = world
-                .ledger
-                .lock()
-                .find_unfinished_header(self.key.app_id());
+            let state_count = world.ledger.lock().count_final_states().remove(&app_id);
+            let headers = (world.proposals.lock()).list_headers(app_id, state_count.unwrap_or(0));
+            *self.required_headers.get_mut() = headers.into();
         }
     }
 
-    async fn post_next(&mut self, writer: &Writer) -> Result<(), WriteError> {
-        let result = self.post_state(writer).await;
+    /// Posts several states at once, so that the writer pipelines them.
+    async fn post_burst(&self, writer: &Writer) {
+        let length = match self.required_headers.lock().is_empty() {
+            true => (self.world.random).draw_count(1..=self.world.scenario.max_burst_length),
+            false => 1,
+        };
+        if length > 1 {
+            self.world.count_event("app/burst");
+        }
+        join_all((0..length).map(|_| self.post_next(writer))).await;
+    }
+
+    async fn post_next(&self, writer: &Writer) -> Result<(), WriteError> {
+        let (result, world) = (self.post_state(writer).await, &self.world);
         tracing::info!(result = ?result.as_ref().map(|certificate| certificate.subject), "post");
         match &result {
             Ok(certificate) => {
-                self.world.count_event("app/state_certified");
-                self.required_header = None;
-                if !(self.world.ledger.lock())
-                    .is_certifiable(certificate.subject, certificate.timestamp)
+                world.count_event("app/state_certified");
+                self.required_headers.lock().pop_front();
+                if !(world.ledger.lock()).is_certifiable(certificate.subject, certificate.timestamp)
                 {
                     let detail = format!("the writer returned {certificate:?}");
-                    self.world.report_violation("P1_too_few_votes", detail);
+                    world.report_violation("P1_too_few_votes", detail);
                 }
             }
+            // The app keeps the block back while the writer can replace the header without it.
             Err(WriteError::PendingUnrecoverable { header, .. }) => {
-                let _ = (writer.post_block(
-                    derive_block(header.state_root),
-                    header.state_root,
-                    Some(header.sequence),
-                ))
-                .await;
+                if !self.is_replaceable(header).await {
+                    world.count_event("app/block_posted_again");
+                    let block = derive_block(header.state_root);
+                    let _ =
+                        (writer.post_block(block, header.state_root, Some(header.sequence))).await;
+                }
             }
             Err(error) if error.is_retryable() || self.log.has_crashed() => {}
             Err(WriteError::Read(certda_client::ReadError::Expired { .. })) => {
-                self.required_header = None
+                self.required_headers.lock().pop_front();
             }
-            Err(error) => (self.world).report_violation("P4_permanent_error", error.to_string()),
+            Err(error) => world.report_violation("P4_permanent_error", error.to_string()),
         }
         result.map(drop)
     }
 
     async fn post_state(&self, writer: &Writer) -> Result<Verified<Certificate>, WriteError> {
         let random = &self.world.random;
-        let (state_root, sequence) = match self.required_header {
+        let (state_root, sequence) = match self.required_headers.lock().front() {
             Some(header) => (header.state_root, Some(header.sequence)),
             None => (StateRoot(random.draw_bytes()), None),
         };

@@ -1,25 +1,42 @@
-//! Every vote that left an honest validator, and what follows from them.
+//! Every vote and denial that left an honest validator, and what follows from them.
 //!
 //! A subject is *certifiable* once its honest votes at one timestamp, together with a vote of every
 //! Byzantine validator, are a quorum. The checks treat it as certified, whether or not anyone has
-//! built the certificate: an app may be hiding it.
+//! built the certificate: an app may be hiding it. So they do with every ancestor of such a header.
 
 use super::scenario::Scenario;
-use certda_core::{AppId, BlobId, StateHeader, Subject, Timestamp, ValidatorIndex};
+use certda_core::{
+    AppId, BlobId, Denial, StateHeader, Subject, SubjectHash, Timestamp, ValidatorIndex,
+};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ObservedVote {
     pub validator: ValidatorIndex,
     pub subject: Subject,
     pub timestamp: Timestamp,
+    /// The app's timestamp, which is earlier than `timestamp` in the completion of a state.
+    pub signed_at: Timestamp,
+    pub is_replacement: bool,
+    pub arrived_at: Timestamp,
     pub process_started_at: Timestamp,
+    /// The validator's process started after a wipe or a restore that it can detect.
+    pub follows_detected_loss: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Statement {
+    Vote(ObservedVote),
+    Denial(ValidatorIndex),
 }
 
 /// A certifiable subject at one timestamp.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Certifiable {
     pub subject: Subject,
+    vote_timestamp: Timestamp,
+    /// The blob must be kept for the retention from this time, even if the certificate is hidden.
     pub timestamp: Timestamp,
     since: Timestamp,
 }
@@ -27,23 +44,32 @@ pub(super) struct Certifiable {
 /// The name of a failed check, and its details.
 pub(super) type Finding = (&'static str, String);
 
+/// What concerns one sequence of one app.
+#[derive(Default)]
+struct Slot {
+    /// In the order in which they left the validators.
+    statements: Vec<Statement>,
+    /// All of one header.
+    certifiable: Vec<Certifiable>,
+}
+
+#[derive(Default)]
 pub(super) struct Ledger {
     required_vote_count: usize,
-    /// In the order in which they left the validators.
-    votes: Vec<ObservedVote>,
-    voters: BTreeMap<(Subject, Timestamp), BTreeSet<ValidatorIndex>>,
+    /// How much older than a chained vote the votes for its ancestors may be.
+    max_ancestor_age: Duration,
+    slots: BTreeMap<(AppId, u64), Slot>,
+    /// Each voter, and the app's timestamp in the request that it answered.
+    voters: BTreeMap<(Subject, Timestamp), BTreeMap<ValidatorIndex, Timestamp>>,
     certifiable: Vec<Certifiable>,
-    /// The headers that each honest app has sent, by sequence.
-    honest_headers: BTreeMap<AppId, BTreeMap<u64, StateHeader>>,
+    /// Every header that was sent to a validator.
+    headers: BTreeMap<SubjectHash, StateHeader>,
+    /// The timestamp of each denial, and when it left the validator.
+    fences: BTreeMap<(ValidatorIndex, AppId), Vec<(Timestamp, Timestamp)>>,
     /// These may forget a vote that was not yet certifiable when they restarted.
     rolled_back_validators: BTreeSet<ValidatorIndex>,
     /// Whether the first conclusive read of each blob returned bytes.
     blob_validity: BTreeMap<BlobId, bool>,
-}
-
-fn is_conflict(first: &Subject, second: &Subject) -> bool {
-    matches!((first, second), (Subject::State(first), Subject::State(second))
-        if first != second && (first.app_id, first.sequence) == (second.app_id, second.sequence))
 }
 
 impl Ledger {
@@ -54,12 +80,8 @@ impl Ledger {
             required_vote_count: validator_count
                 - (validator_count - 1) / 3
                 - scenario.byzantine.len(),
-            votes: Vec::new(),
-            voters: BTreeMap::new(),
-            certifiable: Vec::new(),
-            honest_headers: BTreeMap::new(),
-            rolled_back_validators: BTreeSet::new(),
-            blob_validity: BTreeMap::new(),
+            max_ancestor_age: scenario.parameters.vote_window + scenario.parameters.clock_allowance,
+            ..Self::default()
         }
     }
 
@@ -68,91 +90,147 @@ impl Ledger {
         self.required_vote_count
     }
 
-    pub fn add_honest_app(&mut self, app_id: AppId) {
-        self.honest_headers.insert(app_id, BTreeMap::new());
-    }
-
-    pub fn is_honest_app(&self, app_id: AppId) -> bool {
-        self.honest_headers.contains_key(&app_id)
-    }
-
     pub fn add_rollback(&mut self, validator: ValidatorIndex) {
         self.rolled_back_validators.insert(validator);
     }
 
-    pub fn add_proposal(&mut self, header: StateHeader) -> Result<(), String> {
-        let Some(headers) = self.honest_headers.get_mut(&header.app_id) else {
-            return Ok(());
-        };
-        match *headers.entry(header.sequence).or_insert(header) {
-            first if first == header => Ok(()),
-            first => Err(format!("the app signed {first:?} and {header:?}")),
-        }
+    pub fn add_header(&mut self, header: StateHeader) {
+        self.headers.insert(header.compute_hash(), header);
     }
 
-    /// The app's last header, if it was sent and is not certifiable.
-    pub fn find_unfinished_header(&self, app_id: AppId) -> Option<StateHeader> {
-        let header = *self.honest_headers.get(&app_id)?.values().next_back()?;
-        let mut subjects = self.certifiable.iter().map(|entry| entry.subject);
-        (!subjects.any(|subject| subject == Subject::State(header))).then_some(header)
+    pub fn has_header(&self, header: &StateHeader) -> bool {
+        self.headers.contains_key(&header.compute_hash())
+    }
+
+    pub fn add_denial(
+        &mut self,
+        validator: ValidatorIndex,
+        denial: Denial,
+        timestamp: Timestamp,
+        now: Timestamp,
+    ) -> Result<(), Finding> {
+        let key = (denial.app_id, denial.sequence);
+        (self.fences.entry((validator, denial.app_id)).or_default()).push((timestamp, now));
+        (self.slots.entry(key).or_default().statements).push(Statement::Denial(validator));
+        self.check_statements(key)
+    }
+
+    /// Whether `vote` is for a header that the app signed no later than a denial of this validator.
+    pub fn is_fenced(&self, vote: &ObservedVote) -> bool {
+        let fences = self.fences.get(&(vote.validator, vote.subject.app_id()));
+        (vote.subject.state_header()).is_some_and(|header| !self.is_final(header))
+            && (fences.into_iter().flatten())
+                .any(|(fence, sent_at)| vote.signed_at <= *fence && *sent_at < vote.arrived_at)
     }
 
     pub fn add_vote(&mut self, vote: ObservedVote, now: Timestamp) -> Result<(), Finding> {
-        self.votes.push(vote);
-        let voters = self
-            .voters
-            .entry((vote.subject, vote.timestamp))
-            .or_default();
-        if voters.insert(vote.validator) && voters.len() == self.required_vote_count {
-            let mut subjects = self.certifiable.iter().map(|entry| entry.subject);
-            if let Some(other) = subjects.find(|other| is_conflict(other, &vote.subject)) {
-                let detail = format!("{other:?} and {:?} are both certifiable", vote.subject);
-                return Err(("P3_two_certificates", detail));
-            }
-            self.check_predecessor(&vote.subject)?;
-            self.certifiable.push(Certifiable {
-                subject: vote.subject,
-                timestamp: vote.timestamp,
-                since: now,
-            });
-        }
-        (self.certifiable.iter()).try_for_each(|entry| self.check_conflicting_votes(entry))
-    }
-
-    fn check_predecessor(&self, subject: &Subject) -> Result<(), Finding> {
-        let Subject::State(header) = subject else {
+        let key = (vote.subject, vote.timestamp);
+        let voters = self.voters.entry(key).or_default();
+        let is_new = voters.insert(vote.validator, vote.signed_at).is_none();
+        let is_quorum = is_new && voters.len() == self.required_vote_count;
+        let entry = is_quorum.then(|| Certifiable {
+            subject: vote.subject,
+            vote_timestamp: vote.timestamp,
+            timestamp: voters.values().copied().fold(vote.timestamp, Ord::min),
+            since: now,
+        });
+        self.certifiable.extend(entry);
+        let Subject::State(header) = vote.subject else {
             return Ok(());
         };
-        let headers = (self.certifiable.iter()).map(|entry| entry.subject.state_header());
-        if headers
-            .chain([None])
-            .any(|previous| header.is_successor_of(previous))
-        {
-            return Ok(());
+        let slot_key = (header.app_id, header.sequence);
+        let slot = self.slots.entry(slot_key).or_default();
+        slot.statements.push(Statement::Vote(vote));
+        if let Some(entry) = entry {
+            if let Some(other) = (slot.certifiable.iter()).find(|old| old.subject != vote.subject) {
+                let detail = format!("{other:?} and {entry:?} are both certifiable");
+                return Err(("P3_two_certificates", detail));
+            }
+            slot.certifiable.push(entry);
+            self.add_ancestors(header, vote, now)?;
         }
-        Err((
-            "P3_broken_chain",
-            format!("{header:?} has no certifiable predecessor"),
-        ))
+        self.check_statements(slot_key)
+    }
+
+    /// No voter of `header` had a certificate of an ancestor that is not final yet, so each of them
+    /// must have voted for that ancestor within the vote window.
+    fn add_ancestors(
+        &mut self,
+        mut header: StateHeader,
+        vote: ObservedVote,
+        now: Timestamp,
+    ) -> Result<(), Finding> {
+        let voters = self.voters[&(vote.subject, vote.timestamp)].clone();
+        let timestamp = vote.timestamp - self.max_ancestor_age;
+        while !header.is_successor_of(None) {
+            let previous = (self.headers.get(&header.previous_header_hash).copied())
+                .filter(|previous| header.is_successor_of(Some(previous)))
+                .ok_or_else(|| ("P3_broken_chain", format!("{header:?} has no predecessor")))?;
+            let (subject, slot_key) =
+                (Subject::State(previous), (header.app_id, previous.sequence));
+            let slot = self.slots.entry(slot_key).or_default();
+            match slot.certifiable.first() {
+                Some(entry) if entry.subject == subject => break,
+                Some(entry) => {
+                    let detail = format!("{header:?} is final and does not follow {entry:?}");
+                    return Err(("P3_broken_chain", detail));
+                }
+                None => {}
+            }
+            let entry = Certifiable {
+                subject,
+                vote_timestamp: timestamp,
+                timestamp,
+                since: now,
+            };
+            slot.statements.extend(voters.keys().map(|&validator| {
+                Statement::Vote(ObservedVote {
+                    validator,
+                    subject,
+                    timestamp,
+                    ..vote
+                })
+            }));
+            slot.certifiable.push(entry);
+            self.certifiable.push(entry);
+            (self.voters.entry((subject, timestamp)).or_default()).extend(&voters);
+            self.check_statements(slot_key)?;
+            header = previous;
+        }
+        Ok(())
     }
 
     /// A fork needs several validators to forget, so a single one that does is already an error:
-    /// it voted against its own vote for `entry`, or against what its catch-up had to find.
-    fn check_conflicting_votes(&self, entry: &Certifiable) -> Result<(), Finding> {
-        let mut signers = BTreeSet::new();
-        for vote in &self.votes {
-            let validator = vote.validator;
-            if (vote.timestamp, vote.subject) == (entry.timestamp, entry.subject) {
-                signers.extend(
-                    (!self.rolled_back_validators.contains(&validator)).then_some(validator),
-                );
-            } else if is_conflict(&vote.subject, &entry.subject) {
-                let check = match signers.contains(&validator) {
-                    true => "P3_forgotten_vote",
-                    false if entry.since < vote.process_started_at => "P3_incomplete_catch_up",
-                    false => continue,
+    /// it contradicted its own vote for a certifiable header, or what its catch-up had to find.
+    fn check_statements(&self, slot_key: (AppId, u64)) -> Result<(), Finding> {
+        let slot = &self.slots[&slot_key];
+        for entry in &slot.certifiable {
+            let mut signers = BTreeSet::new();
+            for statement in &slot.statements {
+                let check = match statement {
+                    Statement::Denial(validator) if signers.contains(validator) => {
+                        "P3_false_denial"
+                    }
+                    Statement::Denial(_) => continue,
+                    Statement::Vote(vote) if vote.subject == entry.subject => {
+                        let is_signer = vote.timestamp == entry.vote_timestamp
+                            && !self.rolled_back_validators.contains(&vote.validator);
+                        signers.extend(is_signer.then_some(vote.validator));
+                        continue;
+                    }
+                    Statement::Vote(vote) if signers.contains(&vote.validator) => {
+                        "P3_forgotten_vote"
+                    }
+                    // Denials override the locks that were adopted with no sign of loss.
+                    Statement::Vote(vote)
+                        if entry.since < vote.process_started_at
+                            && (vote.follows_detected_loss || !vote.is_replacement) =>
+                    {
+                        "P3_incomplete_catch_up"
+                    }
+                    Statement::Vote(_) => continue,
                 };
-                return Err((check, format!("{vote:?} conflicts with {entry:?}")));
+                return Err((check, format!("{statement:?} conflicts with {entry:?}")));
             }
         }
         Ok(())
@@ -167,10 +245,28 @@ impl Ledger {
         voters.is_some_and(|voters| voters.len() >= self.required_vote_count)
     }
 
+    /// The certifiable header at `sequence`, or the ancestor of one.
+    pub fn find_final_entry(&self, app_id: AppId, sequence: u64) -> Option<Certifiable> {
+        (self.slots.get(&(app_id, sequence))?.certifiable.first()).copied()
+    }
+
+    pub fn is_final(&self, header: &StateHeader) -> bool {
+        (self.find_final_entry(header.app_id, header.sequence))
+            .is_some_and(|entry| entry.subject == Subject::State(*header))
+    }
+
+    /// The length of each app's chain of final headers.
+    pub fn count_final_states(&self) -> BTreeMap<AppId, u64> {
+        let slots = (self.slots.iter()).filter(|(_, slot)| !slot.certifiable.is_empty());
+        (slots.map(|((app_id, sequence), _)| (*app_id, sequence + 1))).collect()
+    }
+
     /// The certifiable subjects that hold a vote of `validator`.
     pub fn list_signed_by(&self, validator: ValidatorIndex) -> Vec<Certifiable> {
         let mut entries = self.list_certifiable();
-        entries.retain(|entry| self.voters[&(entry.subject, entry.timestamp)].contains(&validator));
+        entries.retain(|entry| {
+            self.voters[&(entry.subject, entry.vote_timestamp)].contains_key(&validator)
+        });
         entries
     }
 

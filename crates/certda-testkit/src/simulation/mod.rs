@@ -4,20 +4,25 @@
 //! `faults`, and the delay of each message and job. The `ledger` checks every vote as it leaves a
 //! validator. After the faults end, the `healing` phase must converge. See `docs/simulation.md`.
 
+mod abandoner;
 mod adversaries;
+mod chain_attacks;
 mod cluster;
 mod equivocator;
 mod faults;
 mod healing;
 mod honest_app;
 mod ledger;
+mod observer;
 mod probe;
 mod process;
+mod proposals;
 mod random;
 mod read_checks;
 #[cfg(test)]
 mod repair_tests;
 mod scenario;
+mod scripted_app;
 mod transport;
 mod world;
 
@@ -118,12 +123,18 @@ async fn run_phases(world: &Arc<World>) {
     if scenario.has_equivocator {
         actors.spawn(equivocator::run_equivocator(world.clone()));
     }
+    if scenario.has_abandoner {
+        actors.spawn(abandoner::run_abandoner(world.clone()));
+    }
+    if scenario.has_chain_attacker {
+        actors.spawn(chain_attacks::run_chain_attacker(world.clone()));
+    }
     join_all(apps.iter_mut().map(HonestApp::post_during_faults)).await;
     actors.join_all().await;
     if !scenario.is_over_budget {
         sleep_until(world.started_at + scenario.fault_duration + faults::MAX_FAULT_DURATION).await;
         tracing::info!("healing");
-        healing::check_healing(world, &mut apps).await;
+        healing::check_healing(world, &apps).await;
     }
     while let Some(Err(error)) = supervisors.try_join_next() {
         world.report_violation("panic", error.to_string());

@@ -3,7 +3,9 @@
 use super::cluster::RunningValidator;
 use super::ledger::Certifiable;
 use super::world::World;
-use certda_core::{BlobId, FragmentAnswer, List, Request, Response, ValidatorIndex};
+use certda_core::{
+    AppId, AppState, BlobId, FragmentAnswer, List, Request, Response, ValidatorIndex,
+};
 use certda_net::Service;
 use std::net::Ipv4Addr;
 
@@ -37,13 +39,12 @@ pub(super) async fn find_missing_blob(
         }
     };
     let codec = world.network.codec();
-    let answers = read_fragments(
-        entries
-            .iter()
-            .map(|entry| entry.subject.blob_id())
-            .collect(),
-    );
-    for (entry, mut answer) in entries.iter().zip(answers.await?) {
+    let blob_ids = Vec::from_iter(entries.iter().map(|entry| entry.subject.blob_id()));
+    let mut answers = Vec::new();
+    while answers.len() < blob_ids.len() {
+        answers.extend(read_fragments(blob_ids[answers.len()..].to_vec()).await?);
+    }
+    for (entry, mut answer) in entries.iter().zip(answers) {
         let mut blob_id = entry.subject.blob_id();
         if let FragmentAnswer::InvalidEncoding(certificate) = &answer {
             blob_id = certificate.subject.stored_blob_id();
@@ -80,4 +81,48 @@ pub(super) async fn check_signed_blobs(
         world.report_violation(check, detail.clone());
     }
     result == Some(Ok(()))
+}
+
+/// What each running honest validator knows about the app.
+pub(super) async fn list_app_states(world: &World, app_id: AppId) -> Vec<AppState> {
+    let mut states = Vec::new();
+    for index in world.scenario.list_honest() {
+        let request = Request::GetStates {
+            app_id,
+            from: 0,
+            count: 0,
+        };
+        if let Some(Response::States(answer)) = query_index(world, index, request).await {
+            states.push(answer.app_state);
+        }
+    }
+    states
+}
+
+/// `None` if the validator is not running.
+pub(super) async fn query_index(
+    world: &World,
+    index: ValidatorIndex,
+    request: Request,
+) -> Option<Response> {
+    let running = world.cluster.lock().get_node(index).running.clone()?;
+    query_validator(&running, request).await
+}
+
+/// The honest validators that serve a valid fragment of the blob.
+#[cfg(test)]
+pub(super) async fn list_holders(world: &World, blob_id: BlobId) -> Vec<ValidatorIndex> {
+    let (codec, mut holders) = (world.network.codec(), Vec::new());
+    for index in world.scenario.list_honest() {
+        let blob_ids = List(vec![blob_id]);
+        if let Some(Response::Fragments(List(mut answers))) =
+            query_index(world, index, Request::GetFragments { blob_ids }).await
+            && let Some(FragmentAnswer::Found(fragment)) = answers.pop()
+            && fragment.index == codec.assign_fragment(blob_id, index)
+            && codec.verify_fragment(blob_id, fragment).is_ok()
+        {
+            holders.push(index);
+        }
+    }
+    holders
 }

@@ -4,7 +4,7 @@ use super::ledger::Certifiable;
 use super::process::Process;
 use super::world::World;
 use certda_client::{ReadError, Reader};
-use certda_core::StateHeader;
+use certda_core::{AppId, StateHeader};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -27,8 +27,17 @@ pub(super) async fn read_during_faults(world: Arc<World>) {
                 continue;
             };
             let entry = (world.random).choose_item(&[latest, world.random.choose_item(&entries)]);
-            match (entry.subject.state_header(), world.random.draw_count(0..=3)) {
-                (Some(header), 0) => check_head(&world, &reader, header).await,
+            match (entry.subject.state_header(), world.random.draw_count(0..=4)) {
+                (Some(header), 0) => check_view(&world, &reader, header).await,
+                (Some(header), 2) => {
+                    check_head(
+                        &world,
+                        &reader,
+                        header.app_id,
+                        Availability::MayBeUnavailable,
+                    )
+                    .await
+                }
                 (Some(_), 1) => {
                     check_state(&world, &reader, &entry, Availability::MayBeUnavailable).await
                 }
@@ -58,7 +67,7 @@ pub(super) async fn check_blob(
                 .is_ok_and(|(proven_blob_id, _)| proven_blob_id == blob_id);
             (
                 false,
-                is_proven && !world.ledger.lock().is_honest_app(app_id),
+                is_proven && !world.proposals.lock().is_honest_app(app_id),
             )
         }
         Err(_) if world.scenario.is_over_budget => return,
@@ -100,14 +109,41 @@ pub(super) async fn check_state(
 
 /// A view that is requested after `header` became certifiable shows it, a lock at its sequence,
 /// or a later state.
-async fn check_head(world: &World, reader: &Reader, header: &StateHeader) {
+async fn check_view(world: &World, reader: &Reader, header: &StateHeader) {
     let Ok(view) = reader.get_app(header.app_id).await else {
         return world.count_event("read/unavailable");
     };
-    world.count_event("read/head");
-    if view.next_sequence() + u64::from(!view.pending.is_empty()) <= header.sequence {
-        world.report_violation("stale_head", format!("{view:?} omits {header:?}"));
+    world.count_event("read/view");
+    let locked_ends = view.pending.iter().map(|lock| lock.header().sequence + 1);
+    if locked_ends.fold(view.next_sequence(), u64::max) <= header.sequence {
+        world.report_violation("stale_view", format!("{view:?} omits {header:?}"));
     }
+}
+
+/// A head covers every state that was certifiable, and so every write that was acknowledged,
+/// before the read began.
+pub(super) async fn check_head(
+    world: &World,
+    reader: &Reader,
+    app_id: AppId,
+    availability: Availability,
+) {
+    let state_count = world.ledger.lock().count_final_states().remove(&app_id);
+    let result = reader.get_head(app_id).await;
+    let check = match (result.as_ref()).map(|head| head.subject.state_header()) {
+        Ok(Some(header)) if !world.ledger.lock().is_final(header) => "P3_wrong_state",
+        Ok(Some(header)) if Some(header.sequence + 1) >= state_count => {
+            return world.count_event("read/head");
+        }
+        Err(ReadError::NotFound) if state_count.is_none() => return,
+        Err(ReadError::Pending | ReadError::Unavailable { .. }) => match availability {
+            Availability::MayBeUnavailable => return world.count_event("read/pending"),
+            Availability::Required => "P1_unavailable",
+        },
+        _ => "stale_head",
+    };
+    let detail = format!("app {app_id} had {state_count:?} final states; its head is {result:?}");
+    world.report_violation(check, detail);
 }
 
 fn check_error(world: &World, entry: &Certifiable, error: &ReadError, availability: Availability) {

@@ -44,6 +44,12 @@ pub(super) struct Scenario {
     /// The attacks of one dishonest app, in order.
     pub attacks: Vec<AppBehavior>,
     pub has_equivocator: bool,
+    pub has_abandoner: bool,
+    pub has_chain_attacker: bool,
+    /// The most states that an honest app posts at one time.
+    pub max_burst_length: usize,
+    pub added_app_latency: Duration,
+    pub directory_loss_probability: f64,
 }
 
 impl Scenario {
@@ -103,6 +109,11 @@ impl Scenario {
                 .map(|_| random.choose_item(AppBehavior::value_variants()))
                 .collect(),
             has_equivocator: is_over_budget || random.draw_chance(0.4),
+            has_abandoner: random.draw_chance(0.3),
+            has_chain_attacker: random.draw_chance(if is_over_budget { 0.8 } else { 0.4 }),
+            max_burst_length: random.choose_item(&[1, 1, 1, 1, 1, 3, 3, 3, 6, 6, 6, 12]),
+            added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
+            directory_loss_probability: random.choose_item(&[0.0, 0.1, 0.5]),
         }
     }
 

@@ -70,8 +70,9 @@ async fn receive_frame(
     frames: &mut mpsc::Receiver<Frame>,
 ) -> Option<Frame> {
     let (frame, world) = (frames.recv().await?, &process.world);
-    if frame.arrives_at > Instant::now() {
-        sleep_until(frame.arrives_at).await;
+    let arrives_at = frame.arrives_at + world.get_added_latency(source, process.host);
+    if arrives_at > Instant::now() {
+        sleep_until(arrives_at).await;
     }
     world.wait_for_link(source, process.host).await;
     world.record_event(&(source as u64, process.host as u64, &frame.payload));
@@ -161,7 +162,7 @@ impl SimulatedTransport {
         request: &Request,
         call: Option<oneshot::Sender<Response>>,
     ) {
-        self.process.world.observe_request(request);
+        (self.process.world).observe_request(self.process.host, validator, request);
         let state = &mut *self.state.lock();
         if !state.connections.contains_key(&validator) {
             let connection = self.open_connection(validator, &state.credentials);

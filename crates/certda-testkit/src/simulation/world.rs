@@ -2,16 +2,17 @@
 
 use super::Violation;
 use super::cluster::Cluster;
-use super::ledger::{Ledger, ObservedVote};
+use super::ledger::Ledger;
 use super::process::{Host, Process};
+use super::proposals::Proposals;
 use super::random::Random;
 use super::scenario::Scenario;
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
 use certda_client::Client;
 use certda_core::{
-    AppGrant, Ed25519SecretKey, Network, ProposalBody, Quota, Refusal, Request, Response,
-    Timestamp, ValidatorIndex, ValidatorKeys, encode, hash_with_domain,
+    AppGrant, Ed25519SecretKey, Network, Quota, Timestamp, ValidatorIndex, ValidatorKeys, encode,
+    hash_with_domain,
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,10 +21,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+pub(super) const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(6);
-/// Verbose replays show this much of each message.
-const MAX_LOGGED_CHARACTERS: usize = 600;
 
 pub(super) struct World {
     pub scenario: Scenario,
@@ -33,6 +32,7 @@ pub(super) struct World {
     pub started_at: Instant,
     pub cluster: Mutex<Cluster>,
     pub ledger: Mutex<Ledger>,
+    pub proposals: Mutex<Proposals>,
     /// Cancelled by the first violation, which ends the run.
     pub failure: CancellationToken,
     admin_key: Ed25519SecretKey,
@@ -47,6 +47,8 @@ struct Conditions {
     host_count: usize,
     /// How far each host's clock is ahead of the true time: at most the clock allowance.
     clock_offsets: BTreeMap<Host, Duration>,
+    /// Added to each message from or to a host.
+    added_latencies: BTreeMap<Host, Duration>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -73,6 +75,7 @@ impl World {
         let world = Self {
             cluster: Mutex::new(Cluster::new(&network)),
             ledger: Mutex::new(Ledger::new(&scenario)),
+            proposals: Mutex::default(),
             started_at: Instant::now(),
             failure: CancellationToken::new(),
             conditions: Mutex::default(),
@@ -150,6 +153,17 @@ impl World {
         self.random.draw_duration(1..=max_ms)
     }
 
+    pub fn set_added_latency(&self, host: Host, latency: Duration) {
+        self.conditions.lock().added_latencies.insert(host, latency);
+    }
+
+    pub fn get_added_latency(&self, source: Host, destination: Host) -> Duration {
+        let latencies = &self.conditions.lock().added_latencies;
+        ([source, destination].iter())
+            .filter_map(|host| latencies.get(host))
+            .sum()
+    }
+
     pub fn draw_connection_reset(&self) -> bool {
         self.is_injecting_faults() && self.random.draw_chance(self.scenario.reset_probability)
     }
@@ -203,12 +217,26 @@ impl World {
     }
 
     pub fn admit_app(&self, label: &str) -> (Ed25519SecretKey, AppGrant) {
+        self.admit_app_with_quota(label, Quota::default())
+    }
+
+    pub fn admit_app_with_quota(&self, label: &str, quota: Quota) -> (Ed25519SecretKey, AppGrant) {
         let key = Ed25519SecretKey::from_seed(self.random.draw_bytes());
-        let (network_id, app_id) = (self.network.id(), key.app_id());
-        tracing::info!(%app_id, label, "app admitted");
-        let (label, quota) = (label.to_owned(), Quota::default());
-        let grant = AppGrant::sign(&self.admin_key, network_id, app_id, label, 0, quota);
+        tracing::info!(app_id = %key.app_id(), label, "app admitted");
+        let grant = self.sign_grant(&key, label, quota);
         (key, grant)
+    }
+
+    pub fn sign_grant(&self, key: &Ed25519SecretKey, label: &str, quota: Quota) -> AppGrant {
+        let (network_id, app_id) = (self.network.id(), key.app_id());
+        AppGrant::sign(
+            &self.admin_key,
+            network_id,
+            app_id,
+            label.to_owned(),
+            0,
+            quota,
+        )
     }
 
     /// Adds `event` and its time to the trace, which two runs of one seed must share.
@@ -229,6 +257,11 @@ impl World {
         *self.counters.lock().entry(name.to_owned()).or_default() += 1;
     }
 
+    #[cfg(test)]
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.counters.lock().get(name).copied().unwrap_or(0)
+    }
+
     pub fn report_violation(&self, check: &'static str, detail: String) {
         tracing::error!(check, detail, "violation");
         let time_ms = certda_core::to_milliseconds(self.started_at.elapsed());
@@ -245,87 +278,5 @@ impl World {
             self.violation.lock().take(),
             std::mem::take(&mut self.counters.lock()),
         )
-    }
-
-    /// Called when a request leaves its sender.
-    pub fn observe_request(&self, request: &Request) {
-        if let Request::Propose(proposal) = request
-            && let ProposalBody::State(state) = &proposal.body
-            && let Err(detail) = self.ledger.lock().add_proposal(*state.header())
-        {
-            self.report_violation("honest_app_equivocated", detail);
-        }
-    }
-
-    /// Called when `server` starts on a request. Returns what to call when the response leaves it.
-    pub fn begin_request(
-        self: &Arc<Self>,
-        server: &Process,
-        validator: ValidatorIndex,
-        client: Host,
-        request: &Request,
-    ) -> impl FnOnce(&Response) + Send + use<> {
-        let description = tracing::enabled!(tracing::Level::TRACE).then(|| format!("{request:?}"));
-        let is_honest = self.scenario.is_honest(validator);
-        let is_liar = (self.scenario.byzantine.get(&validator)).is_some_and(|behaviors| {
-            behaviors
-                .iter()
-                .all(|behavior| behavior.falsifies_app_states())
-        });
-        let is_catch_up = matches!(request, Request::CatchUp { .. });
-        let vote = match request {
-            Request::Propose(proposal) => Some(ObservedVote {
-                validator,
-                subject: proposal.body.subject(),
-                timestamp: proposal.body.timestamp(),
-                process_started_at: START_TIME + (server.started_at - self.started_at),
-            }),
-            _ => None,
-        };
-        let (world, arrival_time) = (self.clone(), self.read_true_time());
-        move |response| {
-            if let Some(request) = description {
-                let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
-                tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
-            }
-            match (response, vote) {
-                (Response::Vote(_), Some(vote)) if is_honest => {
-                    world.observe_vote(vote, arrival_time)
-                }
-                (Response::Refused(Refusal::CatchingUp), _)
-                    if is_honest
-                        && is_catch_up
-                        && !world.cluster.lock().has_ever_lost_data(validator) =>
-                {
-                    let detail =
-                        format!("validator {validator} reports lost locks on an intact disk");
-                    world.report_violation("false_lock_loss", detail);
-                }
-                (Response::Refused(Refusal::CatchingUp), _) if is_liar && is_catch_up => {
-                    let detail =
-                        format!("Byzantine validator {validator} refuses a catch-up query");
-                    world.report_violation("ineffective_liar", detail);
-                }
-                (Response::States(answer), _) if is_liar && !answer.is_app_state_current => {
-                    let detail =
-                        format!("Byzantine validator {validator} marks its state as outdated");
-                    world.report_violation("ineffective_liar", detail);
-                }
-                _ => {}
-            }
-        }
-    }
-
-    fn observe_vote(&self, vote: ObservedVote, arrival_time: Timestamp) {
-        tracing::debug!(?vote.subject, %vote.timestamp, "vote");
-        let parameters = self.network.parameters();
-        let latest = self.read_true_time() + 2 * parameters.clock_allowance;
-        if !(arrival_time - parameters.vote_window..=latest).contains(&vote.timestamp) {
-            let detail = format!("{vote:?} answers a request that arrived at {arrival_time}");
-            self.report_violation("vote_outside_window", detail);
-        }
-        if let Err((check, detail)) = self.ledger.lock().add_vote(vote, self.read_true_time()) {
-            self.report_violation(check, detail);
-        }
     }
 }

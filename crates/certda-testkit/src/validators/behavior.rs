@@ -37,6 +37,8 @@ pub enum ValidatorBehavior {
     RepairFlood,
     /// Delays every response by up to 4 s
     Slow,
+    /// Completes proposals with other timestamps or without the app's signature, and hides the votes
+    LyingCompleter,
 }
 
 impl ValidatorBehavior {
@@ -82,6 +84,7 @@ impl ValidatorBehavior {
             Self::FalseInventories => false_inventories::answer_request(adversary, exchange).await,
             Self::LyingRepairer => lying_repairer::answer_request(adversary, exchange).await,
             Self::RepairFlood => repair_flood::answer_request(exchange).await,
+            Self::LyingCompleter => lying_completer::answer_request(adversary, exchange).await,
             Self::Slow => slow::answer_request(adversary, exchange).await,
         }
     }

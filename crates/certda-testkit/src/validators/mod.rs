@@ -9,6 +9,7 @@ mod corrupt_fragments;
 mod false_denials;
 mod false_inventories;
 mod invalid_votes;
+mod lying_completer;
 mod lying_repairer;
 mod repair_flood;
 mod sign_and_discard;
@@ -22,8 +23,9 @@ pub use behavior::ValidatorBehavior;
 
 use certda_client::Client;
 use certda_core::{
-    AppId, AppState, BlobId, Certificate, ChannelBinding, Refusal, Request, Response, Statement,
-    Subject, Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage,
+    AppId, AppState, BlobId, Certificate, ChannelBinding, Credential, Principal, ProposalBody,
+    Refusal, Request, Response, Statement, Subject, Timestamp, ValidatorIndex, ValidatorKeys,
+    VoteMessage,
 };
 use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
@@ -46,6 +48,8 @@ pub struct ByzantineValidator {
     behavior: watch::Sender<ValidatorBehavior>,
     /// The blobs of the latest proposals.
     recent_blob_ids: Mutex<VecDeque<BlobId>>,
+    /// The latest proposals, without fragments, while the behavior is `LyingCompleter`.
+    recent_proposals: Mutex<VecDeque<ProposalBody>>,
     /// The first head that was reported for each app.
     stale_heads: Mutex<BTreeMap<AppId, Option<Certificate>>>,
 }
@@ -65,6 +69,7 @@ impl ByzantineValidator {
             index,
             behavior: watch::Sender::new(ValidatorBehavior::Honest),
             recent_blob_ids: Mutex::default(),
+            recent_proposals: Mutex::default(),
             stale_heads: Mutex::default(),
         })
     }
@@ -77,6 +82,18 @@ impl ByzantineValidator {
             let flood = repair_flood::flood_peers(self.clone());
             self.client.environment.spawn(flood);
         }
+        if behavior == ValidatorBehavior::LyingCompleter && previous != behavior {
+            let completions = lying_completer::send_completions(self.clone());
+            self.client.environment.spawn(completions);
+        }
+    }
+
+    /// Lets `client` send the requests that only a validator may.
+    fn add_peer_credential(&self) {
+        self.client.transport.add_credential(Credential {
+            principal: Principal::Validator(self.index),
+            key: self.keys.identity_key.clone(),
+        });
     }
 
     async fn wait_until_replaced(&self, behavior: ValidatorBehavior) {

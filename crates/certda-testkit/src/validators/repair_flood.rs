@@ -1,9 +1,7 @@
 //! Makes its peers decode: claims to need every fragment, and requests repairs without a pause.
 
 use super::{ByzantineValidator, Exchange, ValidatorBehavior};
-use certda_core::{
-    BlobId, Credential, FragmentIndex, List, Principal, Request, Response, ValidatorIndex,
-};
+use certda_core::{BlobId, FragmentIndex, List, Request, Response, ValidatorIndex};
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,10 +22,7 @@ pub(super) async fn answer_request(exchange: Exchange) -> Response {
 
 /// Runs until the behavior changes.
 pub(super) async fn flood_peers(adversary: Arc<ByzantineValidator>) {
-    adversary.client.transport.add_credential(Credential {
-        principal: Principal::Validator(adversary.index),
-        key: adversary.keys.identity_key.clone(),
-    });
+    adversary.add_peer_credential();
     let validators = adversary.client.network.thresholds().validator_indexes();
     let peers = validators.filter(|peer| *peer != adversary.index);
     tokio::select! {

@@ -1,6 +1,7 @@
 //! The task that examines this validator's overdue votes, and starts their completions.
 
-use super::schedule::{Goal, Outcome, Schedule, Task};
+use super::goals::Goal;
+use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, ValidatorIndex};
@@ -52,6 +53,7 @@ impl Validator {
         let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut fragment_checks = FuturesUnordered::new();
         let (mut next_scan_at, mut paused_until) = (Instant::now(), Instant::now());
+        let mut was_in_outage = false;
         loop {
             tokio::select! {
                 biased;
@@ -67,9 +69,15 @@ impl Validator {
                 Some(result) = fragment_checks.next() => {
                     let _: Result<(), Refusal> = result;
                 }
-                Some(findings) = polls.next() => {
+                Some((findings, has_quorum)) = polls.next() => {
+                    let has_ended_outage = was_in_outage && has_quorum == Some(true);
+                    was_in_outage = has_quorum.map_or(was_in_outage, |has_quorum| !has_quorum);
+                    if has_ended_outage {
+                        schedule.restart_turns();
+                    }
                     for (task, finding) in findings {
                         match finding {
+                            Ok(_) if has_ended_outage => self.record_outcome(&mut schedule, &task, Outcome::Postponed),
                             Ok(holders) => queue.push_task(task, holders),
                             Err(outcome) => self.record_outcome(&mut schedule, &task, outcome),
                         }
@@ -121,7 +129,7 @@ impl Validator {
             now,
             can_start,
         );
-        let settlements = schedule.summarize_votes(&mut self.completion.summary.lock());
+        let settlements = schedule.summarize_votes(&mut self.completion.summary.lock(), now);
         self.append_settlements(&settlements);
         match can_start {
             true => schedule.take_due_tasks(&self.log.lock_apps(), now),
@@ -166,7 +174,8 @@ impl Validator {
         Ok(())
     }
 
-    async fn examine_tasks(&self, tasks: Vec<Task>) -> Vec<Finding> {
+    /// Also returns whether a quorum answered, if the tasks needed a poll.
+    async fn examine_tasks(&self, tasks: Vec<Task>) -> (Vec<Finding>, Option<bool>) {
         let outcomes = try_join_all(tasks.iter().map(|task| self.resolve_locally(task))).await;
         let outcomes = outcomes.unwrap_or_else(|_| vec![Some(Outcome::Postponed); tasks.len()]);
         let (mut findings, mut polled) = (Vec::new(), Vec::new());
@@ -177,20 +186,21 @@ impl Validator {
             }
         }
         if polled.is_empty() {
-            return findings;
+            return (findings, None);
         }
         let blob_ids = Vec::from_iter(polled.iter().map(|task| task.goal.blob_id()));
         let (claims, thresholds) = (
             self.poll_holders(&blob_ids).await,
             self.network.thresholds(),
         );
+        let has_quorum = claims.answer_count >= thresholds.quorum();
         for (task, holders) in polled.into_iter().zip(claims.holders) {
             // Its proof may stand for the blob, however few hold it.
             let is_invalid = matches!(task.goal, Goal::State(_))
                 && (self.read_blob_status(task.goal.blob_id()).await)
                     .is_ok_and(|status| status.invalid_encoding.is_some());
             let trusted_count = self.completion.suspects.list_trusted(&holders).len();
-            let finding = if claims.answer_count < thresholds.quorum() {
+            let finding = if !has_quorum {
                 Err(Outcome::Postponed)
             } else if is_invalid || trusted_count >= thresholds.data_fragment_count() {
                 Ok(holders)
@@ -201,7 +211,7 @@ impl Validator {
             };
             findings.push((task, finding));
         }
-        findings
+        (findings, Some(has_quorum))
     }
 
     async fn run_attempt(

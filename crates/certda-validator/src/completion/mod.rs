@@ -1,12 +1,13 @@
 //! Completion: validators finish the proposals that an app left without a certificate (S15).
 //!
-//! `schedule` decides when each of this validator's own votes is examined, and `driver` runs it.
+//! `goals` lists this validator's own votes, `schedule` decides when each is examined, and `driver` runs it.
 //! `claims` asks who holds the blob. `attempt` retrieves and disperses it in the app's place, and
 //! `voter` is the other side of that. Repair never sees a blob before it has a certificate.
 
 mod attempt;
 mod claims;
 mod driver;
+mod goals;
 mod schedule;
 mod voter;
 

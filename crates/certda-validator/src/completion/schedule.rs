@@ -3,27 +3,19 @@
 //! Every vote needs its blob certified, or ruled out. A header that borders on a certificate needs
 //! a certificate of its own too. Holders take turns by rank, so that one of them does the work.
 
+use super::goals::{Goal, UnresolvedVote, list_goals};
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, MAX_OVERDUE_COUNT, MAX_POLL_LENGTH,
     MAX_RETRIED_COUNT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, RANK_INTERVAL,
 };
 use certda_core::{
-    AppId, AppState, BlobId, LockKind, Network, ProposalBody, Record, StateHeader, StateProposal,
-    Subject, Timestamp, ValidatorIndex, hash_with_domain,
+    AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Subject, Timestamp,
+    ValidatorIndex, hash_with_domain,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Goal {
-    /// A certificate for a pending header that follows the head, or for the top of a run of ancestors.
-    State(StateHeader),
-    /// A certificate for the blob of a lock or an ancestor.
-    HeaderBlob(StateHeader),
-    Blob(BlobId),
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct Task {
@@ -57,7 +49,7 @@ enum Phase {
 }
 
 struct Entry {
-    timestamp: Timestamp,
+    vote: UnresolvedVote,
     seen_at: Instant,
     /// Earlier votes for this goal are resolved. `None` is before the start of the process.
     resolved_until: Option<Instant>,
@@ -66,9 +58,6 @@ struct Entry {
     first_failed_at: Option<Instant>,
     /// Holders that may not exist have had `HOLDER_TIMEOUT`.
     is_given_up: bool,
-    is_ancestor: bool,
-    /// This validator promised the fragment, and cannot have adopted the vote.
-    is_own: bool,
 }
 
 /// What the rest of the validator needs to know, as of the last scan.
@@ -88,60 +77,6 @@ pub(super) struct Schedule {
     scanned_at: Option<Instant>,
     /// The app that the last poll served last.
     last_polled_app: Option<AppId>,
-}
-
-impl Goal {
-    pub fn blob_id(&self) -> BlobId {
-        match self {
-            Self::State(header) | Self::HeaderBlob(header) => header.blob_id,
-            Self::Blob(blob_id) => *blob_id,
-        }
-    }
-
-    fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
-        let find_proposal = |header| {
-            let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);
-            lock.or(state.unresolved.ancestors.get(header)).cloned()
-        };
-        Some(match self {
-            Self::State(header) => ProposalBody::State(find_proposal(header)?),
-            Self::HeaderBlob(header) => ProposalBody::Blob(find_proposal(header)?.into()),
-            Self::Blob(blob_id) => ProposalBody::Blob(state.unresolved.blobs.get(blob_id)?.clone()),
-        })
-    }
-}
-
-/// Each goal with its timestamp, whether it is about an ancestor, and whether the vote is known to be own.
-fn list_goals(state: &AppState) -> Vec<(Goal, Timestamp, bool, bool)> {
-    let mut goals = Vec::new();
-    let mut add_header = |proposal: &StateProposal, is_eligible: bool, is_ancestor, is_own| {
-        let (header, timestamp) = (*proposal.header(), proposal.timestamp());
-        goals.push((Goal::HeaderBlob(header), timestamp, is_ancestor, is_own));
-        goals.extend(is_eligible.then_some((Goal::State(header), timestamp, is_ancestor, false)));
-    };
-    for lock in state.locks.iter().filter(|lock| lock.is_binding()) {
-        let is_eligible = lock.header().sequence == state.next_sequence()
-            && lock.header().is_successor_of(state.head_header());
-        add_header(
-            &lock.proposal,
-            is_eligible,
-            false,
-            lock.kind == LockKind::Own,
-        );
-    }
-    let ancestors = &state.unresolved.ancestors;
-    let sequences = BTreeSet::from_iter(ancestors.keys().map(|header| header.sequence));
-    for (header, proposal) in ancestors {
-        add_header(
-            proposal,
-            !sequences.contains(&(header.sequence + 1)),
-            true,
-            false,
-        );
-    }
-    let blobs = state.unresolved.blobs.values();
-    goals.extend(blobs.map(|vote| (Goal::Blob(vote.blob_id), vote.timestamp, false, true)));
-    goals
 }
 
 impl Schedule {
@@ -165,32 +100,22 @@ impl Schedule {
 
     fn scan_app(&mut self, app_id: AppId, state: &AppState, now: Instant) {
         let mut previous = self.apps.remove(&app_id).unwrap_or_default();
-        let update_entry = |(goal, timestamp, is_ancestor, is_own)| {
+        let update_entry = |(goal, vote): (Goal, UnresolvedVote)| {
             // A later vote for a closed goal starts again. One for an open goal must not postpone it.
             let is_current = |entry: &Entry| {
-                entry.timestamp >= timestamp
+                entry.vote.timestamp >= vote.timestamp
                     || !(entry.is_given_up || entry.phase == Phase::Finished)
             };
             let entry = previous.remove(&goal).filter(is_current).unwrap_or(Entry {
-                timestamp,
+                vote,
                 seen_at: now,
                 resolved_until: self.scanned_at,
                 phase: Phase::Recent,
                 rank: 0,
                 first_failed_at: None,
                 is_given_up: false,
-                is_ancestor,
-                is_own,
             });
-            (
-                goal,
-                Entry {
-                    timestamp,
-                    is_ancestor,
-                    is_own,
-                    ..entry
-                },
-            )
+            (goal, Entry { vote, ..entry })
         };
         let entries = BTreeMap::from_iter(list_goals(state).into_iter().map(update_entry));
         if !entries.is_empty() {
@@ -235,23 +160,38 @@ impl Schedule {
             + RANK_INTERVAL * EARLY_RANK_COUNT * late_count / validator_count
     }
 
+    /// A header's own certificate comes first, since it covers the blob.
+    fn compute_turn_delay(&self, goal: &Goal, rank: u32) -> Duration {
+        let is_header_blob = matches!(goal, Goal::HeaderBlob(_));
+        self.compute_stagger(rank) + CERTIFICATE_TIMEOUT * is_header_blob.into()
+    }
+
+    /// Restores the order of the ranks after an outage, during which each retried at its own interval.
+    pub fn restart_turns(&mut self) {
+        let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
+        for (goal, entry) in apps.values_mut().flatten() {
+            if let Phase::Waiting { due_at } = &mut entry.phase {
+                *due_at = (now + self.compute_turn_delay(goal, entry.rank)).max(*due_at);
+            }
+        }
+        self.apps = apps;
+    }
+
     /// Gives the votes that have become overdue their turn. `lag` extends the timeout.
     pub fn update_phases(&mut self, lag: Duration, wall_time: Timestamp, can_start: bool) {
         let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
         for (goal, entry) in apps.values_mut().flatten() {
-            // A header's own certificate comes first, since it covers the blob.
-            let factor = 1 + u32::from(matches!(goal, Goal::HeaderBlob(_)));
             let delay = match entry.phase {
-                Phase::Recent if now >= entry.seen_at + factor * CERTIFICATE_TIMEOUT + lag => {
+                Phase::Recent if now >= entry.seen_at + CERTIFICATE_TIMEOUT + lag => {
                     entry.rank = self.draw_rank(goal);
                     let is_late = entry.rank >= EARLY_RANK_COUNT;
-                    self.compute_open_duration(entry.timestamp, wall_time) * is_late.into()
+                    self.compute_open_duration(entry.vote.timestamp, wall_time) * is_late.into()
                 }
                 // Otherwise all ranks would start together after an outage.
                 Phase::Waiting { due_at } if due_at <= now && !can_start => Duration::ZERO,
                 _ => continue,
             };
-            let due_at = now + delay + self.compute_stagger(entry.rank);
+            let due_at = now + delay + self.compute_turn_delay(goal, entry.rank);
             entry.phase = Phase::Waiting { due_at };
         }
         self.apps = apps;
@@ -343,19 +283,21 @@ impl Schedule {
         let (app_id, now) = (task.body.subject().app_id(), Instant::now());
         let entry = self.apps.get(&app_id)?.get(&task.goal)?;
         let stagger = self.compute_stagger(entry.rank);
-        let open_duration = self.compute_open_duration(entry.timestamp, wall_time);
+        let turn_delay = self.compute_turn_delay(&task.goal, entry.rank);
+        let open_duration = self.compute_open_duration(entry.vote.timestamp, wall_time);
         let closed_until = task.started_at.checked_sub(self.compute_closing_duration());
         let entry = self.apps.get_mut(&app_id)?.get_mut(&task.goal)?;
-        let is_latest = entry.timestamp <= task.body.timestamp();
+        let is_latest = entry.vote.timestamp <= task.body.timestamp();
         let is_state = matches!(task.goal, Goal::State(_));
         // A pending header's blob can be posted again, which completes a header on few validators.
-        let can_rule_out = !is_state || entry.is_ancestor;
+        let can_rule_out = !is_state || entry.vote.is_ancestor;
         let is_final = is_latest
             && (outcome == Outcome::Resolved
                 || (outcome == Outcome::ShortOfHolders && task.is_window_closed && can_rule_out));
         if is_final {
             entry.phase = Phase::Finished;
-            let is_stored = matches!(task.goal, Goal::Blob(_)) || (is_state && entry.is_ancestor);
+            let is_stored =
+                matches!(task.goal, Goal::Blob(_)) || (is_state && entry.vote.is_ancestor);
             return is_stored.then(|| Record::Settlement {
                 subject: task.body.subject(),
                 timestamp: task.body.timestamp(),
@@ -370,7 +312,7 @@ impl Schedule {
                 entry.resolved_until = entry.resolved_until.max(closed_until);
                 open_duration
             }
-            Outcome::Postponed => stagger,
+            Outcome::Postponed => turn_delay,
             Outcome::ShortOfHolders | Outcome::Inconclusive => {
                 let elapsed = now - *entry.first_failed_at.get_or_insert(now);
                 let backoff = elapsed.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY) + stagger;
@@ -391,14 +333,14 @@ impl Schedule {
     /// The blobs of the open votes that this validator is known to have cast, and their timestamps.
     pub fn list_promised_blobs(&self) -> Vec<(BlobId, Timestamp)> {
         let entries = self.apps.values().flatten();
-        let open = entries.filter(|(_, entry)| entry.is_own && entry.phase != Phase::Finished);
-        open.map(|(goal, entry)| (goal.blob_id(), entry.timestamp))
+        let open = entries.filter(|(_, entry)| entry.vote.is_own && entry.phase != Phase::Finished);
+        open.map(|(goal, entry)| (goal.blob_id(), entry.vote.timestamp))
             .collect()
     }
 
     /// Updates `summary`, and returns the records that end each app's oldest given-up blob votes.
-    pub fn summarize_votes(&self, summary: &mut Summary) -> Vec<Record> {
-        let ancestor_timeout = self.compute_closing_duration() + HOLDER_TIMEOUT;
+    pub fn summarize_votes(&self, summary: &mut Summary, wall_time: Timestamp) -> Vec<Record> {
+        let resolution_timeout = self.compute_closing_duration() + HOLDER_TIMEOUT;
         (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
         summary.excess_counts.clear();
         let mut settlements = Vec::new();
@@ -411,7 +353,7 @@ impl Schedule {
                 let is_open = entry.phase != Phase::Finished;
                 // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
                 if (is_open && !entry.is_given_up)
-                    || (entry.is_ancestor && entry.seen_at.elapsed() < ancestor_timeout)
+                    || (entry.vote.is_ancestor && entry.seen_at.elapsed() < resolution_timeout)
                 {
                     summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
                 }
@@ -420,11 +362,11 @@ impl Schedule {
                 if let Goal::Blob(blob_id) = goal {
                     let is_evictable =
                         entry.is_given_up && !summary.lost_fragments.contains(blob_id);
-                    given_up.extend(is_evictable.then_some((entry.timestamp, *blob_id)));
+                    given_up.extend(is_evictable.then_some((entry.vote.timestamp, *blob_id)));
                 }
-                // The lock window bounds the others.
-                limited_count +=
-                    usize::from(is_overdue && (entry.is_ancestor || matches!(goal, Goal::Blob(_))));
+                // Otherwise a liar could block an app by repeating uploads that failed long ago.
+                let is_recent = wall_time < entry.vote.timestamp + 2 * resolution_timeout;
+                limited_count += usize::from(is_overdue && is_recent && entry.vote.is_limited);
             }
             if limited_count >= MAX_OVERDUE_COUNT {
                 (summary.excess_counts)

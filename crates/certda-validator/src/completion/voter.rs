@@ -67,16 +67,20 @@ impl Validator {
         let promise = self.prepare_completion_promise(&subject, timestamp, fragment, &status);
         let (promise, size) = promise.await?.unzip();
         completer.charge_cost(size.unwrap_or(0) / BYTES_PER_COST_UNIT);
-        if status.promised.is_none() && matches!(promise, Some(Record::Fragment { .. })) {
-            account.charge_bytes(size.unwrap_or(0));
-        }
+        let has_fragment = matches!(promise, Some(Record::Fragment { .. }));
         let position = self.record_decision(&account, promise, |state, records| {
+            // `status` does not show a concurrent copy of this request, which must not be charged again.
+            let is_new_blob = status.promised.is_none()
+                && self.store.get_recent_fragment(subject.blob_id()).is_none();
+            if is_new_blob && has_fragment {
+                account.charge_bytes(size.unwrap_or(0));
+            }
             if is_ancestor {
                 return Ok(());
             }
             let is_first_vote = match subject.state_header() {
                 Some(header) => state.locks.find_lock(header).is_none(),
-                None => status.promised.is_none(),
+                None => is_new_blob,
             };
             self.apply_voting_rule(state, records, &body, timestamp, None)?;
             account.charge_requests(is_first_vote.into());

@@ -1,28 +1,35 @@
-//! Repair in fixed scenarios. All durations are simulated, so they do not depend on the machine.
+//! Repair and completion in fixed scenarios. All durations are simulated, so they do not depend on the machine.
 
+mod abandoned_uploads;
+mod chains;
+mod completion_load;
 mod proofs;
+mod quotas;
 mod recovery;
-mod uncertified;
+mod unresolved_votes;
 
-use super::cluster::{Loss, supervise_validator};
-use super::probe::query_validator;
+use super::cluster::supervise_validator;
+use super::faults::{Fault, inject_fault};
+use super::healing::{check_convergence, check_holders};
+use super::probe::{list_holders, query_index};
 use super::process::Process;
 use super::random::Random;
 use super::scenario::Scenario;
+use super::scripted_app::{Draft, ScriptedApp};
 use super::world::World;
 use crate::apps::{AppBehavior, Attack, DishonestApp};
 use crate::history::History;
 use crate::validators::ValidatorBehavior;
-use certda_client::{MemoryLog, Writer};
+use certda_client::{MemoryLog, ReadError, Reader, Writer};
 use certda_core::{
     AppId, BlobId, Bucket, CertificateKey, FragmentAnswer, List, Parameters, Request, Response,
-    SubjectHash, Thresholds, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus,
+    StateRoot, SubjectHash, Thresholds, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus,
 };
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const VALIDATOR_COUNT: u16 = 13;
 /// With the validator under test, these are the `f` faulty ones.
@@ -30,7 +37,7 @@ const FAULTY_PEERS: [u16; 3] = [3, 7, 11];
 const TARGET: ValidatorIndex = ValidatorIndex(0);
 /// With unlimited retention, a promise's timestamp does not matter.
 const RETENTION: Option<Duration> = Some(Duration::from_secs(300));
-const BLOB_COUNT: u64 = 80;
+const BLOB_COUNT: u64 = 200;
 /// What faulty peers may add to a recovery. One request's timeout is 5 s, and one batch's 20 s.
 const MAX_ADDED_DURATION: Duration = Duration::from_secs(4);
 
@@ -42,11 +49,21 @@ async fn start_network_with_retention(
     behavior: Option<ValidatorBehavior>,
     retention: Option<Duration>,
 ) -> Arc<World> {
+    let byzantine = FAULTY_PEERS.map(|index| Some((index, behavior?)));
+    let byzantine = Vec::from_iter(byzantine.into_iter().flatten());
+    start_custom_network(VALIDATOR_COUNT, &byzantine, retention).await
+}
+
+async fn start_custom_network(
+    validator_count: u16,
+    byzantine: &[(u16, ValidatorBehavior)],
+    retention: Option<Duration>,
+) -> Arc<World> {
     let random = Random::new(0);
-    let byzantine = (FAULTY_PEERS.into_iter())
-        .filter_map(|index| Some((ValidatorIndex(index), vec![behavior?])));
+    let byzantine =
+        (byzantine.iter()).map(|(index, behavior)| (ValidatorIndex(*index), vec![*behavior]));
     let scenario = Scenario {
-        thresholds: Thresholds::new(VALIDATOR_COUNT.into()).unwrap(),
+        thresholds: Thresholds::new(validator_count.into()).unwrap(),
         parameters: Parameters {
             max_blob_bytes: 64 << 20,
             vote_window: Duration::from_secs(1),
@@ -54,6 +71,7 @@ async fn start_network_with_retention(
             retention,
         },
         byzantine: byzantine.collect(),
+        max_loss_count: 1,
         is_over_budget: false,
         fault_duration: Duration::ZERO,
         max_latency_ms: 5,
@@ -95,18 +113,65 @@ async fn wait_until_ready(world: &World) {
     assert!(world.wait_until(timeout, || is_ready(world)).await);
 }
 
-fn wipe_target(world: &World) {
-    let mut cluster = world.cluster.lock();
-    cluster.reserve_loss(TARGET, Loss::Detected, 1);
-    let node = cluster.get_node(TARGET);
-    node.stop_for(Duration::ZERO);
-    node.disk.wipe();
+fn wipe_target(world: &Arc<World>) {
+    assert!(inject_fault(world, Fault::Wipe, TARGET, Duration::ZERO));
+}
+
+fn restart_target(world: &World) {
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
 }
 
 /// `None` while `TARGET` is stopped.
 async fn query_target(world: &World, request: Request) -> Option<Response> {
-    let running = world.cluster.lock().get_node(TARGET).running.clone()?;
-    query_validator(&running, request).await
+    query_index(world, TARGET, request).await
+}
+
+fn create_app(world: &Arc<World>) -> ScriptedApp {
+    ScriptedApp::new(world, world.add_host(), world.admit_app("scripted"))
+}
+
+fn create_writer(world: &Arc<World>) -> (Arc<Process>, Writer) {
+    let process = Process::start(world, world.add_host());
+    let (key, grant) = world.admit_app("honest");
+    let client = world.create_client(&process, None);
+    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    (process, writer)
+}
+
+fn create_reader(world: &Arc<World>) -> Reader {
+    Reader::new(world.create_client(&Process::start(world, world.add_host()), None))
+}
+
+fn to_indexes(validators: &[u16]) -> Vec<ValidatorIndex> {
+    validators.iter().copied().map(ValidatorIndex).collect()
+}
+
+/// Returns how long `check` took to succeed.
+async fn wait_for_success<T>(
+    timeout_s: u64,
+    check: impl AsyncFn() -> Result<T, String>,
+) -> Duration {
+    let started_at = Instant::now();
+    while let Err(detail) = check().await {
+        let is_in_time = started_at.elapsed() < Duration::from_secs(timeout_s);
+        assert!(is_in_time, "after {timeout_s} s: {detail}");
+        sleep(Duration::from_millis(200)).await;
+    }
+    started_at.elapsed()
+}
+
+async fn wait_for_all_holders(world: &World, blob_id: BlobId, timeout_s: u64) {
+    let check = async || match list_holders(world, blob_id).await {
+        holders if holders == world.scenario.list_honest() => Ok(()),
+        holders => Err(format!("blob {blob_id} is on {holders:?}")),
+    };
+    wait_for_success(timeout_s, check).await;
+}
+
+/// Stops the validators, and fails if one of the simulation's checks did.
+fn finish_test(world: &World) {
+    world.cluster.lock().stop_all();
+    assert_eq!(world.take_results().0, None);
 }
 
 async fn is_history_complete(world: &World) -> bool {

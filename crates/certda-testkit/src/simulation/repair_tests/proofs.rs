@@ -31,8 +31,7 @@ async fn a_large_proof_is_certified_while_f_validators_are_silent() {
     };
     certificate.verify(&world.network).unwrap();
     assert_eq!(get_status(&world).unwrap().repair_backlog, 0);
-    world.cluster.lock().stop_all();
-    assert_eq!(world.take_results().0, None);
+    finish_test(&world);
 }
 
 /// If the voters' promises outlasted the certificate, each by another amount, a silent validator
@@ -44,7 +43,7 @@ async fn certified_proofs_do_not_delay_a_restart_beside_silent_validators() {
         post_invalid_blob(&world, &format!("dishonest-{index}"), 1000).await;
         sleep(Duration::from_secs(20)).await;
     }
-    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    restart_target(&world);
     sleep(Duration::from_secs(1)).await;
     let started_at = Instant::now();
     wait_until_ready(&world).await;
@@ -57,5 +56,5 @@ async fn certified_proofs_do_not_delay_a_restart_beside_silent_validators() {
     wipe_target(&world);
     let timeout = Duration::from_secs(15);
     assert!(world.wait_until(timeout, || is_ready(&world)).await);
-    world.cluster.lock().stop_all();
+    finish_test(&world);
 }

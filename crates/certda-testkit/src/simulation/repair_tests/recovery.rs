@@ -1,6 +1,6 @@
 //! Recovery of certificates and certified blobs.
 
-use super::uncertified::post_undecided_blob;
+use super::unresolved_votes::post_undecided_blob;
 use super::*;
 
 /// The time from the wipe of `TARGET` until it is ready.
@@ -17,8 +17,7 @@ async fn measure_recovery(behavior: Option<ValidatorBehavior>, is_partitioned: b
     let wiped_at = Instant::now();
     wait_until_ready(&world).await;
     assert!(get_status(&world).unwrap().repaired_fragment_count >= BLOB_COUNT);
-    world.cluster.lock().stop_all();
-    assert_eq!(world.take_results().0, None);
+    finish_test(&world);
     wiped_at.elapsed()
 }
 
@@ -56,7 +55,7 @@ async fn a_validator_stays_ready_while_it_repairs_writes_that_it_missed() {
             .wait_until(Duration::from_secs(60), has_repaired_all)
             .await
     );
-    world.cluster.lock().stop_all();
+    finish_test(&world);
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,7 +76,7 @@ async fn writes_that_keep_arriving_late_are_not_repaired() {
     };
     let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), delay_twice);
     assert_eq!(repair_count, 0);
-    world.cluster.lock().stop_all();
+    finish_test(&world);
 }
 
 /// A sampled audit draws from the summaries as soon as the history is complete.
@@ -85,7 +84,6 @@ async fn writes_that_keep_arriving_late_are_not_repaired() {
 async fn the_summaries_of_a_complete_history_count_all_certificates() {
     let world = start_network(Some(ValidatorBehavior::Silent)).await;
     post_undecided_blob(&world).await;
-    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
     let count_keys = async || {
         let after = CertificateKey {
             timestamp: Timestamp(0),
@@ -98,6 +96,9 @@ async fn the_summaries_of_a_complete_history_count_all_certificates() {
         }
     };
     let check_summaries = async {
+        // Until the peers have stored the first certificates.
+        sleep(Duration::from_secs(2)).await;
+        restart_target(&world);
         sleep(Duration::from_millis(100)).await;
         while !is_history_complete(&world).await {
             sleep(Duration::from_millis(1)).await;
@@ -115,7 +116,7 @@ async fn the_summaries_of_a_complete_history_count_all_certificates() {
     // Every turn of the comparison imports some of these certificates.
     let reachable = (1..VALIDATOR_COUNT).map(ValidatorIndex).collect();
     futures::join!(post_blobs(&world, 400, Some(reachable)), check_summaries);
-    world.cluster.lock().stop_all();
+    finish_test(&world);
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,10 +129,10 @@ async fn the_history_is_incomplete_until_enough_peers_are_compared() {
         &[1, 2, 3, 4, 5],
         Duration::from_secs(20),
     );
-    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::ZERO);
+    restart_target(&world);
     for (delay_s, expected) in [(15, false), (20, true)] {
         sleep(Duration::from_secs(delay_s)).await;
         assert_eq!(is_history_complete(&world).await, expected);
     }
-    world.cluster.lock().stop_all();
+    finish_test(&world);
 }

@@ -1,0 +1,150 @@
+//! Passes each request and response of the simulated network to the checks.
+
+use super::ledger::ObservedVote;
+use super::process::{Host, Process};
+use super::world::{START_TIME, World};
+use certda_core::{ProposalBody, Refusal, Request, Response, Subject, Timestamp, ValidatorIndex};
+use std::sync::Arc;
+
+/// Verbose replays show this much of each message.
+const MAX_LOGGED_CHARACTERS: usize = 600;
+
+impl World {
+    /// Called when a request leaves `sender`.
+    pub fn observe_request(&self, sender: Host, receiver: ValidatorIndex, request: &Request) {
+        let is_own_request = sender == receiver.to_usize() && self.scenario.is_honest(receiver);
+        match request {
+            Request::Propose(proposal) => {
+                self.proposals.lock().add_signature(&proposal.body);
+                let ProposalBody::State(state) = &proposal.body else {
+                    return;
+                };
+                self.ledger.lock().add_header(*state.header());
+                if let Err(detail) = self.proposals.lock().check_header(&self.network, state) {
+                    self.report_violation("honest_app_equivocated", detail);
+                }
+            }
+            // A validator sends each of these to itself too, so this counts rounds.
+            Request::Complete(_) if is_own_request => self.count_event("completion/round"),
+            Request::GetPromises { .. } if is_own_request => self.count_event("completion/poll"),
+            _ => {}
+        }
+    }
+
+    /// Called when `server` starts on a request. Returns what to call when the response leaves it.
+    pub fn begin_request(
+        self: &Arc<Self>,
+        server: &Process,
+        validator: ValidatorIndex,
+        client: Host,
+        request: &Request,
+    ) -> impl FnOnce(&Response) + Send + use<> {
+        let description = tracing::enabled!(tracing::Level::TRACE).then(|| format!("{request:?}"));
+        let is_honest = self.scenario.is_honest(validator);
+        let is_liar = (self.scenario.byzantine.get(&validator)).is_some_and(|behaviors| {
+            behaviors
+                .iter()
+                .all(|behavior| behavior.falsifies_app_states())
+        });
+        let is_catch_up = matches!(request, Request::CatchUp { .. });
+        let create_vote = |body: &ProposalBody, timestamp| ObservedVote {
+            validator,
+            subject: body.subject(),
+            timestamp,
+            signed_at: body.timestamp(),
+            is_replacement: body.has_denials(),
+            arrived_at: self.read_true_time(),
+            process_started_at: START_TIME + (server.started_at - self.started_at),
+            follows_detected_loss: self.cluster.lock().follows_detected_loss(server),
+        };
+        let (mut vote, mut requested_denial) = (None, None);
+        match request {
+            Request::Propose(proposal) => {
+                vote = Some(create_vote(&proposal.body, proposal.body.timestamp()));
+            }
+            Request::Complete(completion) => {
+                vote = Some(create_vote(&completion.proposal.body, completion.timestamp));
+            }
+            Request::Deny { denial, timestamp } => requested_denial = Some((*denial, *timestamp)),
+            _ => {}
+        }
+        let (world, is_completion) = (self.clone(), matches!(request, Request::Complete(_)));
+        move |response| {
+            if let Some(request) = description {
+                let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
+                tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
+            }
+            match response {
+                Response::Vote(_) if is_honest => {
+                    if let Some(vote) = vote {
+                        world.observe_vote(vote, is_completion);
+                    }
+                    if let Some((denial, timestamp)) = requested_denial {
+                        tracing::debug!(?denial, %timestamp, "denial");
+                        let (mut ledger, now) = (world.ledger.lock(), world.read_true_time());
+                        if let Err((check, detail)) =
+                            ledger.add_denial(validator, denial, timestamp, now)
+                        {
+                            world.report_violation(check, detail);
+                        }
+                    }
+                }
+                Response::Refused(Refusal::CatchingUp)
+                    if is_honest
+                        && is_catch_up
+                        && !world.cluster.lock().has_ever_lost_data(validator) =>
+                {
+                    let detail =
+                        format!("validator {validator} reports lost locks on an intact disk");
+                    world.report_violation("false_lock_loss", detail);
+                }
+                Response::Refused(Refusal::CatchingUp) if is_liar && is_catch_up => {
+                    let detail =
+                        format!("Byzantine validator {validator} refuses a catch-up query");
+                    world.report_violation("ineffective_liar", detail);
+                }
+                Response::States(answer) if is_liar && !answer.is_app_state_current => {
+                    let detail =
+                        format!("Byzantine validator {validator} marks its state as outdated");
+                    world.report_violation("ineffective_liar", detail);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn observe_vote(&self, vote: ObservedVote, is_completion: bool) {
+        tracing::debug!(?vote.subject, %vote.timestamp, is_completion, "vote");
+        let (parameters, now) = (self.network.parameters(), self.read_true_time());
+        let latest = now + 2 * parameters.clock_allowance;
+        // A blob is completed at its app's timestamp.
+        let earliest = match vote.subject {
+            Subject::Blob { .. } if is_completion => Timestamp(0),
+            _ => vote.arrived_at - parameters.vote_window,
+        };
+        if !(earliest..=latest).contains(&vote.timestamp) {
+            self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));
+        }
+        if is_completion && !self.is_authorized(&vote) {
+            self.report_violation("unauthorized_completion", format!("{vote:?}"));
+        }
+        let has_intact_disk = !self.cluster.lock().has_ever_lost_data(vote.validator);
+        let mut ledger = self.ledger.lock();
+        if has_intact_disk && ledger.is_fenced(&vote) {
+            self.report_violation("vote_despite_fence", format!("{vote:?}"));
+        }
+        if let Err((check, detail)) = ledger.add_vote(vote, now) {
+            self.report_violation(check, detail);
+        }
+    }
+
+    /// The app signed the subject, at most one retention before the vote's timestamp.
+    fn is_authorized(&self, vote: &ObservedVote) -> bool {
+        let signed_at = (self.proposals.lock()).find_latest_timestamp(vote.subject.blob_id());
+        let retention = self.network.parameters().retention;
+        (vote.subject.state_header()).is_none_or(|header| self.ledger.lock().has_header(header))
+            && signed_at.is_some_and(|signed_at| {
+                retention.is_none_or(|retention| vote.timestamp <= signed_at + retention)
+            })
+    }
+}

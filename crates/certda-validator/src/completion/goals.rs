@@ -1,0 +1,87 @@
+//! The certificates that a validator's unresolved votes need.
+
+use certda_core::{
+    AppState, Authorization, BlobId, LockKind, ProposalBody, StateHeader, StateProposal, Timestamp,
+};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Goal {
+    /// A certificate for a pending header that follows the head, or for the top of a run of ancestors.
+    State(StateHeader),
+    /// A certificate for the blob of a lock or an ancestor.
+    HeaderBlob(StateHeader),
+    Blob(BlobId),
+}
+
+/// The vote behind a goal.
+#[derive(Clone, Copy)]
+pub(super) struct UnresolvedVote {
+    pub timestamp: Timestamp,
+    pub is_ancestor: bool,
+    /// This validator promised the fragment, and cannot have adopted the vote.
+    pub is_own: bool,
+    /// It is among the app's overdue votes while it is recent. The lock window bounds the locks,
+    /// and a liar chooses the timestamp of an unsigned vote.
+    pub is_limited: bool,
+}
+
+impl Goal {
+    pub fn blob_id(&self) -> BlobId {
+        match self {
+            Self::State(header) | Self::HeaderBlob(header) => header.blob_id,
+            Self::Blob(blob_id) => *blob_id,
+        }
+    }
+
+    pub fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
+        let find_proposal = |header| {
+            let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);
+            lock.or(state.unresolved.ancestors.get(header)).cloned()
+        };
+        Some(match self {
+            Self::State(header) => ProposalBody::State(find_proposal(header)?),
+            Self::HeaderBlob(header) => ProposalBody::Blob(find_proposal(header)?.into()),
+            Self::Blob(blob_id) => ProposalBody::Blob(state.unresolved.blobs.get(blob_id)?.clone()),
+        })
+    }
+}
+
+pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
+    let mut goals = Vec::new();
+    let mut add_header = |proposal: &StateProposal, is_eligible: bool, is_ancestor, is_own| {
+        let vote = UnresolvedVote {
+            timestamp: proposal.timestamp(),
+            is_ancestor,
+            is_own,
+            is_limited: is_ancestor,
+        };
+        goals.push((Goal::HeaderBlob(*proposal.header()), vote));
+        let vote = UnresolvedVote {
+            is_own: false,
+            ..vote
+        };
+        goals.extend(is_eligible.then_some((Goal::State(*proposal.header()), vote)));
+    };
+    for lock in state.locks.iter().filter(|lock| lock.is_binding()) {
+        let is_eligible = lock.header().is_successor_of(state.head_header());
+        let is_own = lock.kind == LockKind::Own;
+        add_header(&lock.proposal, is_eligible, false, is_own);
+    }
+    let ancestors = &state.unresolved.ancestors;
+    let sequences = BTreeSet::from_iter(ancestors.keys().map(|header| header.sequence));
+    for (header, proposal) in ancestors {
+        let is_eligible = !sequences.contains(&(header.sequence + 1));
+        add_header(proposal, is_eligible, true, false);
+    }
+    goals.extend(state.unresolved.blobs.values().map(|proposal| {
+        let vote = UnresolvedVote {
+            timestamp: proposal.timestamp,
+            is_ancestor: false,
+            is_own: true,
+            is_limited: proposal.authorization != Authorization::Unsigned,
+        };
+        (Goal::Blob(proposal.blob_id), vote)
+    }));
+    goals
+}
