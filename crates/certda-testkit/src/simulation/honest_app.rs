@@ -13,6 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +31,8 @@ pub(super) struct HonestApp {
     /// A stale log may look current, so the blocks of these headers must be posted again first.
     required_headers: Mutex<VecDeque<StateHeader>>,
     has_lost_directory: bool,
+    /// The lost blocks that were posted again and certified.
+    repeated_block_count: AtomicU64,
 }
 
 /// The block that goes with `state_root`, so that the app can produce it again.
@@ -61,6 +64,7 @@ impl HonestApp {
             backup: Some(MemoryLog::default()),
             required_headers: Mutex::default(),
             has_lost_directory: false,
+            repeated_block_count: AtomicU64::default(),
         }
     }
 
@@ -105,13 +109,20 @@ impl HonestApp {
     pub async fn check_progress(&self) -> Option<AppId> {
         let (process, writer) = self.start_process();
         let mut last_error = None;
-        let post = async {
-            while let Err(error) = self.post_next(&writer).await {
-                last_error = Some(error);
-                sleep(Duration::from_millis(100)).await;
+        let has_progress = loop {
+            let initial_count = self.repeated_block_count.load(Ordering::Relaxed);
+            let post = async {
+                while let Err(error) = self.post_next(&writer).await {
+                    last_error = Some(error);
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let has_new_state = (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_ok();
+            // Each lost block of a window is a state of its own, and gets the time for one.
+            if has_new_state || self.repeated_block_count.load(Ordering::Relaxed) == initial_count {
+                break has_new_state;
             }
         };
-        let has_progress = (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_ok();
         let app_id = self.key.app_id();
         if !has_progress && self.is_split_by_faults().await {
             self.world.count_event("app/split_by_faults");
@@ -229,8 +240,9 @@ impl HonestApp {
                 if !self.is_replaceable(header).await {
                     world.count_event("app/block_posted_again");
                     let block = derive_block(header.state_root);
-                    let _ =
-                        (writer.post_block(block, header.state_root, Some(header.sequence))).await;
+                    let post = writer.post_block(block, header.state_root, Some(header.sequence));
+                    (self.repeated_block_count)
+                        .fetch_add(post.await.is_ok().into(), Ordering::Relaxed);
                 }
             }
             Err(error) if error.is_retryable() || self.log.has_crashed() => {}

@@ -41,6 +41,12 @@ pub(super) struct Certifiable {
     since: Timestamp,
 }
 
+impl Certifiable {
+    pub fn is_completed_state(&self) -> bool {
+        self.timestamp < self.vote_timestamp
+    }
+}
+
 /// The name of a failed check, and its details.
 pub(super) type Finding = (&'static str, String);
 

@@ -5,6 +5,7 @@ use super::ledger::Certifiable;
 use super::world::World;
 use certda_core::{
     AppId, AppState, BlobId, FragmentAnswer, List, Request, Response, ValidatorIndex,
+    ValidatorState,
 };
 use certda_net::Service;
 use std::net::Ipv4Addr;
@@ -62,6 +63,30 @@ pub(super) async fn find_missing_blob(
     Some(Ok(()))
 }
 
+/// A validator votes for the state of an invalid encoding on the certificate of its proof. Unless
+/// it signed that too, it has promised no fragment.
+async fn remove_proven_states(
+    index: ValidatorIndex,
+    running: &RunningValidator,
+    entries: Vec<Certifiable>,
+) -> Vec<Certifiable> {
+    let is_promised = async |entry: &Certifiable| {
+        if !entry.is_completed_state() {
+            return true;
+        }
+        let blob_ids = List(vec![entry.subject.blob_id()]);
+        let response = query_validator(running, Request::GetFragments { blob_ids }).await;
+        !matches!(response, Some(Response::Fragments(List(answers)))
+            if matches!(&answers[..], [FragmentAnswer::InvalidEncoding(certificate)]
+                if !certificate.signers.contains(index)))
+    };
+    let mut promised = Vec::new();
+    for entry in entries {
+        promised.extend(is_promised(&entry).await.then_some(entry));
+    }
+    promised
+}
+
 /// Reports `check` unless the validator holds every certifiable blob that it voted for. Returns
 /// whether it does.
 pub(super) async fn check_signed_blobs(
@@ -70,8 +95,11 @@ pub(super) async fn check_signed_blobs(
     running: &RunningValidator,
     check: &'static str,
 ) -> bool {
-    let signed = world.ledger.lock().list_signed_by(index);
     let loss_before = world.cluster.lock().get_node(index).get_loss();
+    let mut signed = world.ledger.lock().list_signed_by(index);
+    if running.validator.get_status().state != ValidatorState::Ready {
+        signed = remove_proven_states(index, running, signed).await;
+    }
     let result = find_missing_blob(world, index, running, &signed).await;
     let has_new_loss = world.cluster.lock().get_node(index).get_loss() != loss_before;
     if let Some(Err(detail)) = &result
