@@ -107,6 +107,24 @@ async fn every_ancestor_of_a_published_certificate_gets_its_own() {
     }
 }
 
+/// The rival has `k` holders and the sequence no certificate, but the certified successor names another header.
+#[tokio::test(start_paused = true)]
+async fn the_rival_of_an_ancestor_is_not_completed() {
+    let world = start_beside_liars(ValidatorBehavior::Honest).await;
+    let app = create_app(&world);
+    let rival = app.create_chain(None, 1, 1.0);
+    (app.propose_chain(&rival, None, &to_indexes(&[0, 4, 5, 6]))).await;
+    let certificates = hide_chain(&app, None, 2).await;
+    let validators = to_indexes(&[0, 1, 2, 3, 4, 5, 6]);
+    app.submit_certificate(&certificates[1], &validators).await;
+    // The holders of the rival go first.
+    for signer in to_indexes(&SIGNERS) {
+        inject_fault(&world, Fault::Kill, signer, Duration::from_secs(3));
+    }
+    check_chain(&world, &certificates).await;
+    finish_test(&world);
+}
+
 /// Only the signers know the ancestors' headers, and a wipe erases them.
 #[tokio::test(start_paused = true)]
 async fn ancestors_survive_wipes_of_their_signers_in_turn() {

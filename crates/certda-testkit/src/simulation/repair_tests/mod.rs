@@ -37,6 +37,12 @@ const FAULTY_PEERS: [u16; 3] = [3, 7, 11];
 const TARGET: ValidatorIndex = ValidatorIndex(0);
 /// With unlimited retention, a promise's timestamp does not matter.
 const RETENTION: Option<Duration> = Some(Duration::from_secs(300));
+const PARAMETERS: Parameters = Parameters {
+    max_blob_bytes: 64 << 20,
+    vote_window: Duration::from_secs(1),
+    clock_allowance: Duration::ZERO,
+    retention: None,
+};
 const BLOB_COUNT: u64 = 200;
 /// What faulty peers may add to a recovery. One request's timeout is 5 s, and one batch's 20 s.
 const MAX_ADDED_DURATION: Duration = Duration::from_secs(4);
@@ -59,17 +65,24 @@ async fn start_custom_network(
     byzantine: &[(u16, ValidatorBehavior)],
     retention: Option<Duration>,
 ) -> Arc<World> {
+    let parameters = Parameters {
+        retention,
+        ..PARAMETERS
+    };
+    start_network_with_parameters(validator_count, byzantine, parameters).await
+}
+
+async fn start_network_with_parameters(
+    validator_count: u16,
+    byzantine: &[(u16, ValidatorBehavior)],
+    parameters: Parameters,
+) -> Arc<World> {
     let random = Random::new(0);
     let byzantine =
         (byzantine.iter()).map(|(index, behavior)| (ValidatorIndex(*index), vec![*behavior]));
     let scenario = Scenario {
         thresholds: Thresholds::new(validator_count.into()).unwrap(),
-        parameters: Parameters {
-            max_blob_bytes: 64 << 20,
-            vote_window: Duration::from_secs(1),
-            clock_allowance: Duration::ZERO,
-            retention,
-        },
+        parameters,
         byzantine: byzantine.collect(),
         max_loss_count: 1,
         is_over_budget: false,

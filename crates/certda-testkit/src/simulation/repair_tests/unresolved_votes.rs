@@ -337,3 +337,31 @@ async fn after_an_undetected_rollback_a_hidden_blob_is_restored_and_always_reada
     assert!(is_ready(&world));
     finish_test(&world);
 }
+
+/// The early signers find too few holders, while the vote window still admits further ones.
+#[tokio::test(start_paused = true)]
+async fn late_signers_of_a_hidden_certificate_delay_ready() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(20),
+        ..PARAMETERS
+    };
+    let liar = (6, ValidatorBehavior::FalseDenials);
+    let world = start_network_with_parameters(7, &[liar], parameters).await;
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    let body = app.sign_blob(&draft, world.read_true_time());
+    app.propose_body(&body, &draft, &to_indexes(&[1, 2])).await;
+    sleep(Duration::from_secs(19)).await;
+    app.propose_body(&body, &draft, &to_indexes(&[0, 3])).await;
+    assert_eq!(world.ledger.lock().list_signed_by(TARGET).len(), 1);
+    inject_fault(
+        &world,
+        Fault::Kill,
+        ValidatorIndex(3),
+        Duration::from_secs(50),
+    );
+    wipe_target(&world);
+    wait_until_ready(&world).await;
+    assert_found(&world, draft.header.blob_id).await;
+    finish_test(&world);
+}
