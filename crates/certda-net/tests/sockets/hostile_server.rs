@@ -77,7 +77,7 @@ async fn server_without_the_secret_key_is_rejected() {
 
 #[tokio::test]
 async fn other_protocol_version_is_named() {
-    let error = start_exchange(0, "certda/2").await.call.await.unwrap_err();
+    let error = start_exchange(0, "certda/1").await.call.await.unwrap_err();
     assert!(
         error
             .to_string()
