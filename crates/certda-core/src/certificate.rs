@@ -1,9 +1,9 @@
 //! Certificates: a quorum's aggregate signature over a subject and a timestamp.
 
-use crate::bls::G1Point;
+use crate::bls::{G1Point, hash_message};
 use crate::{
-    BlsSignature, MAX_VALIDATOR_COUNT, Network, PointError, SignatureHint, Statement, Subject,
-    Thresholds, Timestamp, ValidatorIndex, Verified, VoteMessage,
+    BlsSignature, MAX_VALIDATOR_COUNT, Network, NetworkId, PointError, Statement, Subject,
+    Thresholds, Timestamp, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -65,11 +65,9 @@ pub enum CertificateError {
 
 impl<S: Statement> Certificate<S> {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
-        let signature = self.decode_signature(network.thresholds(), None)?;
-        if !signature.is_in_subgroup() {
-            return Err(PointError::NotInSubgroup.into());
-        }
-        let message = VoteMessage::resolve_point(None, network.id(), &self);
+        self.check_signers(network.thresholds())?;
+        let signature = G1Point::decompress(&self.signature.0)?;
+        let message = hash_message(&self.encode_message(network.id()));
         let keys = network.vote_keys();
         if keys
             .compute_residual(&self.signers, message, signature)
@@ -81,12 +79,13 @@ impl<S: Statement> Certificate<S> {
         }
     }
 
-    /// Makes every check before those of the subgroup and the pairing, cheapest first.
-    pub(crate) fn decode_signature(
-        &self,
-        thresholds: Thresholds,
-        hint: Option<&SignatureHint>,
-    ) -> Result<G1Point, CertificateError> {
+    /// The message that the signature is over.
+    pub(crate) fn encode_message(&self, network_id: NetworkId) -> Vec<u8> {
+        self.subject.encode_vote_message(network_id, self.timestamp)
+    }
+
+    /// Makes every check that does not involve the signature, cheapest first.
+    pub(crate) fn check_signers(&self, thresholds: Thresholds) -> Result<(), CertificateError> {
         let validator_count = thresholds.validator_count();
         let (expected, actual) = (validator_count.div_ceil(8), self.signers.0.len());
         if actual != expected {
@@ -108,6 +107,6 @@ impl<S: Statement> Certificate<S> {
                 quorum,
             });
         }
-        Ok(self.signature.decode_point(hint)?)
+        Ok(())
     }
 }

@@ -7,8 +7,8 @@
 //! Validators that vote at random thus cannot force a Miller loop for each certificate.
 
 use crate::bls::{
-    Bisection, G1Point, Pair, Residual, find_invalid_items, find_points_outside_subgroup,
-    generate_weights,
+    Bisection, G1Point, Pair, Residual, compute_missing, decode_signatures, find_invalid_items,
+    find_points_outside_subgroup, generate_weights, hash_messages,
 };
 use crate::{
     Certificate, CertificateError, Network, PointError, SignatureHint, SignerBitmap,
@@ -97,26 +97,24 @@ fn decode_claims<'a>(
     items: &'a [BatchItem],
     random_seed: [u8; 32],
 ) -> (Vec<Claim<'a>>, Vec<Result<(), CertificateError>>) {
-    let mut results = vec![Ok(()); items.len()];
+    let mut results: Vec<_> = (items.iter())
+        .map(|item| item.certificate.check_signers(network.thresholds()))
+        .collect();
+    let (item_indexes, encodings): (Vec<_>, Vec<_>) = (items.iter().enumerate())
+        .filter(|(index, _)| results[*index].is_ok())
+        .map(|(index, item)| (index, (item.certificate.signature, item.signature_hint)))
+        .unzip();
     let mut claims = Vec::with_capacity(items.len());
-    for (
-        item_index,
-        BatchItem {
-            certificate,
-            message,
-            signature_hint,
-        },
-    ) in items.iter().enumerate()
-    {
-        match certificate.decode_signature(network.thresholds(), signature_hint.as_ref()) {
+    for (item_index, signature) in item_indexes.into_iter().zip(decode_signatures(&encodings)) {
+        match signature {
             Ok(signature) => claims.push(Claim {
                 item_index,
                 weight: 0,
-                signers: &certificate.signers,
-                message: VoteMessage::resolve_point(*message, network.id(), certificate),
+                signers: &items[item_index].certificate.signers,
+                message: G1Point::default(),
                 signature,
             }),
-            Err(error) => results[item_index] = Err(error),
+            Err(error) => results[item_index] = Err(error.into()),
         }
     }
     let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
@@ -126,24 +124,32 @@ fn decode_claims<'a>(
     claims.retain(|claim| results[claim.item_index].is_ok());
     // Equal bitmaps become adjacent, in every half of a bisection too.
     claims.sort_by_key(|claim| claim.signers);
-    for (claim, weight) in claims.iter_mut().zip(generate_weights(&random_seed)) {
-        claim.weight = weight;
+    let cached_messages = claims.iter().map(|claim| {
+        let item = &items[claim.item_index];
+        let bytes = item.certificate.encode_message(network.id());
+        (item.message.and_then(|cached| cached.get_point_for(&bytes))).ok_or(bytes)
+    });
+    let messages = compute_missing(cached_messages, hash_messages);
+    let weights = generate_weights(&random_seed);
+    for (claim, (message, weight)) in claims.iter_mut().zip(messages.into_iter().zip(weights)) {
+        (claim.message, claim.weight) = (message, weight);
     }
     (claims, results)
 }
 
 fn compute_residual(network: &Network, claims: &[Claim]) -> Residual {
-    let groups: Vec<_> = claims
-        .chunk_by(|left, right| left.signers == right.signers)
-        .map(|group| BitmapGroup {
+    let split_claims = || claims.chunk_by(|left, right| left.signers == right.signers);
+    let signatures = Vec::from_iter(claims.iter().map(|claim| (claim.weight, claim.signature)));
+    let messages = split_claims()
+        .map(|group| Vec::from_iter(group.iter().map(|claim| (claim.weight, claim.message))));
+    let sums = G1Point::sum_weighted_groups([signatures].into_iter().chain(messages));
+    let signature = sums[0];
+    let groups: Vec<_> = (split_claims().zip(&sums[1..]))
+        .map(|(group, message_sum)| BitmapGroup {
             signers: group[0].signers,
-            message_sum: G1Point::sum_weighted(
-                group.iter().map(|claim| (claim.weight, claim.message)),
-            ),
+            message_sum: *message_sum,
         })
         .collect();
-    let signature =
-        G1Point::sum_weighted(claims.iter().map(|claim| (claim.weight, claim.signature)));
     let pairs =
         pair_by_non_signer(network, &groups).unwrap_or_else(|| pair_by_bitmap(network, &groups));
     Residual::compute_prepared(signature, &pairs)

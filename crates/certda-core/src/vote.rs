@@ -35,19 +35,34 @@ impl VoteMessage {
         Vote(key.sign_point(&self.point).serialize())
     }
 
-    /// The point that `certificate` signs: that of `cached` if it is the same message.
-    pub(crate) fn resolve_point(
-        cached: Option<Self>,
-        network_id: NetworkId,
-        certificate: &Certificate<impl Statement>,
-    ) -> G1Point {
-        let bytes = certificate
-            .subject
-            .encode_vote_message(network_id, certificate.timestamp);
-        cached
-            .filter(|cached| cached.digest == blake3::hash(&bytes))
-            .map_or_else(|| hash_message(&bytes), |cached| cached.point)
+    /// The hashed point, if this is the message `bytes`.
+    pub(crate) fn get_point_for(&self, bytes: &[u8]) -> Option<G1Point> {
+        (self.digest == blake3::hash(bytes)).then_some(self.point)
     }
+}
+
+/// The number of messages for which [`sign_votes`] takes the least time for each.
+pub const SIGNING_BATCH_LENGTH: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SignedVote {
+    pub message: VoteMessage,
+    pub vote: Vote,
+}
+
+/// Hashes and signs results of [`Statement::encode_vote_message`]. Even for one message, this is
+/// faster than [`VoteMessage::new`] and [`VoteMessage::sign`].
+pub fn sign_votes(key: &BlsSecretKey, messages: &[impl AsRef<[u8]>]) -> Vec<SignedVote> {
+    let messages: Vec<_> = messages.iter().map(AsRef::as_ref).collect();
+    (key.sign_messages(&messages).into_iter().zip(messages))
+        .map(|((point, signature), bytes)| SignedVote {
+            message: VoteMessage {
+                point,
+                digest: blake3::hash(bytes),
+            },
+            vote: Vote(signature.serialize()),
+        })
+        .collect()
 }
 
 /// A point on the curve whose subgroup and validity are unknown.
@@ -184,7 +199,9 @@ impl<S: Statement> VoteAggregator<S> {
         if !residual.is_some_and(|residual| residual.is_valid()) {
             // A pairing ignores components outside the subgroup, so bisection cannot find those.
             let vote_count = votes.len();
-            let outside_votes = votes.extract_if(.., |vote| !vote.signature.is_in_subgroup());
+            let signatures = votes.iter().map(|vote| vote.signature);
+            let mut results = G1Point::check_subgroup(signatures).into_iter();
+            let outside_votes = votes.extract_if(.., |_| results.next() == Some(false));
             self.invalid_voters
                 .extend(outside_votes.map(|vote| vote.validator));
             let invalid_indexes = find_invalid_items(&votes, Bisection::Parallel, |subset| {

@@ -25,10 +25,17 @@ pub(crate) struct GroupCommit {
 #[derive(Default)]
 struct State {
     synced: LogPosition,
-    waiters: Vec<(LogPosition, oneshot::Sender<Result<(), Refusal>>)>,
+    waiters: Vec<Waiter>,
     /// Whether a task is in [`GroupCommit::commit_until_idle`].
     is_running: bool,
     pending_commit_start: Option<Instant>,
+}
+
+struct Waiter {
+    position: LogPosition,
+    /// Dropped when the next commit starts.
+    start_sender: Option<oneshot::Sender<()>>,
+    result_sender: oneshot::Sender<Result<(), Refusal>>,
 }
 
 impl GroupCommit {
@@ -41,17 +48,26 @@ impl GroupCommit {
         }
     }
 
-    /// Completes when `position` is durable. If the log is idle, the commit starts now.
+    /// The first future completes when the commit of `position` has started, and the second when
+    /// `position` is durable. If the log is idle, the commit starts now.
     pub fn sync(
         self: &Arc<Self>,
         position: LogPosition,
-    ) -> impl Future<Output = Result<(), Refusal>> + use<> {
-        let (sender, receiver) = oneshot::channel();
+    ) -> (
+        impl Future + use<>,
+        impl Future<Output = Result<(), Refusal>> + use<>,
+    ) {
+        let (start_sender, has_started) = oneshot::channel();
+        let (result_sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
         if position <= state.synced {
-            let _ = sender.send(Ok(()));
+            let _ = result_sender.send(Ok(()));
         } else {
-            state.waiters.push((position, sender));
+            state.waiters.push(Waiter {
+                position,
+                start_sender: Some(start_sender),
+                result_sender,
+            });
             if !std::mem::replace(&mut state.is_running, true) {
                 drop(state);
                 let commit = self.start_commit();
@@ -59,7 +75,8 @@ impl GroupCommit {
                     .spawn(self.clone().commit_until_idle(commit));
             }
         }
-        async { receiver.await.unwrap_or(Err(Refusal::ShuttingDown)) }
+        let is_synced = async { receiver.await.unwrap_or(Err(Refusal::ShuttingDown)) };
+        (has_started, is_synced)
     }
 
     pub fn get_pending_commit_start(&self) -> Option<Instant> {
@@ -67,7 +84,12 @@ impl GroupCommit {
     }
 
     fn start_commit(&self) -> impl Future<Output = CommitResult> + use<> {
-        self.state.lock().pending_commit_start = Some(Instant::now());
+        let mut state = self.state.lock();
+        state.pending_commit_start = Some(Instant::now());
+        for waiter in &mut state.waiters {
+            waiter.start_sender = None;
+        }
+        drop(state);
         let store = self.store.clone();
         self.environment
             .run_job(JobClass::Commit, move || store.commit().map_err(to_refusal))
@@ -105,10 +127,10 @@ impl GroupCommit {
             state.synced = state.synced.max(position);
         }
         let (synced, waiter_count) = (state.synced, state.waiters.len());
-        let is_finished = |(position, _): &mut (_, _)| result.is_err() || *position <= synced;
-        for (_, sender) in state.waiters.extract_if(.., is_finished) {
+        let is_finished = |waiter: &mut Waiter| result.is_err() || waiter.position <= synced;
+        for waiter in state.waiters.extract_if(.., is_finished) {
             // The receiver is gone if its request was cancelled.
-            let _ = sender.send(result.clone().map(drop));
+            let _ = waiter.result_sender.send(result.clone().map(drop));
         }
         waiter_count
     }

@@ -24,6 +24,7 @@ mod promises;
 mod reads;
 mod repair;
 mod session;
+mod signing;
 mod status;
 mod submission_queue;
 mod tuning;

@@ -95,6 +95,17 @@ impl Log {
 
     /// Completes when `position` is durable. The commit is scheduled before this returns.
     pub fn sync(&self, position: LogPosition) -> impl Future<Output = Result<(), Refusal>> + use<> {
+        self.group_commit.sync(position).1
+    }
+
+    /// Returns a future for the start of the commit, and that of [`Self::sync`].
+    pub fn sync_with_start(
+        &self,
+        position: LogPosition,
+    ) -> (
+        impl Future + use<>,
+        impl Future<Output = Result<(), Refusal>> + use<>,
+    ) {
         self.group_commit.sync(position)
     }
 }

@@ -18,6 +18,7 @@ const RATE_WINDOW: Duration = Duration::from_secs(5);
 
 pub(crate) struct Metrics {
     pub votes: Counter,
+    pub signing_batches: Counter,
     pub vote_seconds: Histogram,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     pub connections: Gauge,
@@ -48,6 +49,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             votes: Counter::default(),
+            signing_batches: Counter::default(),
             vote_seconds: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
             refusals: Family::default(),
             connections: Gauge::default(),
@@ -112,6 +114,11 @@ impl Validator {
             "vote_duration_seconds",
             "From a proposal's arrival to its synced vote",
             metrics.vote_seconds.clone(),
+        );
+        registry.register(
+            "signing_batches",
+            "Batches in which votes were signed",
+            metrics.signing_batches.clone(),
         );
         let build_info = Family::<[(&str, String); 1], Gauge>::default();
         build_info

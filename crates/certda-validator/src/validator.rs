@@ -9,11 +9,12 @@ use crate::forced_recovery::ForcedRecoveryError;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
+use crate::signing::VoteSigner;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
-    AppGrant, BootId, Credential, Network, Principal, Record, Refusal, ValidatorIndex,
-    ValidatorKeys,
+    AppGrant, BootId, Credential, FallbackReason, Network, Principal, Record, Refusal,
+    ValidatorIndex, ValidatorKeys, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -63,7 +64,6 @@ pub struct ValidatorSetup {
 pub struct Validator {
     pub(crate) network: Arc<Network>,
     pub(crate) index: ValidatorIndex,
-    pub(crate) keys: ValidatorKeys,
     pub(crate) boot_id: BootId,
     pub(crate) limits: Limits,
     pub(crate) environment: SharedEnvironment,
@@ -71,6 +71,7 @@ pub struct Validator {
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
     pub(crate) log: Log,
+    pub(crate) signer: VoteSigner,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
@@ -118,6 +119,13 @@ impl Validator {
             recover,
         } = setup;
         let index = find_own_index(&network, &keys)?;
+        match get_fallback_reason() {
+            None => tracing::info!("signing with AVX-512 IFMA"),
+            Some(FallbackReason::SelfTestFailed) => {
+                tracing::error!("AVX-512 IFMA failed its self-test; signing without it");
+            }
+            Some(reason) => tracing::info!(?reason, "signing without AVX-512 IFMA"),
+        }
         let opened = Store::open(disk, network.clone(), index)?;
         let store = Arc::new(opened.store);
         let mut lock_loss = opened.lock_loss;
@@ -144,7 +152,9 @@ impl Validator {
             environment: environment.clone(),
             timeout: REPAIR_READ_TIMEOUT,
         };
+        let metrics = Metrics::default();
         let validator = Arc::new(Self {
+            signer: VoteSigner::new(keys.vote_key, metrics.signing_batches.clone()),
             reader: Reader::new(client),
             log: Log::new(
                 store.clone(),
@@ -158,10 +168,9 @@ impl Validator {
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             health: Health::default(),
-            metrics: Metrics::default(),
+            metrics,
             network,
             index,
-            keys,
             boot_id,
             limits,
             environment,

@@ -4,8 +4,8 @@ use crate::admission::AppAccount;
 use crate::tuning::PREDECESSOR_TIMEOUT;
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobProposal, Denial, Fragment, Proposal, ProposalBody, Record, Refusal,
-    StateProposal, Subject, Timestamp, Verified, Vote, VoteMessage, check_vote_window,
+    AppState, BlobProposal, Denial, Fragment, Proposal, ProposalBody, Record, Refusal, SignedVote,
+    StateProposal, Statement, Subject, Timestamp, Verified, Vote, check_vote_window,
 };
 use certda_net::JobClass;
 use certda_store::LogPosition;
@@ -61,12 +61,9 @@ impl Validator {
         };
         account.has_new_predecessor.notify_waiters();
 
-        let message = || {
-            let message = VoteMessage::new(self.network.id(), &subject, timestamp);
-            account.cache_message(subject, timestamp, message);
-            message
-        };
-        let vote = self.sign_after_sync(position, message).await?;
+        let SignedVote { message, vote } =
+            self.sign_after_sync(position, &subject, timestamp).await?;
+        account.cache_message(subject, timestamp, message);
         self.metrics
             .vote_seconds
             .observe(arrived_at.elapsed().as_secs_f64());
@@ -89,19 +86,23 @@ impl Validator {
             Ok(())
         })?;
         drop(order);
-        let message = || VoteMessage::new(self.network.id(), &denial, timestamp);
-        self.sign_after_sync(position, message).await
+        Ok(self
+            .sign_after_sync(position, &denial, timestamp)
+            .await?
+            .vote)
     }
 
     /// Signs while the disk syncs, and releases the vote only once `position` is durable (S2).
     pub(crate) async fn sign_after_sync(
         &self,
         position: LogPosition,
-        create_message: impl FnOnce() -> VoteMessage,
-    ) -> Result<Vote, Refusal> {
+        statement: &impl Statement,
+        timestamp: Timestamp,
+    ) -> Result<SignedVote, Refusal> {
         let started_at = Instant::now();
-        let synced = self.log.sync(position);
-        let vote = create_message().sign(&self.keys.vote_key);
+        let (commit_start, synced) = self.log.sync_with_start(position);
+        let message = statement.encode_vote_message(self.network.id(), timestamp);
+        let vote = self.signer.sign_vote(message, commit_start).await;
         synced.await?;
         let delay = started_at
             .elapsed()

@@ -4,7 +4,8 @@ use super::G1Point;
 
 /// A round misses a point outside the subgroup with probability at most 1/3, and 3^81 > 2^128.
 const SUBGROUP_ROUND_COUNT: usize = 81;
-/// For fewer points, the rounds take longer than one subgroup check for each point.
+/// For fewer points, the rounds take longer than blst's subgroup check for each point. The lanes
+/// check each point faster than the rounds, whatever the number of points.
 const MIN_SUBGROUP_BATCH_LENGTH: usize = 144;
 
 /// Pseudorandom 128-bit weights. The first is 1, which saves its multiplications: an error in the
@@ -20,12 +21,14 @@ pub(crate) fn generate_weights(seed: &[u8; 32]) -> impl Iterator<Item = u128> + 
 
 /// Returns the indexes of the points outside the prime-order subgroup, ascending.
 pub(crate) fn find_points_outside_subgroup(points: &[G1Point], seed: &[u8; 32]) -> Vec<usize> {
-    if points.len() >= MIN_SUBGROUP_BATCH_LENGTH && are_all_in_subgroup(points, seed) {
+    if certda_lanes::get_fallback_reason().is_some()
+        && points.len() >= MIN_SUBGROUP_BATCH_LENGTH
+        && are_all_in_subgroup(points, seed)
+    {
         return Vec::new();
     }
-    (0..points.len())
-        .filter(|index| !points[*index].is_in_subgroup())
-        .collect()
+    let results = G1Point::check_subgroup(points.iter().copied());
+    (0..points.len()).filter(|index| !results[*index]).collect()
 }
 
 /// Checks sums with random coefficients from {-1, 0, 1}. The cofactor is odd, so the three

@@ -2,31 +2,8 @@
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
-use blst::{
-    BLST_ERROR, MultiPoint, blst_fp, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar,
-};
-use std::ptr::null;
-use std::sync::LazyLock;
-
-/// The bits in each half of a weight.
-const HALF_WEIGHT_BITS: usize = u64::BITS as usize;
-
-/// A primitive cube root of unity in the base field. Multiplying a point's `x` by it multiplies
-/// the point by `lambda`, a primitive cube root of unity modulo the group order.
-static CUBE_ROOT_OF_UNITY: LazyLock<blst_fp> = LazyLock::new(|| {
-    let limbs: [u64; 6] = [
-        0x8bfd_0000_0000_aaac,
-        0x4094_27eb_4f49_fffd,
-        0x897d_2965_0fb8_5f9b,
-        0xaa0d_857d_8975_9ad4,
-        0xec02_4086_63d4_de85,
-        0x1a01_11ea_397f_e699,
-    ];
-    let mut root = blst_fp::default();
-    // SAFETY: blst reads exactly six limbs.
-    unsafe { blst::blst_fp_from_uint64(&mut root, limbs.as_ptr()) };
-    root
-});
+use blst::{BLST_ERROR, MultiPoint, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine, blst_scalar};
+use certda_lanes::get_backend;
 
 /// Why bytes are not a usable key or signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,20 +30,12 @@ pub(crate) struct G1Point(pub(super) blst_p1_affine);
 
 impl G1Point {
     pub fn hash(message: &[u8], domain: &[u8]) -> Self {
-        let mut point = blst_p1::default();
-        // SAFETY: each pointer comes with its slice's length; the augmentation is empty.
-        unsafe {
-            blst::blst_hash_to_g1(
-                &mut point,
-                message.as_ptr(),
-                message.len(),
-                domain.as_ptr(),
-                domain.len(),
-                null(),
-                0,
-            );
-        }
-        Self::from_projective(&point)
+        Self::hash_all(&[message], domain)[0]
+    }
+
+    pub fn hash_all(messages: &[&[u8]], domain: &[u8]) -> Vec<Self> {
+        let points = get_backend().hash_messages(messages, domain);
+        points.into_iter().map(Self).collect()
     }
 
     /// Accepts only a finite point of the subgroup.
@@ -77,9 +46,17 @@ impl G1Point {
 
     /// Accepts any finite point on the curve: the caller checks the subgroup.
     pub fn decompress_on_curve(bytes: &[u8; 48]) -> Result<Self, PointError> {
-        let signature = blst::min_sig::Signature::uncompress(bytes);
-        let point = Self(signature.map_err(convert_error)?.into());
-        ((!point.is_infinity()).then_some(point)).ok_or(PointError::Infinity)
+        Self::decompress_all_on_curve(&[*bytes])[0]
+    }
+
+    /// [`Self::decompress_on_curve`] for each of `encodings`.
+    pub fn decompress_all_on_curve(encodings: &[[u8; 48]]) -> Vec<Result<Self, PointError>> {
+        let convert_result = |result: Result<_, _>| {
+            let point = Self(result.map_err(convert_error)?);
+            ((!point.is_infinity()).then_some(point)).ok_or(PointError::Infinity)
+        };
+        let results = get_backend().decompress_points(encodings);
+        results.into_iter().map(convert_result).collect()
     }
 
     /// Accepts any finite point on the curve: the caller checks the subgroup.
@@ -102,8 +79,12 @@ impl G1Point {
     }
 
     pub fn is_in_subgroup(&self) -> bool {
-        // SAFETY: the argument is a reference.
-        unsafe { blst::blst_p1_affine_in_g1(&self.0) }
+        Self::check_subgroup([*self])[0]
+    }
+
+    /// [`Self::is_in_subgroup`] for each of `points`.
+    pub fn check_subgroup(points: impl IntoIterator<Item = Self>) -> Vec<bool> {
+        get_backend().check_subgroup(&Vec::from_iter(points.into_iter().map(|point| point.0)))
     }
 
     pub fn negate(&self) -> Self {
@@ -111,13 +92,6 @@ impl G1Point {
         // SAFETY: both pointers are references. Zero, the `y` of infinity, stays zero.
         unsafe { blst::blst_fp_cneg(&mut negated.0.y, &self.0.y, true) };
         negated
-    }
-
-    fn multiply_by_lambda(&self) -> Self {
-        let mut product = *self;
-        // SAFETY: all pointers are references. Zero, the `x` of infinity, stays zero.
-        unsafe { blst::blst_fp_mul(&mut product.0.x, &self.0.x, &*CUBE_ROOT_OF_UNITY) };
-        product
     }
 
     /// Multiplies by the secret key in constant time.
@@ -142,27 +116,23 @@ impl G1Point {
         }
     }
 
-    /// The sum of `(low + high * lambda) * point`, where `low` and `high` are the halves of the
-    /// weight, by blst's multi-scalar multiplication. A weight of 1 is free.
-    ///
-    /// This takes half the doublings of a 128-bit scalar. Distinct weights give distinct scalars:
-    /// `a + b * lambda` is zero only if the 255-bit group order divides `a^2 - ab + b^2`, which is
-    /// below 2^130.
+    /// See [`certda_lanes::WeightedPoint`] for the scalar that a weight stands for.
     pub fn sum_weighted(terms: impl IntoIterator<Item = (u128, Self)>) -> Self {
-        let (mut summands, mut points, mut weights) = (Vec::new(), Vec::new(), Vec::new());
-        for (weight, point) in terms {
-            if weight == 1 {
-                summands.push(point);
-            } else {
-                points.extend([point.0, point.multiply_by_lambda().0]);
-                weights.extend(weight.to_le_bytes());
-            }
-        }
-        if !points.is_empty() {
-            let sum = points.mult(&weights, HALF_WEIGHT_BITS);
-            summands.push(Self::from_projective(&sum));
-        }
-        Self::sum(summands)
+        Self::sum_weighted_groups([terms.into_iter().collect()])[0]
+    }
+
+    /// [`Self::sum_weighted`] for each of `groups`. A weight of 1 is free.
+    pub fn sum_weighted_groups(groups: impl IntoIterator<Item = Vec<(u128, Self)>>) -> Vec<Self> {
+        let split_group = |group: Vec<(u128, Self)>| -> (Vec<_>, Vec<_>) {
+            let terms = group.into_iter().map(|(weight, point)| (weight, point.0));
+            terms.partition(|(weight, _)| *weight == 1)
+        };
+        let (unweighted, weighted): (Vec<_>, Vec<_>) = groups.into_iter().map(split_group).unzip();
+        let sums = get_backend().sum_weighted(&Vec::from_iter(weighted.iter().map(Vec::as_slice)));
+        (unweighted.into_iter().zip(sums))
+            .map(|(terms, sum)| terms.into_iter().map(|term| term.1).chain([sum]))
+            .map(|points| Self::sum(points.map(Self)))
+            .collect()
     }
 
     fn from_projective(point: &blst_p1) -> Self {

@@ -7,6 +7,7 @@ mod pairing;
 
 pub(crate) use batch::{find_points_outside_subgroup, generate_weights};
 pub(crate) use bisection::{Bisection, find_invalid_items};
+pub use certda_lanes::{FallbackReason, get_fallback_reason};
 pub use curve::PointError;
 pub(crate) use curve::{G1Point, G2Point};
 pub(crate) use pairing::{Pair, PreparedG2Point, Residual};
@@ -38,17 +39,40 @@ impl BlsSignature {
         bytes.last_chunk().copied().map(SignatureHint)
     }
 
-    /// Accepts any finite point on the curve: the caller checks the subgroup.
-    pub(crate) fn decode_point(&self, hint: Option<&SignatureHint>) -> Result<G1Point, PointError> {
-        let hinted_point = hint.and_then(|hint| {
-            let mut bytes = [self.0, hint.0];
-            // An uncompressed point has none of the three flags.
-            bytes[0][0] &= 0x1f;
-            G1Point::deserialize(bytes.as_flattened().first_chunk()?)
-        });
-        (hinted_point.filter(|point| point.compress() == self.0))
-            .map_or_else(|| G1Point::decompress_on_curve(&self.0), Ok)
+    /// The point of this signature, if `hint` is right. The caller checks the subgroup.
+    fn apply_hint(&self, hint: &SignatureHint) -> Option<G1Point> {
+        let mut bytes = [self.0, hint.0];
+        // An uncompressed point has none of the three flags.
+        bytes[0][0] &= 0x1f;
+        let point = G1Point::deserialize(bytes.as_flattened().first_chunk()?)?;
+        (point.compress() == self.0).then_some(point)
     }
+}
+
+/// Accepts any finite point on the curve: the caller checks the subgroup.
+pub(crate) fn decode_signatures(
+    signatures: &[(BlsSignature, Option<SignatureHint>)],
+) -> Vec<Result<G1Point, PointError>> {
+    let lookups = (signatures.iter()).map(|(signature, hint)| {
+        (hint.and_then(|hint| signature.apply_hint(&hint)))
+            .map(Ok)
+            .ok_or(signature.0)
+    });
+    compute_missing(lookups, G1Point::decompress_all_on_curve)
+}
+
+/// Replaces each `Err(input)` of `lookups` with its result from one call of `compute_batch`.
+pub(crate) fn compute_missing<T, I: Clone>(
+    lookups: impl Iterator<Item = Result<T, I>>,
+    compute_batch: impl FnOnce(&[I]) -> Vec<T>,
+) -> Vec<T> {
+    let lookups: Vec<_> = lookups.collect();
+    let inputs = lookups.iter().filter_map(|lookup| lookup.as_ref().err());
+    let mut results = compute_batch(&Vec::from_iter(inputs.cloned())).into_iter();
+    let mut get_result = |_| results.next().expect("a batch has a result for each input");
+    (lookups.into_iter())
+        .map(|lookup| lookup.unwrap_or_else(&mut get_result))
+        .collect()
 }
 
 /// Zeroed when dropped.
@@ -73,6 +97,16 @@ impl BlsSecretKey {
     pub(crate) fn sign_point(&self, message: &G1Point) -> G1Point {
         message.sign(&self.0)
     }
+
+    /// Returns the hash and the signature of each message.
+    pub(crate) fn sign_messages(&self, messages: &[&[u8]]) -> Vec<(G1Point, G1Point)> {
+        let backend = certda_lanes::get_backend();
+        (backend
+            .sign_messages(messages, SIGNATURE_DOMAIN, &self.0)
+            .into_iter())
+        .map(|signed| (G1Point(signed.hash), G1Point(signed.signature)))
+        .collect()
+    }
 }
 
 impl BlsPublicKey {
@@ -85,4 +119,10 @@ impl BlsPublicKey {
 /// The point that a signature over `message` signs.
 pub(crate) fn hash_message(message: &[u8]) -> G1Point {
     G1Point::hash(message, SIGNATURE_DOMAIN)
+}
+
+/// [`hash_message`] for each of `messages`.
+pub(crate) fn hash_messages(messages: &[Vec<u8>]) -> Vec<G1Point> {
+    let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
+    G1Point::hash_all(&messages, SIGNATURE_DOMAIN)
 }

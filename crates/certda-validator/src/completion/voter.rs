@@ -12,7 +12,7 @@ use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
     AppId, Authorization, Certificate, Completion, Fragment, Proposal, ProposalBody, Record,
-    Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex, Verified, VoteMessage,
+    Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex, Verified,
     check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
@@ -86,8 +86,8 @@ impl Validator {
             account.charge_requests(is_first_vote.into());
             Ok(())
         })?;
-        let message = || VoteMessage::new(self.network.id(), &subject, timestamp);
-        (self.sign_after_sync(position, message).await).map(Response::Vote)
+        let signed = self.sign_after_sync(position, &subject, timestamp).await?;
+        Ok(Response::Vote(signed.vote))
     }
 
     /// A proposal that its app is still finishing is not completed, nor one whose retention has ended.

@@ -7,7 +7,7 @@ use crate::validator::Validator;
 use certda_core::{
     BlobHeader, BlobId, Certificate, CodecError, Fragment, FragmentAnswer, InvalidEncodingProof,
     List, Reconstruction, Record, Refusal, Request, Response, Subject, Thresholds, Timestamp,
-    ValidatorIndex, Verified, VerifiedFragment, VoteMessage, check_vote_window,
+    ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
 };
 use certda_net::{CallError, JobClass};
 use certda_store::{BlobStatus, Store};
@@ -113,8 +113,8 @@ impl Validator {
         let fragment_bytes = (self.network.codec()).compute_fragment_length(proof_header.size);
         self.admission.charge_peer_vote(proposer, fragment_bytes);
         let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
-        let message = || VoteMessage::new(self.network.id(), &subject, timestamp);
-        (self.sign_after_sync(position, message).await).map(Response::Vote)
+        let signed = self.sign_after_sync(position, &subject, timestamp).await?;
+        Ok(Response::Vote(signed.vote))
     }
 
     /// The latest timestamp from which this validator must keep the blob, if it knows of it, and

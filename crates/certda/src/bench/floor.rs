@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use certda_core::{
     BatchItem, BlobId, Certificate, Ed25519SecretKey, MIN_VALIDATOR_COUNT, Network, Parameters,
     StateHeader, StateRoot, Statement, Subject, Timestamp, ValidatorKeys, VoteAggregator,
-    VoteMessage, verify_certificates,
+    VoteMessage, sign_votes, verify_certificates,
 };
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ const ROUND_COUNT: usize = 5;
 /// Microseconds of CPU for each operation: the median of five rounds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CryptographyFloor {
-    /// One BLS signature, with its hash to the curve.
+    /// One BLS signature in a full batch, with its hash to the curve.
     pub vote_us: f64,
     /// One Ed25519 verification.
     pub app_signature_us: f64,
@@ -52,21 +52,21 @@ pub fn measure_floor(fragment_bytes: usize) -> Result<CryptographyFloor> {
         .map(create_batch_item)
         .collect::<Result<_>>()?;
 
+    let messages: Vec<_> = (batch.iter())
+        .map(|(certificate, _)| {
+            certificate
+                .subject
+                .encode_vote_message(network.id(), Timestamp(0))
+        })
+        .collect();
     let vote_us = measure_batch(|| {
-        for (certificate, _) in &batch {
-            let message =
-                VoteMessage::new(network.id(), &certificate.subject, certificate.timestamp);
-            black_box(message.sign(&keys[0].vote_key));
-        }
+        black_box(sign_votes(&keys[0].vote_key, &messages));
         true
     })?;
-    let proposal = batch[0]
-        .0
-        .subject
-        .encode_vote_message(network.id(), Timestamp(0));
-    let (public_key, signature) = (app_key.public_key(), app_key.sign(&proposal));
+    let proposal = &messages[0];
+    let (public_key, signature) = (app_key.public_key(), app_key.sign(proposal));
     let app_signature_us = measure_batch(|| {
-        (0..BATCH_LENGTH).all(|_| public_key.is_valid_signature(black_box(&proposal), &signature))
+        (0..BATCH_LENGTH).all(|_| public_key.is_valid_signature(black_box(proposal), &signature))
     })?;
     let certificate_us = measure_batch(|| {
         let items = batch.iter().map(|(certificate, message)| BatchItem {
