@@ -2,9 +2,9 @@
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
-use crate::{Backend, Point, SignedMessage, WeightedPoint};
+use crate::{Backend, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::{SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, blst_fp, blst_p1, blst_scalar};
+use blst::{BLST_ERROR, MultiPoint, blst_fp, blst_fp12, blst_p1, blst_scalar};
 use std::ptr::null;
 
 const SCALAR_BITS: usize = 255;
@@ -78,6 +78,10 @@ impl Backend for Blst {
             }
         };
         convert_to_affine(&groups.iter().map(sum_group).collect::<Vec<_>>())
+    }
+
+    fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
+        crate::lines::multiply_pairings(factors)
     }
 }
 

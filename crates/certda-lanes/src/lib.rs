@@ -1,4 +1,4 @@
-//! Batched operations on G1 of BLS12-381, in eight AVX-512 IFMA lanes if the CPU has them.
+//! Batched operations on G1 of BLS12-381, and pairings, in eight AVX-512 IFMA lanes if the CPU has them.
 //!
 //! blst is the fallback and the reference: both backends return the same bytes for every input.
 //! The secret key is used only by [`Backend::sign_messages`], with no branch or memory address
@@ -7,10 +7,13 @@
 mod fallback;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+mod lines;
 mod self_test;
 
+pub use lines::{Lines, PairingFactor};
+
 use blst::min_sig::SecretKey;
-use blst::{BLST_ERROR, blst_p1_affine};
+use blst::{BLST_ERROR, blst_fp12, blst_p1_affine};
 use std::sync::LazyLock;
 
 /// If this environment variable is `1`, [`get_backend`] returns the fallback.
@@ -43,7 +46,7 @@ pub enum FallbackReason {
     SelfTestFailed,
 }
 
-/// An implementation of the operations. Each returns one result for each input, in order.
+/// An implementation of the operations. A batch's results are in the order of its inputs.
 pub trait Backend: Sync {
     /// Hashes to G1 as RFC 9380 does for the suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
     fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point>;
@@ -68,6 +71,9 @@ pub trait Backend: Sync {
 
     /// Returns the weighted sum of each group.
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point>;
+
+    /// Returns the product of the pairings, after the final exponentiation.
+    fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12;
 }
 
 pub const BLST_BACKEND: &dyn Backend = &fallback::Blst;

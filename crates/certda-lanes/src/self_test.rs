@@ -1,14 +1,14 @@
-//! A known-answer test of every operation, in every lane. It takes under a millisecond.
+//! A known-answer test of every operation, in every lane. It takes about a millisecond.
 
-use crate::Backend;
+use crate::{Backend, Lines};
 use blst::min_sig::{SecretKey, Signature};
 
 /// Eight messages fill the lanes, and the other two take the layout for short batches.
 const MESSAGE_COUNT: u8 = 10;
 /// The result of [`compute_checksum`] with blst.
 const EXPECTED_CHECKSUM: [u8; 32] = [
-    0x3d, 0x84, 0xc8, 0xe6, 0x2c, 0xe6, 0xfe, 0x16, 0x2f, 0xfd, 0x5a, 0x29, 0xb7, 0x73, 0x7b, 0x45,
-    0x22, 0xa4, 0xc1, 0x65, 0x6c, 0xe5, 0x69, 0xa6, 0x32, 0xcf, 0x42, 0x04, 0xab, 0x60, 0xd5, 0xc4,
+    0xb1, 0x69, 0x1f, 0x42, 0x17, 0xf7, 0x5e, 0xed, 0x57, 0x1a, 0x0d, 0x79, 0xa5, 0x62, 0x78, 0xbc,
+    0x5e, 0x73, 0x09, 0x80, 0xab, 0x48, 0x43, 0x23, 0x40, 0x34, 0x57, 0x16, 0x40, 0xd0, 0x23, 0x95,
 ];
 
 pub fn run_self_test(backend: &dyn Backend) -> bool {
@@ -34,6 +34,9 @@ fn compute_checksum(backend: &dyn Backend) -> Option<[u8; 32]> {
     let mut output = encodings.into_flattened();
     output.extend(Signature::from(sum).compress());
     output.extend(backend.check_subgroup(&points).into_iter().map(u8::from));
+    // SAFETY: the constant is initialized at compile time and never written.
+    let lines = Lines::new(&unsafe { blst::BLS12_381_G2 });
+    output.extend(backend.multiply_pairings(&[(sum, &lines)]).to_bendian());
     let mut checksum = [0; 32];
     // SAFETY: blst writes 32 bytes, and the input's pointer comes with its length.
     unsafe { blst::blst_sha256(checksum.as_mut_ptr(), output.as_ptr(), output.len()) };

@@ -4,7 +4,7 @@
 mod signers;
 
 use blst::min_sig::{SecretKey, Signature};
-use certda_lanes::{BLST_BACKEND, Backend, detect_ifma_backend};
+use certda_lanes::{BLST_BACKEND, Backend, Lines, detect_ifma_backend};
 use rustix::time::{ClockId, clock_gettime};
 use std::hint::black_box;
 
@@ -62,7 +62,14 @@ fn main() {
     let weights = (1_u128..).map(|n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
     let terms = &Vec::from_iter(weights.zip(points.iter().copied()));
 
+    let public_key = &key.sk_to_pk().into();
+    let lines = Lines::new(public_key);
+    let factors = &Vec::from_iter(points.iter().map(|point| (*point, &lines)));
+
     let mut cases = vec![
+        create_case("lines of a key, blst".into(), |n| {
+            Vec::from_iter((0..n).map(|_| Lines::new(public_key)))
+        }),
         create_case("sign, singly in blst".into(), |n| {
             signers::sign_singly(&messages[..n], DOMAIN, key)
         }),
@@ -71,6 +78,9 @@ fn main() {
     let backends: [(_, &dyn Backend); 2] = [("blst", BLST_BACKEND), ("lanes", lanes)];
     for (name, backend) in backends {
         cases.extend([
+            create_case(format!("product of pairings, {name}"), move |n| {
+                backend.multiply_pairings(&factors[..n])
+            }),
             create_case(format!("sign, {name}"), move |n| {
                 backend.sign_messages(&messages[..n], DOMAIN, key)
             }),

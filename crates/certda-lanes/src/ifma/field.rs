@@ -100,6 +100,31 @@ impl Sum {
         self
     }
 
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn sub(mut self, other: Sum) -> Sum {
+        for_each_limb!(i, {
+            self.0[i] = _mm512_sub_epi64(self.0[i], other.0[i]);
+        });
+        self
+    }
+
+    /// Reduces a value between `2p` and `256p`, with limbs below 2^62, to one below `2p`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn reduce(mut self) -> Fp {
+        // The lower limbs carry less than 2^11 into the highest, so the quotient is never too large.
+        // It is too small by less than 1.1, since the highest limb of `p` exceeds 2^16.
+        let highest_limb = _mm512_sub_epi64(self.0[7], splat_word(1 << 11));
+        let reciprocal = splat_word((1 << LIMB_BITS) / (MODULUS[7] + 1));
+        let quotient = _mm512_madd52hi_epu64(_mm512_setzero_si512(), highest_limb, reciprocal);
+        for_each_limb!(i, {
+            let multiple = _mm512_mullo_epi64(quotient, splat_word(MODULUS[i]));
+            self.0[i] = _mm512_sub_epi64(self.0[i], multiple);
+        });
+        self.carry()
+    }
+
     /// Adds `128p`, which makes up for subtracted terms of at most that much.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -193,6 +218,17 @@ impl Fp {
         reduce_columns!(columns).carry()
     }
 
+    /// Returns the sum of the products of at most 64 `pairs`, with one reduction.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn sum_all_products(pairs: impl Iterator<Item = (Fp, Fp)>) -> Fp {
+        let mut columns = [_mm512_setzero_si512(); 16];
+        for (left, right) in pairs {
+            add_product!(columns, left, right);
+        }
+        reduce_columns!(columns).carry()
+    }
+
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn square(&self) -> Fp {
@@ -217,6 +253,17 @@ impl Fp {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn permute(&self, indexes: [i64; LANE_COUNT]) -> Fp {
         Fp(self.times(1).gather(indexes, [1; LANE_COUNT]).0)
+    }
+
+    /// Like [`Self::permute`], where the indexes 8 to 15 stand for the lanes of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn permute_with(&self, other: &Fp, indexes: [i64; LANE_COUNT]) -> Fp {
+        let mut result = self.0;
+        for_each_limb!(i, {
+            result[i] = _mm512_permutex2var_epi64(result[i], load_lanes(indexes), other.0[i]);
+        });
+        Fp(result)
     }
 
     /// Takes `other` in the lanes of `mask`, and reads both operands whatever `mask` is.
@@ -262,7 +309,7 @@ impl Fp {
 
     /// Returns integers of little-endian 64-bit `words` times `factor / 2^416`.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn from_words(words: &[[u64; 6]; LANE_COUNT], factor: &Limbs) -> Fp {
+    pub fn from_words(words: &[[u64; 6]; LANE_COUNT], factor: &Fp) -> Fp {
         let mut integer = Fp::zero();
         for_each_limb!(i, {
             let (index, shift) = (LIMB_BITS * i / 64, LIMB_BITS * i % 64);
@@ -272,7 +319,7 @@ impl Fp {
                 (limb & LIMB_MASK).cast_signed()
             }));
         });
-        integer.mul(&Fp::splat(factor))
+        integer.mul(factor)
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]

@@ -33,7 +33,8 @@ pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
 fn reduce_integers(integers: &[[u8; 64]; LANE_COUNT]) -> Fp {
     let high = integers.each_ref().map(|bytes| parse_words(&bytes[..32]));
     let low = integers.each_ref().map(|bytes| parse_words(&bytes[32..]));
-    Fp::from_words(&high, &FROM_HIGH_INTEGER).add(&Fp::from_words(&low, &FROM_INTEGER))
+    Fp::from_words(&high, &Fp::splat(&FROM_HIGH_INTEGER))
+        .add(&Fp::from_words(&low, &Fp::splat(&FROM_INTEGER)))
 }
 
 /// The map's first candidate for `x`, and the `y^2` that belongs to it, as fractions.

@@ -3,17 +3,19 @@
 #[rustfmt::skip]
 mod constants;
 mod digits;
+mod extension;
 mod field;
 mod hash;
 mod multiplication;
 mod narrow;
+mod pairing;
 mod roots;
 mod wide;
 
 use crate::fallback::{convert_signed_messages, convert_to_affine, expand_messages};
-use crate::{BLST_BACKEND, Backend, Point, SignedMessage, WeightedPoint};
+use crate::{BLST_BACKEND, Backend, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::SecretKey;
-use blst::{BLST_ERROR, blst_p1, blst_scalar};
+use blst::{BLST_ERROR, blst_fp12, blst_p1, blst_scalar};
 use digits::{Digits, KEY_DIGIT_COUNT};
 use field::LANE_COUNT;
 use multiplication::{Points, Table, clear_cofactor, get_subgroup_mask, sum_multiples};
@@ -115,6 +117,11 @@ impl Backend for Ifma {
             }
         }
         convert_to_affine(&sums)
+    }
+
+    fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
+        // SAFETY: `self` proves the target features.
+        unsafe { pairing::multiply_pairings(factors) }
     }
 }
 

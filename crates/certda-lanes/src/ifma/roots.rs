@@ -55,7 +55,7 @@ pub fn decompress_points(encodings: &[[u8; 48]]) -> Vec<Result<Point, BLST_ERROR
         *words = parse_words(encoding);
         words[5] &= COORDINATE_MASK;
     }
-    let x = Fp::from_words(&words, &FROM_INTEGER);
+    let x = Fp::from_words(&words, &Fp::splat(&FROM_INTEGER));
     let y_squared = (x.square().mul_without_carry(&x))
         .add(Fp::splat(&ONE).times(4))
         .carry();

@@ -27,8 +27,8 @@ impl WidePoints {
         }
         let one = Fp::splat(&ONE);
         Self {
-            x: Fp::from_words(&x, &FROM_BLST),
-            y: one.blend(finite_mask, &Fp::from_words(&y, &FROM_BLST)),
+            x: Fp::from_words(&x, &Fp::splat(&FROM_BLST)),
+            y: one.blend(finite_mask, &Fp::from_words(&y, &Fp::splat(&FROM_BLST))),
             z: Fp::zero().blend(finite_mask, &one),
         }
     }

@@ -2,8 +2,8 @@
 
 use crate::inputs::*;
 use blst::min_sig::{SecretKey, Signature};
-use blst::{blst_fp, blst_p1};
-use certda_lanes::{Backend, Point, SignedMessage, WeightedPoint};
+use blst::{blst_fp, blst_fp12, blst_p1, blst_p2_affine};
+use certda_lanes::{Backend, Lines, Point, SignedMessage, WeightedPoint};
 use fastrand::Rng;
 
 /// Covers both layouts, with and without a full vector before them.
@@ -198,4 +198,47 @@ pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
         let actual = backend.sum_weighted(&groups.iter().map(Vec::as_slice).collect::<Vec<_>>());
         assert_eq!(actual, groups.iter().map(sum_group).collect::<Vec<_>>());
     }
+}
+
+/// Returns a random key's lines, and its Miller loop with a random point.
+fn generate_pairing(random: &mut Rng) -> (Point, Lines, blst_fp12) {
+    let (point, key) = (generate_group_point(random), generate_key(random));
+    let key: blst_p2_affine = key.sk_to_pk().into();
+    (
+        point,
+        Lines::new(&key),
+        blst_fp12::miller_loop(&key, &point),
+    )
+}
+
+fn compare_pairings(backend: &dyn Backend, seeds: std::ops::Range<u64>) {
+    for seed in seeds {
+        let random = &mut Rng::with_seed(seed);
+        let pairings: Vec<_> = (0..seed % 5).map(|_| generate_pairing(random)).collect();
+        let factors: Vec<_> = pairings
+            .iter()
+            .map(|(point, lines, _)| (*point, lines))
+            .collect();
+        let expected =
+            (pairings.iter()).fold(blst_fp12::default(), |product, pairing| product * pairing.2);
+        assert_eq!(
+            backend.multiply_pairings(&factors),
+            expected.final_exp(),
+            "seed {seed}"
+        );
+    }
+}
+
+pub fn pairings_equal_those_of_blst(backend: &dyn Backend) {
+    compare_pairings(backend, 0..100);
+    let (point, lines, _) = generate_pairing(&mut Rng::with_seed(0));
+    let inverse_factors = [(point, &lines), (negate_point(&point), &lines)];
+    assert_eq!(
+        backend.multiply_pairings(&inverse_factors),
+        blst_fp12::default()
+    );
+}
+
+pub fn many_pairings_equal_those_of_blst(backend: &dyn Backend) {
+    compare_pairings(backend, 0..50_000);
 }

@@ -20,6 +20,7 @@ const COMMON_TESTS: &[BackendTest] = list_tests![
     differential::subgroup_checks_equal_those_of_blst,
     differential::decompression_equals_that_of_blst,
     differential::weighted_sums_equal_those_of_blst,
+    differential::pairings_equal_those_of_blst,
 ];
 const LANE_TESTS: &[BackendTest] = list_tests![
     self::lanes_pass_the_self_test_and_are_selected_unless_disabled,
@@ -28,6 +29,7 @@ const LANE_TESTS: &[BackendTest] = list_tests![
 /// These take minutes: run them with `cargo test --release -p certda-lanes -- --ignored`.
 const LONG_TESTS: &[BackendTest] = list_tests![
     differential::millions_of_signatures_equal_those_of_blst,
+    differential::many_pairings_equal_those_of_blst,
     key_secrecy::signing_time_does_not_depend_on_the_key,
 ];
 
