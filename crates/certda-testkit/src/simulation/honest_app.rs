@@ -54,7 +54,8 @@ impl HonestApp {
         world.proposals.lock().add_honest_app(key.app_id());
         let host = world.add_host();
         // A distant app keeps more states in flight.
-        world.set_added_latency(host, world.scenario.added_app_latency);
+        let validators = world.scenario.thresholds.validator_indexes();
+        world.set_added_latency(host, validators, world.scenario.added_app_latency);
         Self {
             world: world.clone(),
             host,

@@ -207,18 +207,33 @@ impl ScriptedApp {
         targets: &[ValidatorIndex],
         create_request: impl Fn(ValidatorIndex) -> Request,
     ) -> Option<Certificate<S>> {
-        let world = &self.world;
-        let call = |target: &ValidatorIndex| {
-            let response = (self.client.transport).call(*target, &create_request(*target));
-            timeout(RESPONSE_TIMEOUT, response)
+        let call = |&target| {
+            let response = (self.client.transport).call(target, &create_request(target));
+            async move {
+                Some((
+                    target,
+                    timeout(RESPONSE_TIMEOUT, response).await.ok()?.ok()?,
+                ))
+            }
         };
         let responses = join_all(targets.iter().map(call)).await;
+        self.build_certificate(statement, timestamp, responses.into_iter().flatten())
+    }
+
+    /// Adds the Byzantine validators' votes to the honest ones among `responses`.
+    pub fn build_certificate<S: Statement + Copy>(
+        &self,
+        statement: S,
+        timestamp: Timestamp,
+        responses: impl IntoIterator<Item = (ValidatorIndex, Response)>,
+    ) -> Option<Certificate<S>> {
+        let world = &self.world;
         let mut aggregator = VoteAggregator::new(world.network.clone(), statement, timestamp);
-        for (target, response) in targets.iter().zip(responses) {
-            if let Ok(Ok(Response::Vote(vote))) = response
-                && world.scenario.is_honest(*target)
+        for (voter, response) in responses {
+            if let Response::Vote(vote) = response
+                && world.scenario.is_honest(voter)
             {
-                aggregator.add_vote(*target, &vote);
+                aggregator.add_vote(voter, &vote);
             }
         }
         if aggregator.vote_count() < world.ledger.lock().get_required_vote_count() {

@@ -47,8 +47,9 @@ struct Conditions {
     host_count: usize,
     /// How far each host's clock is ahead of the true time: at most the clock allowance.
     clock_offsets: BTreeMap<Host, Duration>,
-    /// Added to each message from or to a host.
-    added_latencies: BTreeMap<Host, Duration>,
+    /// Added to each message between two hosts, the lower of which comes first.
+    added_latencies: BTreeMap<(Host, Host), Duration>,
+    added_commit_delays: BTreeMap<Host, Duration>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -153,15 +154,31 @@ impl World {
         self.random.draw_duration(1..=max_ms)
     }
 
-    pub fn set_added_latency(&self, host: Host, latency: Duration) {
-        self.conditions.lock().added_latencies.insert(host, latency);
+    /// Delays the messages between `client` and each of `validators`, in both directions.
+    pub fn set_added_latency(
+        &self,
+        client: Host,
+        validators: impl IntoIterator<Item = ValidatorIndex>,
+        latency: Duration,
+    ) {
+        let links = (validators.into_iter()).map(|index| ((index.to_usize(), client), latency));
+        self.conditions.lock().added_latencies.extend(links);
     }
 
     pub fn get_added_latency(&self, source: Host, destination: Host) -> Duration {
+        let link = (source.min(destination), source.max(destination));
         let latencies = &self.conditions.lock().added_latencies;
-        ([source, destination].iter())
-            .filter_map(|host| latencies.get(host))
-            .sum()
+        latencies.get(&link).copied().unwrap_or_default()
+    }
+
+    #[cfg(test)]
+    pub fn set_added_commit_delay(&self, host: Host, delay: Duration) {
+        (self.conditions.lock().added_commit_delays).insert(host, delay);
+    }
+
+    pub fn get_added_commit_delay(&self, host: Host) -> Duration {
+        let delays = &self.conditions.lock().added_commit_delays;
+        delays.get(&host).copied().unwrap_or_default()
     }
 
     pub fn draw_connection_reset(&self) -> bool {

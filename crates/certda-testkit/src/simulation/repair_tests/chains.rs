@@ -161,7 +161,11 @@ async fn a_restarted_validator_rejoins_a_full_pipeline() {
     let client = world.create_client(&process, None);
     let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
     // With a round trip of 600 ms, the window is always full.
-    world.set_added_latency(process.host, Duration::from_millis(300));
+    world.set_added_latency(
+        process.host,
+        world.scenario.list_honest(),
+        Duration::from_millis(300),
+    );
     let post = |index: u64| {
         let (writer, block) = (writer.clone(), index.to_le_bytes().to_vec());
         async move {

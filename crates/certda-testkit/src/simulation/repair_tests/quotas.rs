@@ -192,3 +192,39 @@ async fn a_liar_cannot_block_an_app_by_repeating_its_old_uploads() {
         finish_test(&world);
     }
 }
+
+/// Three validators each admit a quota of their own. The liar completes those blobs on the other two
+/// only, and repair, which is not charged, brings them to all.
+#[tokio::test(start_paused = true)]
+#[ignore = "fails: selective completions multiply the quota by k; see journal/completion.md"]
+async fn a_liar_cannot_multiply_the_quota_by_selective_completions() {
+    let (world, app) = start_with_accomplices(ValidatorBehavior::FalseInventories).await;
+    let (liar, voters) = (connect_liar(&world), to_indexes(&[3, 4]));
+    let mut blob_ids = Vec::new();
+    let complete_selectively = async |holder| {
+        let draft = app.create_draft(None, true);
+        let body = app.sign_blob(&draft, world.read_true_time() - Duration::from_secs(3));
+        let mut votes = Vec::new();
+        for voter in [holder].into_iter().chain(voters.iter().copied()) {
+            let request = create_completion(&app, &body, &draft, voter);
+            votes.push((voter, liar.call(voter, &request).await.ok()?));
+        }
+        let certificate = app.build_certificate(body.subject(), body.timestamp(), votes)?;
+        app.submit_certificate(&certificate, &[holder]).await;
+        for voter in &voters {
+            liar.notify(*voter, &Request::from_certificate(certificate.clone()));
+        }
+        Some(draft.header.blob_id)
+    };
+    for _ in 0..ATTACK_DURATION_S {
+        let completions = join_all(
+            to_indexes(&[0, 1, 2])
+                .into_iter()
+                .map(&complete_selectively),
+        );
+        let (completed, ()) = futures::join!(completions, sleep(Duration::from_secs(1)));
+        blob_ids.extend(completed.into_iter().flatten());
+    }
+    check_stored_count(&world, &blob_ids).await;
+    finish_test(&world);
+}
