@@ -178,7 +178,12 @@ impl Chain {
         appended_at: Option<Instant>,
     ) -> Option<Instant> {
         let (now, next_sequence) = (Instant::now(), self.end_sequence());
-        let has_gap = self.find_next_call().is_none() && !self.is_recovery_due();
+        // Recovery takes over the headers of a lost window one at a time.
+        let last_header = self.window.back().map(|entry| &entry.header);
+        let has_locked_successor = last_header.is_some()
+            && (self.locks.iter()).any(|lock| lock.header().is_successor_of(last_header));
+        let has_gap =
+            self.find_next_call().is_none() && !self.is_recovery_due() && !has_locked_successor;
         let is_after_gap = move |call: &Call| has_gap && call.sequence > Some(next_sequence);
         let get_expiry = |call: &Call| {
             if preparation.is_some_and(|running| running.call_id.ptr_eq(&call.id)) {

@@ -30,7 +30,7 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
         wait_for_success(world, "healing_not_ready", async || check_readiness(world)
             .await),
     );
-    let live_apps = join_all(apps.iter().map(HonestApp::check_progress)).await;
+    join_all(apps.iter().map(HonestApp::check_progress)).await;
     let heads = wait_for_success(world, "healing_not_converged", async || {
         check_convergence(world).await
     });
@@ -41,15 +41,25 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     let process = Process::start(world, world.add_host());
     let reader = Reader::new(world.create_client(&process, None));
     let app_ids = world.ledger.lock().count_final_states().into_keys();
-    let read_head = |app_id| {
-        let availability = match live_apps.contains(&Some(app_id)) {
-            true => Availability::Required,
-            false => Availability::MayBeUnavailable,
+    let read_head = async |app_id| {
+        let availability = match has_undecided_header(world, app_id).await {
+            true => Availability::MayBeUnavailable,
+            false => Availability::Required,
         };
-        check_head(world, &reader, app_id, availability)
+        check_head(world, &reader, app_id, availability).await;
     };
     process.run_task(join_all(app_ids.map(read_head))).await;
     process.kill();
+}
+
+/// Whether the honest validators alone cannot rule out a header above the head.
+async fn has_undecided_header(world: &World, app_id: AppId) -> bool {
+    let states = list_app_states(world, app_id).await;
+    let mut locks = states.iter().flat_map(|state| state.locks.iter());
+    locks.any(|lock| {
+        let non_voters = (states.iter()).filter(|state| !state.may_have_voted(lock.header()));
+        non_voters.count() < world.scenario.thresholds.quorum()
+    })
 }
 
 /// After the timeout it reports `check` with the last error, which ends the run.

@@ -6,7 +6,7 @@ use super::world::World;
 use bytes::Bytes;
 use certda_client::{MemoryLog, WriteError, Writer};
 use certda_core::{
-    AppGrant, AppId, AppState, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified,
+    AppGrant, AppState, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified,
     to_milliseconds,
 };
 use futures::future::join_all;
@@ -105,9 +105,7 @@ impl HonestApp {
     }
 
     /// P4: with all honest validators ready, a new state is certified within seconds.
-    ///
-    /// Returns the app unless the fault model lets its chain wait.
-    pub async fn check_progress(&self) -> Option<AppId> {
+    pub async fn check_progress(&self) {
         let (process, writer) = self.start_process();
         let mut last_error = None;
         let has_progress = loop {
@@ -135,7 +133,6 @@ impl HonestApp {
         }
         process.run_task(writer.flush()).await;
         process.kill();
-        has_progress.then_some(app_id)
     }
 
     /// Whether every header at the next sequence has rival locks on more than `f - c` honest
@@ -194,21 +191,27 @@ impl HonestApp {
         });
         self.log = self.log.create_copy();
         let app_id = self.key.app_id();
+        let state_count = world.ledger.lock().count_final_states().remove(&app_id);
         if (world.random).draw_chance(world.scenario.directory_loss_probability) {
             tracing::info!(host = self.host, "app directory lost");
             world.count_event("app/lost_directory");
             (self.log, self.backup, self.has_lost_directory) = (MemoryLog::default(), None, true);
             self.required_headers.get_mut().clear();
+            // Before its first state, the app may look like a new one to its writer.
+            if state_count.is_some() {
+                return;
+            }
         } else if let Some(backup) = self.backup.take_if(|_| world.random.draw_chance(0.25)) {
             tracing::info!(host = self.host, "app log restored");
             world.count_event("app/stale_or_missing_log");
             self.log = backup;
-            // No quorum has to know of a header with few votes, so only the app itself can avoid
-            // signing another. A certifiable one is left for the writer to find.
-            let state_count = world.ledger.lock().count_final_states().remove(&app_id);
-            let headers = (world.proposals.lock()).list_headers(app_id, state_count.unwrap_or(0));
-            *self.required_headers.get_mut() = headers.into();
+        } else {
+            return;
         }
+        // No quorum has to know of a header with few votes, so only the app itself can avoid
+        // signing another. A certifiable one is left for the writer to find.
+        let headers = (world.proposals.lock()).list_headers(app_id, state_count.unwrap_or(0));
+        *self.required_headers.get_mut() = headers.into();
     }
 
     /// Posts several states at once, so that the writer pipelines them.

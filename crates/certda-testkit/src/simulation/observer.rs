@@ -142,7 +142,11 @@ impl World {
     fn is_authorized(&self, vote: &ObservedVote) -> bool {
         let signed_at = (self.proposals.lock()).find_latest_timestamp(vote.subject.blob_id());
         let retention = self.network.parameters().retention;
-        (vote.subject.state_header()).is_none_or(|header| self.ledger.lock().has_header(header))
+        let is_signed = match vote.subject.state_header() {
+            Some(header) => self.ledger.lock().has_header(header),
+            None => vote.timestamp == vote.signed_at,
+        };
+        is_signed
             && signed_at.is_some_and(|signed_at| {
                 retention.is_none_or(|retention| vote.timestamp <= signed_at + retention)
             })

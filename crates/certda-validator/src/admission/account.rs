@@ -21,6 +21,10 @@ const PEAK_BURST: Duration = Duration::from_millis(16);
 /// A proposal over quota waits this long rather than being refused. Validators' buckets differ
 /// slightly, and a blob that only some accept must be repaired on the others.
 const MAX_QUOTA_DELAY: Duration = Duration::from_millis(500);
+/// Repair is charged apart, at this multiple of the quota, so that a validator that missed an honest
+/// app's writes for a while keeps voting for it.
+const REPAIR_RATE_FACTOR: u64 = 2;
+const REPAIR_BURST: Duration = Duration::from_secs(120);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
 /// Refused requests that an app's connections may send before the validator stops reading them.
@@ -44,6 +48,8 @@ pub(crate) struct AppAccount {
 struct AccountState {
     bytes: RateLimiter,
     proposals: RateLimiter,
+    repaired_bytes: RateLimiter,
+    repaired_blobs: RateLimiter,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
     wasted_requests: RateLimiter,
@@ -62,7 +68,13 @@ struct RecentVote {
 
 impl AccountState {
     fn compute_debt(&self, now: Instant) -> Duration {
-        (self.bytes.get_delay(now)).max(self.proposals.get_delay(now))
+        let limiters = [
+            &self.bytes,
+            &self.proposals,
+            &self.repaired_bytes,
+            &self.repaired_blobs,
+        ];
+        (limiters.map(|limiter| limiter.get_delay(now)).into_iter()).fold(Duration::ZERO, Ord::max)
     }
 }
 
@@ -71,6 +83,8 @@ impl AppAccount {
         let state = AccountState {
             bytes: RateLimiter::new_strict(0, BYTE_BURST),
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
+            repaired_bytes: RateLimiter::new_strict(0, REPAIR_BURST),
+            repaired_blobs: RateLimiter::new_strict(0, REPAIR_BURST),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
@@ -91,6 +105,8 @@ impl AppAccount {
         let mut state = self.state.lock();
         state.bytes.set_rate(quota.bytes_per_second);
         state.proposals.set_rate(quota.requests_per_second.into());
+        (state.repaired_bytes).set_rate(quota.bytes_per_second.saturating_mul(REPAIR_RATE_FACTOR));
+        (state.repaired_blobs).set_rate(REPAIR_RATE_FACTOR * u64::from(quota.requests_per_second));
         (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
         // A writer that exits submits its last certificates a second time, for an acknowledgement.
         state
@@ -122,6 +138,13 @@ impl AppAccount {
 
     pub fn charge_requests(&self, count: u64) {
         self.state.lock().proposals.charge(count, Instant::now());
+    }
+
+    /// Charges a certified blob of `size` bytes that the app never sent to this validator.
+    pub fn charge_repaired_blob(&self, size: u64) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.repaired_bytes.charge(size, now);
+        state.repaired_blobs.charge(1, now);
     }
 
     /// How long the app's quota takes to repay its debt.

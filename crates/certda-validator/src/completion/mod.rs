@@ -18,6 +18,7 @@ use certda_store::BlobStatus;
 use claims::Suspects;
 use parking_lot::Mutex;
 use schedule::Summary;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -35,6 +36,8 @@ pub(crate) struct Completer {
     cost: Mutex<RateLimiter>,
     /// Lets a completion see the certificate that its sender submitted before it.
     pub certificate_order: tokio::sync::Mutex<()>,
+    /// For each app in deep debt, the last new blob that this peer sent, and until when it needs a certificate.
+    debt_blobs: tokio::sync::Mutex<BTreeMap<AppId, (BlobId, Instant)>>,
 }
 
 impl Completer {
@@ -59,6 +62,7 @@ impl CompletionState {
                 PEER_COMPLETION_BURST,
             )),
             certificate_order: tokio::sync::Mutex::default(),
+            debt_blobs: tokio::sync::Mutex::default(),
         };
         Self {
             summary: Mutex::default(),

@@ -6,17 +6,20 @@
 use super::{Completer, is_covered, is_kept_from};
 use crate::admission::AppAccount;
 use crate::tuning::{
-    BYTES_PER_COST_UNIT, CERTIFICATE_TIMEOUT, MAX_UNCHECKED_DEBT, PAIRING_COST, POLL_COST,
+    BYTES_PER_COST_UNIT, CERTIFICATE_TIMEOUT, MAX_RETRY_DELAY, MAX_UNCHECKED_DEBT, PAIRING_COST,
+    POLL_COST,
 };
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
-    AppId, Authorization, Certificate, Completion, Fragment, Proposal, ProposalBody, Record,
-    Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex, Verified,
+    AppId, Authorization, BlobId, Certificate, Completion, Fragment, Proposal, ProposalBody,
+    Record, Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex, Verified,
     check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Where a header stands in its app's certified chain.
 pub(super) enum Position {
@@ -64,6 +67,13 @@ impl Validator {
         };
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
+        if let Some(fragment) = &fragment
+            && status.promised.is_none()
+            && account.get_debt() > MAX_UNCHECKED_DEBT
+        {
+            let (blob_id, size) = (subject.blob_id(), self.check_blob_size(Some(fragment))?);
+            (self.admit_blob_in_debt(completer, &account, blob_id, size)).await?;
+        }
         let promise = self.prepare_completion_promise(&subject, timestamp, fragment, &status);
         let (promise, size) = promise.await?.unzip();
         completer.charge_cost(size.unwrap_or(0) / BYTES_PER_COST_UNIT);
@@ -150,6 +160,35 @@ impl Validator {
             }
         }
         Ok(body)
+    }
+
+    /// A liar could send this validator everything that the others admit, and certify none of it.
+    /// A correct completer submits each certificate before its next blob. Without one, a peer gets
+    /// `1 / k` of the quota, so all liars together get less than one.
+    async fn admit_blob_in_debt(
+        &self,
+        completer: &Completer,
+        account: &AppAccount,
+        blob_id: BlobId,
+        size: u64,
+    ) -> Result<(), Refusal> {
+        let mut debt_blobs = completer.debt_blobs.lock().await;
+        if let Some(&(previous_id, until)) = debt_blobs.get(&account.app_id)
+            && previous_id != blob_id
+            && Instant::now() < until
+            && (self.read_blob_status(previous_id).await?.certified).is_none()
+        {
+            let retry_after_ms = to_milliseconds(until - Instant::now());
+            return Err(Refusal::QuotaExceeded { retry_after_ms });
+        }
+        let quota = account.grant.quota;
+        let cost_ms = (size.saturating_mul(1000) / quota.bytes_per_second.max(1))
+            .max(1000_u64.div_ceil(quota.requests_per_second.max(1).into()));
+        let share_count = self.network.thresholds().data_fragment_count() as u64;
+        let duration = Duration::from_millis(cost_ms.saturating_mul(share_count));
+        let until = Instant::now() + duration.min(MAX_RETRY_DELAY);
+        debt_blobs.insert(account.app_id, (blob_id, until));
+        Ok(())
     }
 
     /// The record, if the vote needs one, and the blob's size. No fragment of an invalid encoding

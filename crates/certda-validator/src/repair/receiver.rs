@@ -59,7 +59,7 @@ impl Validator {
             .collect();
         let needs = self.find_needs(&blob_ids).await?;
         let mut records = Vec::new();
-        let mut byte_count = 0;
+        let (mut byte_count, is_restored) = (0, self.is_inventory_restored());
         let mut stored = std::collections::BTreeSet::new();
         for ((fragment, blob_id), need) in fragments.into_iter().zip(blob_ids.drain(..)).zip(needs)
         {
@@ -71,6 +71,11 @@ impl Validator {
                 .await?
                 .into_fragment();
             byte_count += fragment.data.len();
+            // Otherwise an app with accomplices could use each validator's quota for other blobs.
+            let account = self.admission.find_account(fragment.header.app_id);
+            if let Some(account) = account.filter(|_| is_restored) {
+                account.charge_repaired_blob(fragment.header.size);
+            }
             records.push(Record::Fragment {
                 fragment,
                 timestamp: need.timestamp,

@@ -200,3 +200,21 @@ async fn a_restarted_validator_rejoins_a_full_pipeline() {
     }
     finish_test(&world);
 }
+
+/// The writer finishes the locked headers one at a time, which takes longer than it waits for a gap.
+#[tokio::test(start_paused = true)]
+async fn a_post_waits_for_the_recovery_of_a_lost_window() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 4, 1.0);
+    app.propose_chain(&chain, None, &validators).await;
+    // No validator completes a header.
+    world.block_links(&[0, 1, 2, 3], &[0, 1, 2, 3], Duration::from_secs(60));
+    world.set_added_latency(app.process.host, validators, Duration::from_millis(150));
+    let client = world.create_client(&app.process, None);
+    let log = MemoryLog::default();
+    let writer = Writer::with_log(client, app.key.clone(), app.grant.clone(), log).unwrap();
+    let result = (writer.post_block(vec![1].into(), StateRoot::ZERO, Some(4))).await;
+    assert_eq!(result.unwrap().subject.state_header().unwrap().sequence, 4);
+    finish_test(&world);
+}

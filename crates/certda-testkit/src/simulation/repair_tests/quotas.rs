@@ -11,9 +11,9 @@ const QUOTA: Quota = Quota {
     requests_per_second: 1,
 };
 const ATTACK_DURATION_S: u64 = 300;
+const MEASURED_DURATION_S: u64 = 60;
 /// The burst of the quota, and the debt up to which a completion needs no claims.
 const ALLOWANCE_S: u64 = 4 + 60;
-const ACCOMPLICE: ValidatorIndex = ValidatorIndex(6);
 
 async fn start_with_accomplices(behavior: ValidatorBehavior) -> (Arc<World>, ScriptedApp) {
     let world = start_custom_network(7, &[(5, behavior), (6, behavior)], None).await;
@@ -23,12 +23,13 @@ async fn start_with_accomplices(behavior: ValidatorBehavior) -> (Arc<World>, Scr
 }
 
 fn connect_liar(world: &Arc<World>) -> SharedTransport {
-    let process = Process::start(world, ACCOMPLICE.to_usize());
+    let accomplice = *world.scenario.byzantine.keys().next_back().unwrap();
+    let process = Process::start(world, accomplice.to_usize());
     let transport = world.create_client(&process, None).transport;
-    let key = world.validator_keys[ACCOMPLICE.to_usize()]
+    let key = world.validator_keys[accomplice.to_usize()]
         .identity_key
         .clone();
-    let principal = Principal::Validator(ACCOMPLICE);
+    let principal = Principal::Validator(accomplice);
     transport.add_credential(Credential { principal, key });
     transport
 }
@@ -123,8 +124,8 @@ async fn a_liar_cannot_renew_a_blob_or_a_header_for_ever() {
     let [blob, header, rival] = [(); 3].map(|()| [app.create_draft(None, true)]);
     let signed_at = world.read_true_time();
     (app.propose_blob(&blob[0], &to_indexes(&[0, 1, 2, 3, 4, 5, 6]))).await;
-    (app.propose_chain(&header, None, &to_indexes(&[0, 1, 2, 5, 6]))).await;
-    (app.propose_chain(&rival, None, &to_indexes(&[3, 4]))).await;
+    (app.propose_chain(&header, None, &to_indexes(&[0, 1, 5, 6]))).await;
+    (app.propose_chain(&rival, None, &to_indexes(&[2, 3, 4]))).await;
     let count_votes = || get_status(&world).unwrap().vote_count;
     sleep(retention + Duration::from_secs(1)).await;
     let vote_count = count_votes();
@@ -193,15 +194,18 @@ async fn a_liar_cannot_block_an_app_by_repeating_its_old_uploads() {
     }
 }
 
-/// Three validators each admit a quota of their own. The liar completes those blobs on the other two
-/// only, and repair, which is not charged, brings them to all.
-#[tokio::test(start_paused = true)]
-#[ignore = "fails: selective completions multiply the quota by k; see journal/completion.md"]
-async fn a_liar_cannot_multiply_the_quota_by_selective_completions() {
-    let (world, app) = start_with_accomplices(ValidatorBehavior::FalseInventories).await;
-    let (liar, voters) = (connect_liar(&world), to_indexes(&[3, 4]));
-    let mut blob_ids = Vec::new();
-    let complete_selectively = async |holder| {
+/// Each of `holders` admits a quota of its own, and a liar completes those blobs on `voters` only.
+/// Returns how many blobs the voters accepted in the last `MEASURED_DURATION_S`.
+async fn complete_selectively(
+    world: &Arc<World>,
+    holders: &[u16],
+    voters: &[u16],
+    duration_s: u64,
+) -> u64 {
+    let admitted = world.admit_app_with_quota("greedy", QUOTA);
+    let app = ScriptedApp::new(world, world.add_host(), admitted);
+    let (liar, voters) = (connect_liar(world), to_indexes(voters));
+    let complete_blob = async |holder| {
         let draft = app.create_draft(None, true);
         let body = app.sign_blob(&draft, world.read_true_time() - Duration::from_secs(3));
         let mut votes = Vec::new();
@@ -209,22 +213,89 @@ async fn a_liar_cannot_multiply_the_quota_by_selective_completions() {
             let request = create_completion(&app, &body, &draft, voter);
             votes.push((voter, liar.call(voter, &request).await.ok()?));
         }
-        let certificate = app.build_certificate(body.subject(), body.timestamp(), votes)?;
-        app.submit_certificate(&certificate, &[holder]).await;
-        for voter in &voters {
-            liar.notify(*voter, &Request::from_certificate(certificate.clone()));
+        if let Some(certificate) = app.build_certificate(body.subject(), body.timestamp(), votes) {
+            let request = Request::from_certificate(certificate);
+            for voter in [holder].into_iter().chain(voters.iter().copied()) {
+                liar.notify(voter, &request);
+            }
         }
         Some(draft.header.blob_id)
     };
-    for _ in 0..ATTACK_DURATION_S {
-        let completions = join_all(
-            to_indexes(&[0, 1, 2])
-                .into_iter()
-                .map(&complete_selectively),
-        );
-        let (completed, ()) = futures::join!(completions, sleep(Duration::from_secs(1)));
-        blob_ids.extend(completed.into_iter().flatten());
+    let mut blob_ids = BTreeSet::new();
+    let started_at = Instant::now();
+    for holder in to_indexes(holders).into_iter().cycle() {
+        let pause = sleep(Duration::from_secs(1) / u32::try_from(holders.len()).unwrap());
+        let (blob_id, ()) = futures::join!(complete_blob(holder), pause);
+        match duration_s.saturating_sub(started_at.elapsed().as_secs()) {
+            0 => break,
+            1..=MEASURED_DURATION_S => blob_ids.extend(blob_id),
+            _ => {}
+        }
     }
-    check_stored_count(&world, &blob_ids).await;
+    println!(
+        "{} blobs in the last {MEASURED_DURATION_S} s",
+        blob_ids.len()
+    );
+    finish_test(world);
+    blob_ids.len() as u64
+}
+
+/// Repair brings the blobs of five quotas to all validators, and is charged at twice the quota.
+#[tokio::test(start_paused = true)]
+async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
+    let liars = [9, 10, 11, 12].map(|index| (index, ValidatorBehavior::FalseInventories));
+    let world = start_custom_network(13, &liars, None).await;
+    let count = complete_selectively(&world, &[0, 1, 2, 3, 4], &[5, 6, 7, 8], 300).await;
+    assert!((MEASURED_DURATION_S..=3 * MEASURED_DURATION_S).contains(&count));
+}
+
+/// The blobs of four quotas stay on fewer than `k` honest validators.
+#[tokio::test(start_paused = true)]
+async fn selective_completions_without_certificates_do_not_multiply_the_quota() {
+    let (world, _) = start_with_accomplices(ValidatorBehavior::FalseInventories).await;
+    let count = complete_selectively(&world, &[0, 1, 2, 3], &[4], 120).await;
+    assert!((MEASURED_DURATION_S / 2..=2 * MEASURED_DURATION_S).contains(&count));
+}
+
+/// A liar keeps the validators in debt, and the app has hidden certificates on the other three.
+#[tokio::test(start_paused = true)]
+async fn debt_does_not_delay_the_completion_of_hidden_certificates() {
+    let (world, app) = start_with_accomplices(ValidatorBehavior::FalseInventories).await;
+    let (liar, signers) = (connect_liar(&world), to_indexes(&[0, 1, 2]));
+    let mut blob_ids = Vec::new();
+    for (voters, is_hidden) in [(to_indexes(&[3, 4]), false), (signers, true)] {
+        for draft in app.create_chain(None, 65, 1.0) {
+            let body = app.sign_blob(&draft, world.read_true_time() - Duration::from_secs(3));
+            for &voter in &voters {
+                let request = create_completion(&app, &body, &draft, voter);
+                liar.call(voter, &request).await.unwrap();
+            }
+            blob_ids.extend(is_hidden.then_some(draft.header.blob_id));
+        }
+    }
+    sleep(Duration::from_secs(20)).await;
+    for blob_id in blob_ids {
+        wait_for_all_holders(&world, blob_id, 0).await;
+    }
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_repairs_two_minutes_of_an_app_at_its_quota_keeps_voting_for_it() {
+    let world = start_custom_network(4, &[], None).await;
+    let admitted = world.admit_app_with_quota("honest", QUOTA);
+    let app = ScriptedApp::new(&world, world.add_host(), admitted);
+    let post_blob = async |validators: &[u16]| {
+        let (draft, validators) = (app.create_draft(None, true), to_indexes(validators));
+        let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+        app.submit_certificate(&certificate, &validators).await;
+    };
+    post_blob(&[0, 1, 2]).await;
+    world.block_links(&[1, 2, 3], &[0], Duration::from_secs(120));
+    for _ in 0..120 {
+        futures::join!(post_blob(&[1, 2, 3]), sleep(Duration::from_secs(1)));
+    }
+    wait_for_success(30, async || check_convergence(&world).await).await;
+    post_blob(&[0, 1, 2]).await;
     finish_test(&world);
 }
