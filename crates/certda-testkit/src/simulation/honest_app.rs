@@ -242,11 +242,14 @@ impl HonestApp {
             // The app keeps the block back while the writer can replace the header without it.
             Err(WriteError::PendingUnrecoverable { header, .. }) => {
                 if !self.is_replaceable(header).await {
-                    world.count_event("app/block_posted_again");
-                    let block = derive_block(header.state_root);
-                    let post = writer.post_block(block, header.state_root, Some(header.sequence));
-                    (self.repeated_block_count)
-                        .fetch_add(post.await.is_ok().into(), Ordering::Relaxed);
+                    self.repeat_block(writer, header).await;
+                }
+            }
+            Err(WriteError::SequenceGap { next_sequence, .. })
+                if self.find_expired_header(*next_sequence).is_some() =>
+            {
+                if let Some(header) = self.find_expired_header(*next_sequence) {
+                    self.repeat_block(writer, &header).await;
                 }
             }
             Err(error) if error.is_retryable() || self.log.has_crashed() => {}
@@ -256,6 +259,20 @@ impl HonestApp {
             Err(error) => world.report_violation("P4_permanent_error", error.to_string()),
         }
         result.map(drop)
+    }
+
+    /// No writer can finish a header whose blob is in no log and has expired.
+    fn find_expired_header(&self, sequence: u64) -> Option<StateHeader> {
+        let entry = (self.world.ledger.lock()).find_final_entry(self.key.app_id(), sequence)?;
+        let header = entry.subject.state_header().copied();
+        header.filter(|_| self.world.may_be_expired(entry.timestamp))
+    }
+
+    async fn repeat_block(&self, writer: &Writer, header: &StateHeader) {
+        self.world.count_event("app/block_posted_again");
+        let block = derive_block(header.state_root);
+        let post = writer.post_block(block, header.state_root, Some(header.sequence));
+        (self.repeated_block_count).fetch_add(post.await.is_ok().into(), Ordering::Relaxed);
     }
 
     async fn post_state(&self, writer: &Writer) -> Result<Verified<Certificate>, WriteError> {
