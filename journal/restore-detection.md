@@ -28,8 +28,13 @@ The first five were rejected by reasoning, not built.
 ## Choice
 
 The anchor gets 64 KiB by `fallocate(KEEP_SIZE)`. One block would not do, because ext4 counts a block of extended
-attributes in `st_blocks`. With a new change time, the anchor is the same file if it still has its reservation; if it
-never had one (ZFS, or a mark of 0.1.0), equal birth times decide; with neither, it counts as a restore.
+attributes in `st_blocks`. With a new change time, the anchor is the same file only if it still has its reservation. If it
+never had one (ZFS, or a mark of 0.1.0), it counts as a restore, as in 0.1.0.
+
+The first version let equal birth times decide in that case. `a_backup_from_before_a_crash_is_a_loss` had left the case
+out, and fails on it: `cp -a backup/. data` passed as a `chgrp`, so a validator could vote without locks that 0.1.0 knew
+it had lost. A false alarm costs a catch-up, and only where 0.1.0 raised it too. A symbolic link as the anchor may
+serve both cases, since no tool can overwrite one in place; it was not built.
 
 For 3, a replaced anchor is given a length of 1 before it is unlinked, which its hard links see. The anchor is now also
 replaced at a clean shutdown and with each new segment, which detects `rsync --inplace` of a running validator's
@@ -38,6 +43,6 @@ backup unless the validator crashed within the same segment. The release never d
 A segment's salt hashes its birth time. The start that loses `statx` cannot check it, and relies on the anchor alone.
 
 The mark's payload gained one trailing byte. A payload without it decodes as "no reservation", so the first start after
-an upgrade cannot tell case 1 from `chgrp`, and assumes `chgrp`.
+an upgrade cannot tell case 1 from `chgrp`, and assumes case 1.
 
 `tests/store/restores.rs` passes with `TMPDIR` on ext4, XFS, btrfs and tmpfs. The reservation survives a remount of the first three.

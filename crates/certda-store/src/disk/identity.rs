@@ -27,13 +27,10 @@ impl FileIdentity {
             || (has_birth_times && self.birth_time_ns != found.birth_time_ns)
         {
             false
-        } else if self.change_time_ns == found.change_time_ns {
-            true
-        } else if self.has_reserved_blocks {
-            found.has_reserved_blocks
         } else {
-            // Inode numbers are reused, so an equal `inode` alone is no evidence.
-            has_birth_times
+            // Without a reservation, an overwrite cannot be told from a change of metadata.
+            self.change_time_ns == found.change_time_ns
+                || (self.has_reserved_blocks && found.has_reserved_blocks)
         }
     }
 }
@@ -59,7 +56,7 @@ mod tests {
             ("chown", "1111", "1121", true),
             ("chown, and statx lost", "1111", "1021", true),
             ("chown, and statx gained", "1011", "1121", true),
-            ("chown without a reservation", "1110", "1120", true),
+            ("overwrite without a reservation", "1110", "1120", false),
             ("statx lost without a reservation", "1110", "1010", true),
             ("copy", "1111", "2220", false),
             ("overwrite", "1111", "1120", false),

@@ -95,7 +95,7 @@ fn a_change_of_owner_mode_or_name_is_no_loss() {
         "cp -al data backup",
         "mv data moved; mv moved data",
     ] {
-        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
+        for edit in [WITH_STATX, WITHOUT_STATX] {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
             directory.run_shell(script);
@@ -140,7 +140,14 @@ fn a_backup_from_before_the_last_start_is_a_loss() {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
             directory.run_shell(backup);
-            drop(directory.open_intact(edit, 1));
+            // Without a reservation, a new hard link is itself a loss.
+            let OpenedStore {
+                store, lock_loss, ..
+            } = directory.open_store(edit);
+            assert!(lock_loss.is_none() || backup.contains("-al"), "{backup}");
+            store.clear_lock_loss().unwrap();
+            commit_blocks(&store, &directory.chain[1..]);
+            drop(store);
             directory.assert_restore_detected(edit, restore);
         }
     }
@@ -169,7 +176,7 @@ fn a_backup_from_before_a_crash_is_a_loss() {
         if restore.contains("--inplace") || backup.contains("-al") {
             continue;
         }
-        for edit in [WITH_STATX, WITHOUT_STATX] {
+        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
             let directory = Directory::new();
             let store = directory.open_intact(edit, 0);
             directory.run_shell(backup);

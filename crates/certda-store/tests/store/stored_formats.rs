@@ -242,9 +242,9 @@ fn an_upgrade_in_place_loses_nothing() {
     check_content(&content, &opened);
 }
 
-/// Kubernetes changes the group of every file before it starts the upgraded pod.
+/// An old anchor has no reserved blocks, so a change of owner cannot be told from `cp -a backup/. data`.
 #[test]
-fn an_upgrade_after_a_change_of_owner_loses_nothing() {
+fn an_upgrade_after_a_new_change_time_is_complete_and_counts_as_a_restored_backup() {
     let (content, directory) = (Content::new(), copy_data_directory());
     let disk = open_edited_disk(directory.path(), |name, identity| {
         certda_store::FileIdentity {
@@ -253,7 +253,7 @@ fn an_upgrade_after_a_change_of_owner_loses_nothing() {
         }
     });
     let opened = content.open_store(disk);
-    assert_eq!(opened.lock_loss, None);
+    assert!(opened.lock_loss.as_ref().unwrap().contains("restored"));
     check_content(&content, &opened);
 }
 
