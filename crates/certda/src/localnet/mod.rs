@@ -5,6 +5,7 @@
 
 mod generate;
 mod layout;
+mod port_claims;
 mod ports;
 mod process;
 mod status;
@@ -86,6 +87,7 @@ impl Localnet {
             quota: spec.quota,
         };
         generate::generate_local_network(directory, &network_spec, metrics_addresses)?;
+        reservation.claim_ports(directory);
         Self::open(directory, command)
     }
 

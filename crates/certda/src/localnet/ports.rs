@@ -1,10 +1,12 @@
 //! Selection and probing of loopback ports.
 
+use super::port_claims::PortClaims;
 use crate::exit::ExitReason;
 use anyhow::{Context, Result};
 use certda_net::get_system_environment;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
+use std::path::Path;
 
 /// Below Linux's ephemeral range, where an outgoing connection could take a stopped validator's port.
 const AUTOMATIC_PORTS: Range<usize> = 10_000..32_768;
@@ -16,24 +18,49 @@ pub(super) struct PortReservation {
     _listeners: Vec<TcpListener>,
 }
 
-/// Returns `count` consecutive loopback addresses that were free a moment ago.
-pub fn find_free_ports(count: usize) -> Result<Vec<SocketAddr>> {
-    Ok(reserve_ports(None, count)?.addresses)
+impl PortReservation {
+    /// Keeps later searches from these ports for as long as `owner` exists.
+    pub fn claim_ports(&self, owner: &Path) {
+        let mut ports = self.addresses.iter().map(SocketAddr::port);
+        let result = PortClaims::open()
+            .and_then(|claims| ports.try_for_each(|port| claims.claim_port(port, owner)));
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot record the ports, so another network may select them");
+        }
+    }
 }
 
-/// Without `base_port`, the range is random, so that networks rarely select the ports of one
-/// that is stopped.
+/// Returns `count` consecutive free loopback addresses, which no other search selects while this
+/// process runs.
+pub fn find_free_ports(count: usize) -> Result<Vec<SocketAddr>> {
+    let reservation = reserve_ports(None, count)?;
+    reservation.claim_ports(Path::new(&format!("/proc/{}", std::process::id())));
+    Ok(reservation.addresses)
+}
+
+/// Without `base_port`, the range is random, and avoids the ports of networks that are stopped or
+/// not yet started. If all attempts hit such ports, it accepts any free ones.
 pub(super) fn reserve_ports(base_port: Option<u16>, count: usize) -> Result<PortReservation> {
     if let Some(base_port) = base_port {
         return bind_range(usize::from(base_port), count)
             .context("select another --base-port, or omit it to find free ports");
     }
     let base_port_count = AUTOMATIC_PORTS.len().saturating_sub(count).max(1);
-    (0..MAX_SEARCH_ATTEMPTS)
-        .find_map(|_| {
+    let claims = PortClaims::open().ok();
+    (0..2 * MAX_SEARCH_ATTEMPTS)
+        .find_map(|attempt| {
             let [high, low, ..] = get_system_environment().generate_seed();
             let offset = usize::from(u16::from_be_bytes([high, low])) % base_port_count;
-            bind_range(AUTOMATIC_PORTS.start + offset, count).ok()
+            let base_port = AUTOMATIC_PORTS.start + offset;
+            let claims = claims.as_ref().filter(|_| attempt < MAX_SEARCH_ATTEMPTS);
+            let is_claimed = || {
+                let mut ports = base_port..base_port + count;
+                claims.is_some_and(|claims| ports.any(|port| claims.is_claimed(port)))
+            };
+            // A probe of claimed ports could make their validator's start fail. The second check is
+            // conclusive, since a claim is made only while its port is bound.
+            let reservation = (!is_claimed()).then(|| bind_range(base_port, count))?;
+            reservation.ok().filter(|_| !is_claimed())
         })
         .with_context(|| format!("found no {count} consecutive free ports in {AUTOMATIC_PORTS:?}"))
 }
@@ -57,4 +84,24 @@ fn bind_range(base_port: usize, count: usize) -> Result<PortReservation> {
 
 pub(super) fn bind_port(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).with_context(|| format!("port {address} is not available"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    /// Independent random choices of this many ranges overlap with a probability above 99.99%.
+    #[test]
+    fn searches_never_select_the_ports_of_a_stopped_network() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut ports = BTreeSet::new();
+        for _ in 0..200 {
+            let reservation = reserve_ports(None, 8).unwrap();
+            reservation.claim_ports(directory.path());
+            for address in &reservation.addresses {
+                assert!(ports.insert(address.port()), "{address} was selected twice");
+            }
+        }
+    }
 }
