@@ -4,8 +4,10 @@ use crate::audit::{post_blocks, run_lines};
 use crate::audit_export::read_manifest;
 use crate::harness::{Workspace, assert_exit_code, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 use std::process::Child;
 
+const MANIFEST_NAME: &str = "files/manifest.json";
 /// Long enough that a replay reads the blocks that were just posted, on a busy machine too.
 const NETWORK_FLAGS: &str = "--apps 1 --retention 20s --vote-window 5s";
 
@@ -84,4 +86,34 @@ fn replays_and_exports_that_missed_blocks_exit_with_4() {
             exit_code,
         );
     }
+}
+
+/// The verifier's clock is behind that of the validators who saw the block expire.
+#[test]
+fn the_local_clock_does_not_decide_an_offline_verdict() {
+    let workspace = Workspace::with_localnet("--apps 1 --retention 1h");
+    let app_id = workspace.get_app_id();
+    post_blocks(&workspace, 0..2);
+    workspace.run_json("audit replay --all --output-dir export");
+    let extraction = "mkdir files && tar -xf export/part-*.tar -C files";
+    let mut shell = std::process::Command::new("sh");
+    shell
+        .args(["-ec", extraction])
+        .current_dir(workspace.resolve_path(""));
+    assert!(shell.status().unwrap().success());
+    let mut manifest: Value = serde_json::from_slice(&workspace.read_file(MANIFEST_NAME)).unwrap();
+    manifest["apps"][&app_id]["expired_ranges"] =
+        json!([{"first_sequence": 0, "last_sequence": 0}]);
+    workspace.write_file(MANIFEST_NAME, manifest.to_string());
+    for entry in std::fs::read_dir(workspace.resolve_path(&format!("files/{app_id}"))).unwrap() {
+        let path = entry.unwrap().path();
+        if path.to_string_lossy().ends_with("0.blob") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+
+    assert_exit_code(&workspace.run_command("audit verify-export files"), 4);
+    let output = workspace.run_command("audit verify-export files --from oldest");
+    assert_exit_code(&output, 0);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("by the local clock"));
 }

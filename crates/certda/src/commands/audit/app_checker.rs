@@ -193,15 +193,27 @@ impl AppChecker {
         match entry {
             Entry::Block => size = self.check_blob(&header)?,
             Entry::InvalidEncoding => self.check_proof(&header)?,
-            Entry::Expired(_) => ensure!(
-                self.network
-                    .parameters()
-                    .is_expired(certificate.timestamp, self.now),
-                "the manifest lists it as expired, but the retention from {} has not ended",
-                certificate.timestamp
-            ),
+            Entry::Expired(_) => self.check_expiry(sequence, certificate.timestamp)?,
         }
         Ok((header, size))
+    }
+
+    /// No validator's clock is available offline, and the local one must not decide the result.
+    /// An expired range counts as missed either way.
+    fn check_expiry(&self, sequence: u64, timestamp: Timestamp) -> Result<()> {
+        let parameters = self.network.parameters();
+        ensure!(
+            parameters.retention.is_some(),
+            "the manifest lists it as expired, but the retention from {timestamp} has not ended: it is unlimited"
+        );
+        if !parameters.is_expired(timestamp, self.now) {
+            tracing::warn!(
+                app_id = %self.app_id,
+                sequence,
+                "the manifest lists the block as expired, but by the local clock the retention from {timestamp} has not ended"
+            );
+        }
+        Ok(())
     }
 
     fn check_blob(&self, header: &StateHeader) -> Result<u64> {
