@@ -44,11 +44,12 @@ export class LocalNetwork {
   }
 
   /** Starts a gateway that holds all apps. Port 0 picks a free port. */
-  async startGateway(port = 0): Promise<GatewayProcess> {
+  async startGateway(port = 0, ...extraOptions: string[]): Promise<GatewayProcess> {
     const options = [
       `--network=${this.networkPath}`,
       `--apps-dir=${join(this.directory, "apps")}`,
       `--listen=127.0.0.1:${port}`,
+      ...extraOptions,
     ];
     const child = spawn(BINARY, ["gateway", "--json", ...options], {
       stdio: ["ignore", "pipe", "inherit"],

@@ -181,7 +181,7 @@ test("shows a slow disk as a warning that leaves the quorum whole", async () => 
 test("counts failed storage against the quorum, as a write does", async (context) => {
   const network = await LocalNetwork.start(4, 1);
   context.after(() => network.stop());
-  const { url } = await network.startGateway();
+  const { url } = await network.startGateway(0, "--timeout=3s");
   const page = await openPage();
   await page.goto(url);
   const output = execFileSync(
