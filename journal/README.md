@@ -59,6 +59,8 @@ at its own time. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [gateway.md](gateway.md) | The gateway: bounded memory, verdicts, and what it costs |
+| [gateway-memory.md](gateway-memory.md) | One memory total for the gateway |
+| [alt-da-network-id.md](alt-da-network-id.md) | Alt-DA verdicts on another network |
 | [gateway-pacing.md](gateway-pacing.md) | One gateway, many quotas |
 | [command-line-safeguards.md](command-line-safeguards.md) | Keeping the command line from destroying or leaking files |
 | [process-control.md](process-control.md) | Controlling and ending processes |

@@ -26,6 +26,5 @@ retrieved again.
 reservation to the bytes: a paused validator's send queue would hold it, and stop all writes. Holding a blob's reservation
 while the writer caches it: by calculation, that limits large blobs to about 70 MB/s.
 
-**Open.** The writer's cache (3 s for each app) is outside the budget. It is the likely cause of the difference between
-the rows for blobs and blocks. So is the encoding of a state without a quorum. Both need a limit that the writers of one
-process share.
+**Later.** The writer's cache and window were outside this budget. [gateway-memory.md](gateway-memory.md) brings them in, by attaching the
+reservation after all.

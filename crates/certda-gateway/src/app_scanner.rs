@@ -5,16 +5,18 @@ use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity};
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes};
+use crate::synchronization::serve_synchronizations;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{WriteError, Writer};
+use certda_client::{LOG_FILES, WriteError, Writer};
 use certda_core::AppId;
+use certda_net::JobClass;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -22,9 +24,10 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_OPENS: usize = 16;
 /// Each synchronization queries every validator, so hundreds at once would fill the queues.
 const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
-const SYNCHRONIZATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Listing = BTreeMap<PathBuf, AppDirectory>;
+/// An app, and its requests for a synchronization.
+type OpenedApp = (HeldApp, mpsc::Receiver<()>);
 
 pub struct AppScanner {
     context: Arc<GatewayContext>,
@@ -154,10 +157,11 @@ impl AppScanner {
         (copies.count() > 1 || self.context.apps.get_app(app_id).is_some()).then_some(app_id)
     }
 
-    fn add_app(&mut self, path: PathBuf, identity: DirectoryIdentity, app: HeldApp) {
+    fn add_app(&mut self, path: PathBuf, identity: DirectoryIdentity, (app, requests): OpenedApp) {
         tracing::debug!(app_id = %identity.app_id, directory = %path.display(), "added the app");
         let (app, permits) = (Arc::new(app), self.synchronization_permits.clone());
-        (self.synchronizations).spawn(synchronize_app(Arc::downgrade(&app), permits));
+        let (context, weak_app) = (self.context.clone(), Arc::downgrade(&app));
+        (self.synchronizations).spawn(serve_synchronizations(context, weak_app, requests, permits));
         self.context.apps.insert_app(app);
         self.held_directories.insert(path, identity);
     }
@@ -202,7 +206,7 @@ async fn open_app(
     path: &Path,
     directory: &AppDirectory,
     duplicate_app_id: Option<AppId>,
-) -> Result<(PathBuf, DirectoryIdentity, HeldApp), StartError> {
+) -> Result<(PathBuf, DirectoryIdentity, OpenedApp), StartError> {
     if let Some(app_id) = duplicate_app_id {
         let directory = path.to_owned();
         return Err(StartError::DuplicateApp { directory, app_id });
@@ -212,37 +216,27 @@ async fn open_app(
         let writer = Writer::open(context.client.clone(), path).await?;
         // The key may have been replaced since the listing.
         identity.app_id = writer.app_id();
+        let log_paths = LOG_FILES.map(|name| path.join(name));
+        let get_size = |path: PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
+        let find_max_size = move || log_paths.map(get_size).into_iter().fold(0, u64::max);
+        let environment = &context.client.environment;
+        let log_bytes = environment.run_job(JobClass::Commit, find_max_size).await;
+        let (synchronization_requests, requests) = mpsc::channel(1);
         let app = HeldApp {
             writer,
             token: Mutex::new(directory.token.clone()),
             share: context.write_budget.create_app_share(),
             blob_sizes: RecentBlobSizes::default(),
+            order: Arc::default(),
+            log_bytes,
+            log_reservation: OnceCell::new(),
+            pending_reservations: Mutex::default(),
+            synchronization_requests,
         };
-        Ok((path.to_owned(), identity, app))
+        Ok((path.to_owned(), identity, (app, requests)))
     };
     open.await.map_err(|cause: WriteError| StartError::OpenApp {
         directory: path.to_owned(),
         cause: Box::new(cause),
     })
-}
-
-/// Finishes the proposal that a crash left pending, without waiting for the app's next write.
-/// Repeats until the validators answer: after a power loss they may start later than the gateway.
-async fn synchronize_app(app: Weak<HeldApp>, permits: Arc<Semaphore>) {
-    loop {
-        let permit = permits.acquire().await;
-        let Some(writer) = app.upgrade().map(|app| app.writer.clone()) else {
-            return;
-        };
-        let Err(error) = writer.synchronize().await else {
-            return;
-        };
-        let (app_id, will_retry) = (writer.app_id(), error.is_retryable());
-        tracing::warn!(%app_id, %error, will_retry, "cannot synchronize the app with the validators");
-        if !will_retry {
-            return;
-        }
-        drop((permit, writer));
-        tokio::time::sleep(SYNCHRONIZATION_RETRY_DELAY).await;
-    }
 }

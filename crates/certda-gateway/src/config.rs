@@ -2,7 +2,7 @@
 
 use crate::{AppSources, BearerToken};
 use certda_client::WriteError;
-use certda_core::AppId;
+use certda_core::{AppId, NetworkId};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -25,6 +25,9 @@ pub struct GatewayConfig {
     pub alt_da_app: Option<AppId>,
     /// The second byte of Alt-DA commitments.
     pub alt_da_layer: u8,
+    /// The id that the network must have. Without it, an Alt-DA certificate that fails to verify
+    /// gets no drop verdict, since it may be valid on the network that the chain uses.
+    pub network_id: Option<NetworkId>,
     pub limits: GatewayLimits,
 }
 
@@ -36,6 +39,7 @@ impl Default for GatewayConfig {
             token: None,
             alt_da_app: None,
             alt_da_layer: DEFAULT_ALT_DA_LAYER,
+            network_id: None,
             limits: GatewayLimits::default(),
         }
     }
@@ -44,7 +48,7 @@ impl Default for GatewayConfig {
 #[derive(Clone, Copy, Debug)]
 pub struct GatewayLimits {
     /// Blob bytes in flight. Writes and reads each have this budget, so that anonymous readers
-    /// cannot starve writers.
+    /// cannot starve writers. [`Self::fit_to_memory`] derives it from a total.
     pub max_buffered_bytes: u64,
     /// Further connections wait in the listen backlog.
     pub max_connections: usize,
@@ -77,6 +81,19 @@ pub enum StartError {
     BudgetTooSmall {
         max_buffered_bytes: u64,
         max_blob_bytes: u64,
+    },
+    #[error(
+        "a memory limit of {max_memory_bytes} bytes is below the {min_memory_bytes} bytes that this network and {max_connections} connections need"
+    )]
+    MemoryTooSmall {
+        max_memory_bytes: u64,
+        min_memory_bytes: u64,
+        max_connections: usize,
+    },
+    #[error("expected network id {expected}, but the network file has {found}")]
+    WrongNetwork {
+        expected: NetworkId,
+        found: NetworkId,
     },
     #[error("cannot list the app directories in {}: {cause}", directory.display())]
     ListApps {

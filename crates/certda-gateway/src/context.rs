@@ -4,6 +4,8 @@ use crate::access::WriteAccess;
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApps;
+use crate::lookup_shares::LookupShares;
+use crate::memory::{BudgetCapacities, LOOKUP_BYTES};
 use crate::metrics::Metrics;
 use crate::status::StatusCache;
 use crate::write_budget::WriteBudget;
@@ -28,8 +30,6 @@ const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
-/// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
-const LOOKUP_BYTES: u64 = 256 << 10;
 
 pub struct GatewayContext {
     pub client: Client,
@@ -37,11 +37,14 @@ pub struct GatewayContext {
     pub apps: HeldApps,
     pub alt_da_app: Mutex<Option<AppId>>,
     pub alt_da_layer: u8,
+    /// Whether the operator has named the network id apart from the network file.
+    pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
     pub write_budget: WriteBudget,
     pub read_budget: ByteBudget,
     /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
     lookup_budget: ByteBudget,
+    lookup_shares: LookupShares,
     pub write_tasks: TaskTracker,
     pub metrics: Metrics,
     pub status: StatusCache,
@@ -64,6 +67,12 @@ impl GatewayContext {
             });
         }
 
+        let found = client.network.id();
+        if let Some(expected) = config.network_id.filter(|expected| *expected != found) {
+            return Err(StartError::WrongNetwork { expected, found });
+        }
+
+        let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
         Ok(Self {
             reader: Reader::new(client.clone()),
@@ -71,10 +80,12 @@ impl GatewayContext {
             apps: HeldApps::default(),
             alt_da_app: Mutex::new(config.alt_da_app),
             alt_da_layer: config.alt_da_layer,
+            is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
-            write_budget: WriteBudget::new(max_buffered_bytes, max_blob_bytes, queue_timeout),
-            read_budget: ByteBudget::new("read", max_buffered_bytes),
-            lookup_budget: ByteBudget::new("lookup", LOOKUP_BYTES.max(max_buffered_bytes / 4)),
+            write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
+            read_budget: ByteBudget::new("read", capacities.read_bytes),
+            lookup_budget: ByteBudget::new("lookup", capacities.lookup_bytes),
+            lookup_shares: LookupShares::new(capacities.lookup_bytes / LOOKUP_BYTES),
             write_tasks: TaskTracker::new(),
             metrics: Metrics::new(),
             status: StatusCache::default(),
@@ -107,6 +118,23 @@ impl GatewayContext {
         Ok(lookup.await?)
     }
 
+    /// Looks up the state at `sequence`, or the head for `None`, within the app's share.
+    pub async fn look_up_state(
+        &self,
+        app_id: AppId,
+        sequence: Option<u64>,
+    ) -> Result<Verified<Certificate>, ApiError> {
+        let shares = &self.lookup_shares;
+        let _permits = (shares.acquire_permits(app_id, sequence, READ_QUEUE_TIMEOUT)).await?;
+        match sequence {
+            Some(sequence) => {
+                self.run_lookup(self.reader.get_state(app_id, sequence))
+                    .await
+            }
+            None => self.run_lookup(self.reader.get_head(app_id)).await,
+        }
+    }
+
     /// Looks a state up, and waits up to `wait` for one that does not exist yet. A wait holds no
     /// lookup budget, and ends early at a shutdown.
     pub async fn find_state(
@@ -116,7 +144,7 @@ impl GatewayContext {
         wait: Duration,
     ) -> Result<Verified<Certificate>, ApiError> {
         let deadline = tokio::time::Instant::now() + wait;
-        let look_up = || self.run_lookup(self.reader.get_state(app_id, sequence));
+        let look_up = || self.look_up_state(app_id, Some(sequence));
         match look_up().await {
             Err(error)
                 if matches!(error.reason, Reason::NotFound | Reason::Pending)

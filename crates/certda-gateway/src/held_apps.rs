@@ -1,17 +1,17 @@
 //! The apps whose keys the gateway holds at present.
 
 use crate::access::AppToken;
+use crate::budget::Reservation;
+use crate::sequence_order::SequenceOrder;
 use crate::write_budget::AppShare;
 use certda_client::Writer;
 use certda_core::{AppId, BlobId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use tokio::sync::{OnceCell, mpsc};
 
 const MAX_RECENT_BLOB_COUNT: usize = 256;
-/// The writer keeps the encoding of its newest blob for longer than this.
-const CACHED_BLOB_TTL: Duration = Duration::from_secs(2);
 
 pub struct HeldApp {
     pub writer: Writer,
@@ -19,26 +19,29 @@ pub struct HeldApp {
     /// `share` protects the other apps, so it does not limit the only app.
     pub share: AppShare,
     pub blob_sizes: RecentBlobSizes,
+    pub order: Arc<SequenceOrder>,
+    /// The size of the larger file of the write-ahead log, when the app was opened.
+    pub log_bytes: u64,
+    /// Set once `log_bytes` have been added to `pending_reservations`.
+    pub log_reservation: OnceCell<()>,
+    /// For blobs that the writer has loaded itself. The next synchronization frees them.
+    pub pending_reservations: Mutex<Vec<Reservation>>,
+    pub synchronization_requests: mpsc::Sender<()>,
 }
 
-/// The sizes and completion times of an app's latest blob posts, newest first.
+/// The sizes of an app's latest blob posts, newest first.
 #[derive(Default)]
-pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64, Instant)>>);
+pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64)>>);
 
 impl RecentBlobSizes {
     pub fn record_size(&self, blob_id: BlobId, size: u64) {
         let mut sizes = self.0.lock();
         sizes.truncate(MAX_RECENT_BLOB_COUNT - 1);
-        sizes.push_front((blob_id, size, Instant::now()));
+        sizes.push_front((blob_id, size));
     }
 
-    /// The blob bytes that a state post may have to retrieve: 0 for a blob that the writer still holds.
-    pub fn get_retrieval_size(&self, blob_id: BlobId) -> Option<u64> {
-        let sizes = self.0.lock();
-        let index = sizes.iter().position(|(other, ..)| *other == blob_id)?;
-        let (_, size, posted_at) = sizes[index];
-        let is_cached = index == 0 && posted_at.elapsed() < CACHED_BLOB_TTL;
-        Some(if is_cached { 0 } else { size })
+    pub fn find_size(&self, blob_id: BlobId) -> Option<u64> {
+        (self.0.lock().iter()).find_map(|(other, size)| (*other == blob_id).then_some(*size))
     }
 }
 

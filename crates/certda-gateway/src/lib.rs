@@ -2,8 +2,8 @@
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
-//! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `request_body` and
-//! `write_budget` (memory). `app_scanner` adds and removes the apps.
+//! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `sequence_order`,
+//! `request_body` and `write_budget`. `memory` sizes the budgets, and `app_scanner` adds and removes the apps.
 
 mod access;
 mod app_directories;
@@ -15,11 +15,15 @@ mod config;
 mod context;
 mod error;
 mod held_apps;
+mod lookup_shares;
+mod memory;
 mod metrics;
 mod request_body;
 mod routes;
+mod sequence_order;
 mod server;
 mod status;
+mod synchronization;
 mod transfer_deadline;
 mod write_budget;
 mod write_steps;

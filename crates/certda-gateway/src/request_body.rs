@@ -1,7 +1,7 @@
 //! Receives a request body, if it is whole, within its size limit, its deadline and the write budget.
 
-use crate::budget::Reservation;
 use crate::error::{ApiError, Reason};
+use crate::sequence_order::OrderedWrite;
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
 use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteBudget};
 use axum::body::HttpBody;
@@ -32,12 +32,6 @@ const WHOLE_BODY_VALUES: [(&str, &str); 4] = [
     ("upload-incomplete", "?0"),
 ];
 
-pub struct ReceivedBody {
-    pub bytes: Bytes,
-    /// To be kept until the write has ended.
-    pub reservations: Vec<Reservation>,
-}
-
 /// A certified state cannot be withdrawn, so a body that may not be the whole blob is refused.
 fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
     let refuse = |cause: String| {
@@ -64,14 +58,16 @@ fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
 }
 
 /// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
-/// largest size of its class, and returns the excess at its end.
+/// largest size of its class, and returns the excess at its end. The reservation lasts until the last
+/// slice of the result is dropped, so it also covers the writer's cache, window and background uploads.
 pub async fn receive_body(
     request: Request,
     max_size: u64,
     budget: &WriteBudget,
     share: Option<&AppShare>,
     client_timeout: Duration,
-) -> Result<ReceivedBody, ApiError> {
+    ordered_write: Option<&OrderedWrite>,
+) -> Result<Bytes, ApiError> {
     check_body_is_whole(&request)?;
     let check_size = |size: u64| match size <= max_size {
         true => Ok(size),
@@ -83,6 +79,10 @@ pub async fn receive_body(
     let declared_size = body.size_hint().exact().map(check_size).transpose()?;
     let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
     let mut reservations = budget.reserve_body(share, reserved_size).await?;
+    let record_reservation = || ordered_write.inspect(|write| write.record_reservation());
+    if declared_size.is_some() {
+        record_reservation();
+    }
     let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
     let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
 
@@ -109,11 +109,9 @@ pub async fn receive_body(
         bytes.extend_from_slice(&chunk);
     }
     bytes.shrink_to_fit();
-    for reservation in &mut reservations {
-        reservation.try_resize(bytes.len() as u64);
-    }
-    Ok(ReceivedBody {
-        bytes: bytes.into(),
-        reservations,
-    })
+    record_reservation();
+    let reservations = reservations.into_iter();
+    Ok(reservations.fold(bytes.into(), |bytes, reservation| {
+        reservation.attach_to(bytes)
+    }))
 }

@@ -5,6 +5,7 @@ use crate::context::GatewayContext;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::transfer_deadline::DeadlineStream;
+use crate::write_steps::serve_cache_evictions;
 use crate::{GatewayConfig, StartError};
 use axum::Router;
 use axum::serve::Listener;
@@ -79,6 +80,7 @@ impl Gateway {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
+        background_tasks.spawn(serve_cache_evictions(context.clone()));
         background_tasks.spawn(self.scanner.run_scans());
 
         let router = create_router(context.clone());

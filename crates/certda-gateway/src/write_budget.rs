@@ -6,13 +6,14 @@
 
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
+use crate::memory::BudgetCapacities;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// A waiting write occupies a connection, and one app must not occupy all of them.
-const MAX_WAITING_WRITES_PER_APP: usize = 256;
+pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
 
 struct SizeClasses {
     small: ByteBudget,
@@ -41,7 +42,7 @@ pub struct WriteBudget {
     total: SizeClasses,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
-    queue_timeout: Duration,
+    pub queue_timeout: Duration,
 }
 
 pub struct AppShare {
@@ -50,9 +51,13 @@ pub struct AppShare {
 }
 
 impl WriteBudget {
-    pub fn new(capacity_bytes: u64, max_blob_bytes: u64, queue_timeout: Duration) -> Self {
-        let large_bytes = capacity_bytes / 4;
-        let small_bytes = capacity_bytes - large_bytes;
+    pub fn new(
+        capacities: &BudgetCapacities,
+        max_blob_bytes: u64,
+        queue_timeout: Duration,
+    ) -> Self {
+        let (small_bytes, large_bytes) =
+            (capacities.small_write_bytes, capacities.large_write_bytes);
         let names = ["small write", "large write"];
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
@@ -60,6 +65,10 @@ impl WriteBudget {
             max_blob_bytes,
             queue_timeout,
         }
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.total.small.is_half_full() || self.total.large.is_half_full()
     }
 
     pub fn create_app_share(&self) -> AppShare {
@@ -104,7 +113,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refuses_beyond_the_waiting_limit_at_once_and_the_others_at_the_timeout() {
         let queue_timeout = Duration::from_secs(90);
-        let budget = WriteBudget::new(1 << 20, 1 << 20, queue_timeout);
+        let budget = WriteBudget::new(
+            &BudgetCapacities::new(1 << 20, 1 << 20),
+            1 << 20,
+            queue_timeout,
+        );
         let share = budget.create_app_share();
         let reserve = || budget.reserve_body(Some(&share), 1 << 20);
         let _held = reserve().await.unwrap();

@@ -5,69 +5,85 @@ use crate::budget::Reservation;
 use crate::context::GatewayContext;
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApp;
-use crate::request_body::{ReceivedBody, receive_body};
+use crate::request_body::receive_body;
+use crate::sequence_order::OrderedWrite;
 use crate::write_budget::AppShare;
 use axum::extract::Request;
+use axum::http::HeaderMap;
 use bytes::Bytes;
-use certda_client::Writer;
-use certda_core::{AppId, BlobId, Certificate, Subject, Verified};
+use certda_client::WriteError;
+use certda_core::{AppId, Certificate, Verified};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-type WriteResult = Result<Verified<Certificate>, ApiError>;
+const CACHE_EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+/// Long enough for a client to post the state of the blob that it has just posted.
+const MIN_CACHED_BLOB_AGE: Duration = Duration::from_millis(500);
+
+type WriteResult = Result<Verified<Certificate>, WriteError>;
 
 impl GatewayContext {
-    /// Authorizes `request`, receives its body, and passes it to `post` with the app's writer.
-    pub async fn run_write<F: Future<Output = WriteResult> + Send + 'static>(
+    pub fn authorize_write(
         &self,
         app_id: AppId,
-        request: Request,
-        max_body_bytes: u64,
-        post: impl FnOnce(Writer, Bytes) -> F,
-    ) -> WriteResult {
-        let (app, body) = self.receive_write(app_id, request, max_body_bytes).await?;
-        let size = body.bytes.len() as u64;
-        let write = post(app.writer.clone(), body.bytes);
-        let certificate = self.spawn_write(size, body.reservations, write).await?;
-        if let Subject::Blob { blob_id, .. } = certificate.subject {
-            app.blob_sizes.record_size(blob_id, size);
-        }
-        Ok(certificate)
-    }
-
-    /// Authorizes `request` and receives its body.
-    pub async fn receive_write(
-        &self,
-        app_id: AppId,
-        request: Request,
-        max_body_bytes: u64,
-    ) -> Result<(Arc<HeldApp>, ReceivedBody), ApiError> {
+        headers: &HeaderMap,
+    ) -> Result<Arc<HeldApp>, ApiError> {
         let app = self.apps.get_app(app_id);
         let token = (app.as_ref()).map_or(AppToken::Absent, |app| app.token.lock().clone());
         // Where no token could help, an app that is not held gets the more specific refusal.
         if app.is_some() || !self.access.lacks_token(&token) {
-            self.access.authorize_write(&token, request.headers())?;
+            self.access.authorize_write(&token, headers)?;
         }
-        let app = app.ok_or_else(|| {
+        app.ok_or_else(|| {
             Reason::AppNotHeld.with_message(format!(
                 "this gateway does not hold the key of app {app_id}"
             ))
-        })?;
-        let (budget, share) = (&self.write_budget, self.select_share(&app));
-        let client_timeout = self.limits.client_timeout;
-        let body = receive_body(request, max_body_bytes, budget, share, client_timeout).await?;
-        Ok((app, body))
+        })
     }
 
-    /// Reserves the memory of a state post, for which the writer may retrieve and encode the blob.
-    /// A certificate has no size, so a blob that was not recently posted here counts as a largest one.
+    /// Waits until the state at `sequence` may reserve memory.
+    pub async fn order_write(
+        &self,
+        app: &HeldApp,
+        sequence: u64,
+    ) -> Result<OrderedWrite, ApiError> {
+        self.reserve_log(app).await?;
+        (app.order
+            .wait_for_predecessor(sequence, self.write_budget.queue_timeout))
+        .await
+    }
+
+    /// Must precede the first call about states, which loads and encodes the blocks in the log.
+    pub async fn reserve_log(&self, app: &HeldApp) -> Result<(), ApiError> {
+        let reserve = async || {
+            if app.log_bytes > 0 {
+                let size = app.log_bytes.min(self.get_max_blob_bytes());
+                let reservations = self.reserve_blob(app, size).await?;
+                app.pending_reservations.lock().extend(reservations);
+            }
+            Ok(())
+        };
+        app.log_reservation.get_or_try_init(reserve).await.copied()
+    }
+
+    pub async fn receive_body(
+        &self,
+        app: &HeldApp,
+        request: Request,
+        max_size: u64,
+        ordered_write: Option<&OrderedWrite>,
+    ) -> Result<Bytes, ApiError> {
+        let (budget, share) = (&self.write_budget, self.select_share(app));
+        let timeout = self.limits.client_timeout;
+        receive_body(request, max_size, budget, share, timeout, ordered_write).await
+    }
+
+    /// Reserves the memory of a blob that the writer will load or retrieve itself.
     pub async fn reserve_blob(
         &self,
         app: &HeldApp,
-        blob_id: BlobId,
+        size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let size =
-            (app.blob_sizes.get_retrieval_size(blob_id)).unwrap_or(self.get_max_blob_bytes());
         (self.write_budget.reserve_body(self.select_share(app), size)).await
     }
 
@@ -76,15 +92,10 @@ impl GatewayContext {
     pub async fn spawn_write(
         &self,
         body_size: u64,
-        reservations: Vec<Reservation>,
         write: impl Future<Output = WriteResult> + Send + 'static,
-    ) -> WriteResult {
+    ) -> Result<Verified<Certificate>, ApiError> {
         let start = Instant::now();
-        let task = self.write_tasks.spawn(async move {
-            let _reservations = reservations;
-            write.await
-        });
-        let certificate = task.await??;
+        let certificate = self.write_tasks.spawn(write).await??;
         self.metrics.write_latency.record_since(start);
         self.metrics.posted_bytes.inc_by(body_size);
         Ok(certificate)
@@ -92,5 +103,40 @@ impl GatewayContext {
 
     fn select_share<'a>(&self, app: &'a HeldApp) -> Option<&'a AppShare> {
         (self.apps.count_apps() > 1).then_some(&app.share)
+    }
+}
+
+/// Records the result of a state write. After a failure its header may be pending, and the writer
+/// then holds the blob until a synchronization has finished that state.
+pub fn finish_state_write(
+    app: &HeldApp,
+    ordered_write: &OrderedWrite,
+    reservations: Vec<Reservation>,
+    result: &WriteResult,
+) {
+    match result {
+        Ok(_) | Err(WriteError::Conflict { .. }) => ordered_write.record_certificate(),
+        Err(
+            WriteError::SequenceGap { .. }
+            | WriteError::Overloaded { .. }
+            | WriteError::WrongBlobCertificate { .. },
+        ) => {}
+        Err(_) => {
+            app.pending_reservations.lock().extend(reservations);
+            // A full channel already holds a request.
+            let _ = app.synchronization_requests.try_send(());
+        }
+    }
+}
+
+/// Cached blobs occupy the write budget, so they are evicted early when it is half full.
+pub async fn serve_cache_evictions(context: Arc<GatewayContext>) {
+    loop {
+        tokio::time::sleep(CACHE_EVICTION_INTERVAL).await;
+        if context.write_budget.is_half_full() {
+            for writer in context.apps.list_writers() {
+                writer.evict_cached_blobs(MIN_CACHED_BLOB_AGE);
+            }
+        }
     }
 }

@@ -28,6 +28,7 @@ pub use connection_table::Eviction;
 pub use deferred_polling::wait_before_polling;
 pub use environment::*;
 pub use frame::*;
+pub use link::compute_max_queue_bytes;
 pub use pool::*;
 pub use process::*;
 pub use rate_limiter::*;

@@ -40,16 +40,21 @@ pub(crate) struct PoolContext {
     runtime: tokio::runtime::Handle,
 }
 
+/// The most bytes that a connection pool queues for one validator.
+pub fn compute_max_queue_bytes(network: &Network) -> usize {
+    let max_blob_bytes = network.parameters().max_blob_bytes;
+    let fragment_bytes = network.codec().compute_fragment_length(max_blob_bytes);
+    MIN_QUEUE_BYTES.max(MAX_QUEUED_LARGE_FRAMES * fragment_bytes + MAX_METADATA_BYTES)
+}
+
 impl PoolContext {
     pub fn new(network: &Network) -> Self {
         let codec = network.codec();
-        let fragment_bytes = codec.compute_fragment_length(network.parameters().max_blob_bytes);
         Self {
             network_id: network.id(),
             max_response_bytes: compute_max_response_bytes(&codec),
             received_bytes: AtomicU64::new(0),
-            max_queue_bytes: MIN_QUEUE_BYTES
-                .max(MAX_QUEUED_LARGE_FRAMES * fragment_bytes + MAX_METADATA_BYTES),
+            max_queue_bytes: compute_max_queue_bytes(network),
             runtime: tokio::runtime::Handle::current(),
         }
     }

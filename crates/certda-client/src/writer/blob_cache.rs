@@ -53,6 +53,12 @@ impl BlobCache {
         let index = blobs.iter().position(|(_, blob)| blob.blob_id() == blob_id);
         blobs.remove(index?).map(|(_, blob)| blob)
     }
+
+    pub fn evict_blobs(&self, min_age: Duration) {
+        let remaining_lifetime = MAX_AGE.saturating_sub(min_age);
+        let max_expiry = Instant::now() + remaining_lifetime;
+        (self.state.lock().blobs).retain(|(expires_at, _)| *expires_at > max_expiry);
+    }
 }
 
 impl CacheState {

@@ -25,13 +25,15 @@ mod submission;
 mod vote_request;
 
 pub use error::WriteError;
-pub use log::{LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog};
+pub use log::{
+    LOG_FILES, LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog,
+};
 
 use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, StateRoot, Subject,
-    Verified,
+    AppGrant, AppId, BlobId, Certificate, Credential, Ed25519SecretKey, EncodedBlob, Principal,
+    StateRoot, Subject, Verified,
 };
 use certda_net::JobClass;
 use chain::Chain;
@@ -41,6 +43,7 @@ use log::{FileLog, SharedSlots, WriteAheadLog};
 use state_post::{BlobSource, ChainHandle, Content};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::timeout_at;
 
 /// One app's writer. Cheap to clone; blobs are dispersed concurrently, and states are pipelined in
@@ -132,6 +135,30 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
+        // Taken before the wait for earlier states, during which the entry would expire.
+        let cached_blob = self.take_cached_blob(blob_certificate.subject.blob_id());
+        (self.post_state_with_blob(blob_certificate, cached_blob, state_root, sequence)).await
+    }
+
+    /// Removes the encoding of a blob that was posted in the last seconds from the writer's cache.
+    pub fn take_cached_blob(&self, blob_id: BlobId) -> Option<EncodedBlob> {
+        self.context.blob_cache.take_blob(blob_id)
+    }
+
+    /// Frees the encodings that have been cached for at least `min_age`.
+    pub fn evict_cached_blobs(&self, min_age: Duration) {
+        self.context.blob_cache.evict_blobs(min_age);
+    }
+
+    /// [`Self::post_state`] for a caller that accounts for memory: the blob is retrieved only if
+    /// `cached_blob` is not its encoding.
+    pub async fn post_state_with_blob(
+        &self,
+        blob_certificate: &Verified<Certificate>,
+        cached_blob: Option<EncodedBlob>,
+        state_root: StateRoot,
+        sequence: Option<u64>,
+    ) -> Result<Verified<Certificate>, WriteError> {
         let (app_id, subject) = (self.app_id(), blob_certificate.subject);
         if !matches!(subject, Subject::Blob { .. }) || subject.app_id() != app_id {
             let subject = Box::new(subject);
@@ -139,8 +166,7 @@ impl Writer {
         }
         let deadline = self.context.compute_deadline();
         let reservation = self.context.admission.reserve_write(None, deadline)?;
-        // Taken before the wait for earlier states, during which the entry would expire.
-        let cached_blob = self.context.blob_cache.take_blob(subject.blob_id());
+        let cached_blob = cached_blob.filter(|blob| blob.blob_id() == subject.blob_id());
         let blob = match cached_blob.clone() {
             Some(blob) => std::future::ready(Ok(blob)).boxed(),
             None => {

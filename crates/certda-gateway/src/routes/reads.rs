@@ -184,6 +184,6 @@ pub async fn get_head(
     State(context): SharedContext,
     WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
 ) -> Result<Json<StateCertificate>, ApiError> {
-    let certificate = context.run_lookup(context.reader.get_head(app_id)).await?;
+    let certificate = context.look_up_state(app_id, None).await?;
     describe_state_certificate(&context, &certificate)
 }

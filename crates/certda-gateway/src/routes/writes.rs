@@ -7,6 +7,7 @@ use super::schemas::{
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
+use crate::write_steps::finish_state_write;
 use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum_extra::extract::WithRejection;
@@ -54,12 +55,14 @@ pub async fn post_blob(
     app_id: AppId,
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
+    let app = context.authorize_write(app_id, request.headers())?;
     let max_size = context.get_max_blob_bytes();
-    context
-        .run_write(app_id, request, max_size, |writer, bytes| async move {
-            Ok(writer.post_blob(bytes).await?)
-        })
-        .await
+    let bytes = context.receive_body(&app, request, max_size, None).await?;
+    let (size, writer) = (bytes.len() as u64, app.writer.clone());
+    let write = async move { writer.post_blob(bytes).await };
+    let certificate = context.spawn_write(size, write).await?;
+    (app.blob_sizes).record_size(certificate.subject.blob_id(), size);
+    Ok(certificate)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -89,12 +92,17 @@ pub async fn put_block(
     WithRejection(Query(BlockQuery { state_root }), _): ApiQuery<BlockQuery>,
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
+    let app = context.authorize_write(app_id, request.headers())?;
+    let ordered_write = context.order_write(&app, sequence).await?;
     let max_size = context.get_max_blob_bytes();
-    let certificate = context
-        .run_write(app_id, request, max_size, |writer, bytes| async move {
-            Ok(writer.post_block(bytes, state_root, Some(sequence)).await?)
-        })
-        .await?;
+    let bytes = (context.receive_body(&app, request, max_size, Some(&ordered_write))).await?;
+    let size = bytes.len() as u64;
+    let write = async move {
+        let result = (app.writer.post_block(bytes, state_root, Some(sequence))).await;
+        finish_state_write(&app, &ordered_write, Vec::new(), &result);
+        result
+    };
+    let certificate = context.spawn_write(size, write).await?;
     describe_state_certificate(&context, &certificate)
 }
 
@@ -126,18 +134,31 @@ pub async fn put_state(
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let network = context.client.network.clone();
-    let (app, body) = (context.receive_write(app_id, request, MAX_STATE_BODY_BYTES)).await?;
-    let body_size = body.bytes.len() as u64;
+    let app = context.authorize_write(app_id, request.headers())?;
+    let body = (context.receive_body(&app, request, MAX_STATE_BODY_BYTES, None)).await?;
+    let body_size = body.len() as u64;
     // The job frees the body's reservation, which must not be held while the blob's is awaited.
-    let parse = move || {
-        let _reservations = body.reservations;
-        parse_state_body(&network, &body.bytes)
-    };
+    let parse = move || parse_state_body(&network, &body);
     let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
-    let reservations = context.reserve_blob(&app, blob.subject.blob_id()).await?;
-    let writer = app.writer.clone();
-    let write = async move { Ok(writer.post_state(&blob, state_root, Some(sequence)).await?) };
-    let certificate = context.spawn_write(body_size, reservations, write).await?;
+    let ordered_write = context.order_write(&app, sequence).await?;
+    let blob_id = blob.subject.blob_id();
+    // A cached blob still has the reservation of its body.
+    let cached_blob = app.writer.take_cached_blob(blob_id);
+    let mut reservations = Vec::new();
+    if cached_blob.is_none() {
+        // A certificate has no size, so a blob that was not recently posted here counts as a largest one.
+        let size = (app.blob_sizes.find_size(blob_id)).unwrap_or(context.get_max_blob_bytes());
+        reservations = context.reserve_blob(&app, size).await?;
+    }
+    ordered_write.record_reservation();
+    let write = async move {
+        let post =
+            (app.writer).post_state_with_blob(&blob, cached_blob, state_root, Some(sequence));
+        let result = post.await;
+        finish_state_write(&app, &ordered_write, reservations, &result);
+        result
+    };
+    let certificate = context.spawn_write(body_size, write).await?;
     describe_state_certificate(&context, &certificate)
 }
 

@@ -7,7 +7,7 @@ use crate::output::print_result;
 use crate::resources::get_descriptor_limit;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result};
-use certda_core::AppId;
+use certda_core::{AppId, NetworkId};
 use certda_gateway::{
     APP_TOKEN_FILE, AppSources, BearerToken, DEFAULT_ALT_DA_LAYER, DEFAULT_LISTEN_ADDRESS, Gateway,
     GatewayConfig, GatewayLimits, StartError,
@@ -43,8 +43,14 @@ pub struct GatewayArguments {
     #[arg(long, value_name = "0-126", default_value_t = DEFAULT_ALT_DA_LAYER)]
     #[arg(value_parser = clap::value_parser!(u8).range(..127))]
     alt_da_layer: u8,
-    /// The blob bytes in flight, for writes and for reads each [default: 1GiB]
+    /// Refuse to start on another network. Alt-DA needs it to answer 418 for an invalid certificate
+    #[arg(long, value_name = "ID")]
+    network_id: Option<NetworkId>,
+    /// The total memory to keep to [default: 4GiB, or the network's minimum if that is higher]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_memory: Option<u64>,
+    /// The blob bytes in flight, for writes and for reads each [default: what fits --max-memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, conflicts_with = "max_memory")]
     max_buffered: Option<u64>,
     /// The most open HTTP connections [default: 4096]
     #[arg(long, value_name = "COUNT")]
@@ -57,6 +63,19 @@ pub struct GatewayArguments {
 pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -> Result<()> {
     let client = options.create_client()?;
     let defaults = GatewayLimits::default();
+    let mut limits = GatewayLimits {
+        max_connections: (arguments.max_connections)
+            .map_or(defaults.max_connections, NonZeroUsize::get),
+        max_descriptors: usize::try_from(get_descriptor_limit()).unwrap_or(usize::MAX),
+        client_timeout: arguments.client_timeout.unwrap_or(defaults.client_timeout),
+        ..defaults
+    };
+    match arguments.max_buffered {
+        Some(max_buffered_bytes) => limits.max_buffered_bytes = max_buffered_bytes,
+        None => limits = limits.fit_to_memory(&client.network, arguments.max_memory)?,
+    }
+    let max_memory_bytes = limits.compute_memory_bytes(&client.network);
+    certda_net::limit_retained_memory();
     let config = GatewayConfig {
         listen: arguments.listen,
         apps: AppSources {
@@ -66,13 +85,8 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         token: read_token(arguments.token_file.as_deref())?,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
-        limits: GatewayLimits {
-            max_buffered_bytes: (arguments.max_buffered).unwrap_or(defaults.max_buffered_bytes),
-            max_connections: (arguments.max_connections)
-                .map_or(defaults.max_connections, NonZeroUsize::get),
-            max_descriptors: usize::try_from(get_descriptor_limit()).unwrap_or(usize::MAX),
-            client_timeout: arguments.client_timeout.unwrap_or(defaults.client_timeout),
-        },
+        network_id: arguments.network_id,
+        limits,
     };
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -90,7 +104,12 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
 
     let url = format!("http://{}", gateway.local_address());
     let app_count = gateway.list_app_ids().len();
-    let summary = serde_json::json!({ "url": url, "app_count": app_count });
+    let summary = serde_json::json!({
+        "url": url,
+        "app_count": app_count,
+        "max_memory_bytes": max_memory_bytes,
+        "max_buffered_bytes": limits.max_buffered_bytes,
+    });
     print_result(options.json, &summary)?;
     gateway
         .serve(async {

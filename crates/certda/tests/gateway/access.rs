@@ -89,6 +89,7 @@ async fn refuses_to_start_with_unsafe_or_unusable_options() {
         ("--app-dir apps/app-1", "app-1"),
         ("--apps-dir missing", "cannot list the app directories"),
         ("--max-buffered 1KiB", "below the network's blob limit"),
+        ("--max-memory 100MiB", "4096 connections need"),
         (&unknown_app, "not in any of the app directories"),
     ] {
         let mut command = network.create_command(&format!("gateway {options}"));

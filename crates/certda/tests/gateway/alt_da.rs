@@ -1,11 +1,19 @@
 //! The OP Stack Alt-DA wire contract.
 
 use crate::support::*;
+use certda_client::read_network_file;
 use reqwest::Method;
 use serde_json::Value;
 
 fn build_get_path(commitment: &[u8]) -> String {
     format!("/get/0x{}", hex::encode(commitment))
+}
+
+fn format_network_id_option(network: &TestNetwork, file_name: &str) -> String {
+    let network_id = read_network_file(&network.get_path(file_name))
+        .unwrap()
+        .id();
+    format!("--network-id {network_id}")
 }
 
 #[tokio::test]
@@ -37,7 +45,9 @@ async fn every_spelling_returns_a_raw_commitment_that_another_gateway_resolves()
 #[tokio::test]
 async fn only_verdicts_that_every_gateway_reaches_are_418() {
     let network = TestNetwork::start();
-    let gateway = (network.start_gateway("--app-dir apps/app-0 --alt-da-layer 7")).await;
+    let pin = format_network_id_option(&network, "network.toml");
+    let options = format!("--app-dir apps/app-0 --alt-da-layer 7 {pin}");
+    let gateway = network.start_gateway(&options).await;
     let commitment = expect_bytes(gateway.put("/put", "payload")).await;
     assert_eq!(commitment[1], 7);
     let flip_bit = |offset: usize| {
@@ -148,7 +158,8 @@ async fn a_gateway_with_a_wrong_network_file_gives_no_verdict() {
     file["parameters"]["vote_window"] = "31s".into();
     std::fs::write(network.get_path("other.toml"), file.to_string()).unwrap();
 
-    let reader = (network.start_gateway("--network other.toml --timeout 1s")).await;
+    let pin = format_network_id_option(&network, "other.toml");
+    let reader = (network.start_gateway(&format!("--network other.toml --timeout 1s {pin}"))).await;
     for commitment in [&commitment, &commitment[..50]] {
         let request = reader.get(&build_get_path(commitment));
         let error = expect_error(request, 503, "unavailable").await;
@@ -157,4 +168,19 @@ async fn a_gateway_with_a_wrong_network_file_gives_no_verdict() {
             "{error}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_gateway_on_another_running_network_gives_no_verdict() {
+    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let path = build_get_path(&expect_bytes(gateway.put("/put", "payload")).await);
+    let reader = other_network.start_gateway("").await;
+    let error = expect_error(reader.get(&path), 503, "unavailable").await;
+    assert!(get_text(&error, "message").contains("--network-id"));
+
+    let pin = format_network_id_option(&network, "network.toml");
+    let output = other_network.create_gateway_command(&pin).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("expected network id"));
 }

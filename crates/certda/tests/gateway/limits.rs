@@ -71,13 +71,19 @@ async fn a_full_budget_delays_the_writes_of_that_app_only() {
 #[tokio::test]
 async fn a_write_that_waits_too_long_for_the_budget_is_429() {
     let network = TestNetwork::start();
-    let options = "--app-dir apps/app-0 --max-buffered 1MiB --timeout 500ms --client-timeout 10m";
-    let gateway = network.start_gateway(options).await;
-    let header = format!("Content-Length: {MAX_BLOB_BYTES}");
-    let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
-    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
-    let refusal = expect_status(gateway.put(BLOB_PATH, "x"), 429).await;
-    assert_eq!(refusal.headers()["retry-after"], "1");
+    // The first exhausts the total, and the second only the app's share.
+    for options in [
+        "--app-dir apps/app-0 --max-buffered 1MiB",
+        "--apps-dir apps --max-buffered 2MiB",
+    ] {
+        let options = format!("{options} --timeout 500ms --client-timeout 10m");
+        let gateway = network.start_gateway(&options).await;
+        let header = format!("Content-Length: {MAX_BLOB_BYTES}");
+        let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+        (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+        let refusal = expect_status(gateway.put(BLOB_PATH, "x"), 429).await;
+        assert_eq!(refusal.headers()["retry-after"], "1");
+    }
 }
 
 #[tokio::test]
@@ -122,10 +128,11 @@ async fn large_writes_queue_within_their_budget_and_do_not_delay_a_small_one() {
 #[tokio::test]
 async fn a_state_post_reserves_the_size_of_its_blob() {
     let network = TestNetwork::start();
-    let options = "--app-dir apps/app-0 --max-buffered 1MiB --timeout 10m";
+    let options = "--app-dir apps/app-0 --max-buffered 4MiB --timeout 10m";
     let gateway = network.start_gateway(options).await;
     let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(512 << 10))).await;
-    expect_json(gateway.put(BLOB_PATH, "the newest blob needs no retrieval")).await;
+    // The writer's cache has then dropped the blob.
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
     let state = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
     network.run_localnet("pause 2-3");
     let begin_state_post = |gateway: &TestGateway| {
@@ -135,10 +142,11 @@ async fn a_state_post_reserves_the_size_of_its_blob() {
     (gateway.wait_for_metric("buffered_write_bytes", 512 << 10)).await;
     drop(gateway);
 
-    // A new process does not know the size.
+    // A new process does not know the size, and also reserves a file of the write-ahead log.
+    let expected_bytes = MAX_BLOB_BYTES + (576 << 10);
     let gateway = network.start_gateway(options).await;
     let post = begin_state_post(&gateway);
-    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", expected_bytes)).await;
     network.run_localnet("resume 2-3");
     assert_eq!(post.await.unwrap().unwrap().status(), 200);
 }

@@ -14,6 +14,7 @@ mod harness;
 mod headers;
 mod lifecycle;
 mod limits;
+mod memory;
 mod openapi;
 mod support;
 mod waits;

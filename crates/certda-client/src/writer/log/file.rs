@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-const SLOT_FILES: [&str; 2] = ["wal.0", "wal.1"];
+/// The files of the write-ahead log in an app directory.
+pub const LOG_FILES: [&str; 2] = ["wal.0", "wal.1"];
 /// A record with a 512 KiB block. Syncing an overwrite needs no file system journal commit. A larger
 /// record extends the file once.
 const PREALLOCATED_BYTES: usize = 516 << 10;
@@ -51,7 +52,7 @@ impl FileLog {
         slot: LogSlot,
         operation: impl FnOnce(&File) -> io::Result<T>,
     ) -> io::Result<T> {
-        let path = self.path.join(SLOT_FILES[slot as usize]);
+        let path = self.path.join(LOG_FILES[slot as usize]);
         let result = match &mut self.files[slot as usize] {
             Some(file) => operation(file),
             entry => open_slot_file(&path, &self.directory)

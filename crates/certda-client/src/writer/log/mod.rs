@@ -9,6 +9,7 @@ mod memory;
 mod record;
 
 pub(super) use file::FileLog;
+pub use file::LOG_FILES;
 pub use memory::MemoryLog;
 pub use record::{LogEntry, LogRecord, LogRecordError, LogState};
 

@@ -1,0 +1,92 @@
+//! How the gateway's memory is divided. See journal/gateway-memory.md.
+
+use crate::write_budget::MAX_SMALL_BODY_BYTES;
+use crate::{GatewayLimits, StartError};
+use certda_core::Network;
+
+/// The default total, on a network whose minimum is lower.
+const DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
+/// Code, threads, the apps' bookkeeping and the status snapshot.
+const BASE_BYTES: u64 = 128 << 20;
+/// The read buffer and the task of an HTTP connection.
+const CONNECTION_BYTES: u64 = 96 << 10;
+/// A write holds a blob and twice as much parity. A read also holds the fragments that it decodes.
+const MEMORY_PER_BLOB_BYTE: u64 = 4;
+/// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
+pub const LOOKUP_BYTES: u64 = 256 << 10;
+
+/// The capacities of the budgets. Each holds at least its largest request.
+pub struct BudgetCapacities {
+    pub small_write_bytes: u64,
+    pub large_write_bytes: u64,
+    pub read_bytes: u64,
+    pub lookup_bytes: u64,
+}
+
+impl BudgetCapacities {
+    pub fn new(max_buffered_bytes: u64, max_blob_bytes: u64) -> Self {
+        let quarter_bytes = max_buffered_bytes / 4;
+        // With room for two largest bodies, a slow upload does not stop the other apps' large writes.
+        let large_body_count = (max_buffered_bytes / max_blob_bytes.max(1)).clamp(1, 2);
+        Self {
+            small_write_bytes: (max_buffered_bytes - quarter_bytes)
+                .max(MAX_SMALL_BODY_BYTES.min(max_blob_bytes)),
+            large_write_bytes: quarter_bytes.max(large_body_count * max_blob_bytes),
+            read_bytes: max_buffered_bytes,
+            lookup_bytes: quarter_bytes.max(LOOKUP_BYTES),
+        }
+    }
+}
+
+impl GatewayLimits {
+    /// The memory that a gateway with these limits keeps to.
+    pub fn compute_memory_bytes(&self, network: &Network) -> u64 {
+        let max_blob_bytes = network.parameters().max_blob_bytes;
+        let budgets = BudgetCapacities::new(self.max_buffered_bytes, max_blob_bytes);
+        let queue_bytes = certda_net::compute_max_queue_bytes(network) as u64;
+        let terms = [
+            (1, BASE_BYTES),
+            (self.max_connections as u64, CONNECTION_BYTES),
+            (network.validators().len() as u64, queue_bytes),
+            (MEMORY_PER_BLOB_BYTE, budgets.small_write_bytes),
+            (MEMORY_PER_BLOB_BYTE, budgets.large_write_bytes),
+            (MEMORY_PER_BLOB_BYTE, budgets.read_bytes),
+            (1, budgets.lookup_bytes),
+        ];
+        let products = terms.map(|(count, size)| count.saturating_mul(size));
+        products.into_iter().fold(0, u64::saturating_add)
+    }
+
+    /// Sets the highest `max_buffered_bytes` that keeps to `max_memory_bytes`. The default is
+    /// 4 GiB, or the minimum for `network` if that is higher.
+    pub fn fit_to_memory(
+        self,
+        network: &Network,
+        max_memory_bytes: Option<u64>,
+    ) -> Result<Self, StartError> {
+        let with_budget = |max_buffered_bytes| Self {
+            max_buffered_bytes,
+            ..self
+        };
+        let mut fitting_bytes = network.parameters().max_blob_bytes;
+        let min_memory_bytes = with_budget(fitting_bytes).compute_memory_bytes(network);
+        let max_memory_bytes =
+            max_memory_bytes.unwrap_or(DEFAULT_MEMORY_BYTES.max(min_memory_bytes));
+        if max_memory_bytes < min_memory_bytes {
+            return Err(StartError::MemoryTooSmall {
+                max_memory_bytes,
+                min_memory_bytes,
+                max_connections: self.max_connections,
+            });
+        }
+        let mut excessive_bytes = max_memory_bytes / MEMORY_PER_BLOB_BYTE;
+        while fitting_bytes + 1 < excessive_bytes {
+            let middle_bytes = fitting_bytes.midpoint(excessive_bytes);
+            match with_budget(middle_bytes).compute_memory_bytes(network) <= max_memory_bytes {
+                true => fitting_bytes = middle_bytes,
+                false => excessive_bytes = middle_bytes,
+            }
+        }
+        Ok(with_budget(fitting_bytes))
+    }
+}

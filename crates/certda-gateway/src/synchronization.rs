@@ -1,0 +1,55 @@
+//! Finishes the states that a crash or a failed write left pending, without waiting for the app's
+//! next write. Their blobs occupy the write budget until then.
+
+use crate::context::GatewayContext;
+use crate::held_apps::HeldApp;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After an error that needs an operator.
+const LONG_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// Synchronizes at once and after each of `requests`, until the app is dropped. Repeats until the
+/// validators answer: after a power loss they may start later than the gateway.
+pub async fn serve_synchronizations(
+    context: Arc<GatewayContext>,
+    app: Weak<HeldApp>,
+    mut requests: mpsc::Receiver<()>,
+    permits: Arc<Semaphore>,
+) {
+    let mut reservations = Vec::new();
+    while let Some(held_app) = app.upgrade() {
+        // Before the permit, whose holders thus never wait for memory.
+        if context.reserve_log(&held_app).await.is_err() {
+            continue;
+        }
+        drop(held_app);
+        let permit = permits.acquire().await;
+        let Some(held_app) = app.upgrade() else {
+            return;
+        };
+        reservations.append(&mut held_app.pending_reservations.lock());
+        let result = held_app.writer.synchronize().await;
+        let (app_id, order) = (held_app.writer.app_id(), held_app.order.clone());
+        drop((permit, held_app));
+        match result {
+            Ok(next_sequence) => {
+                order.advance_to(next_sequence);
+                reservations.clear();
+                if requests.recv().await.is_none() {
+                    return;
+                }
+            }
+            Err(error) => {
+                let retry_delay = match error.is_retryable() {
+                    true => RETRY_DELAY,
+                    false => LONG_RETRY_DELAY,
+                };
+                tracing::warn!(%app_id, %error, ?retry_delay, "cannot synchronize the app with the validators");
+                tokio::time::sleep(retry_delay).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# One memory total for the gateway
+
+**Problem.** The budgets counted requests in progress, and allowed about 8 GiB by default. Five things were outside them,
+and four of those grew with the number of apps: each writer's blob cache, its background uploads, its window of states without
+a quorum, the blocks that it loads from its log after a crash, and the send queues.
+
+**Choice.** A body's reservation is attached to its `Bytes`. Every encoding holds those bytes, so the reservation ends exactly
+when the cache, the window and the uploads have all dropped the blob. [The write budget](gateway-write-budget.md) had rejected this
+because a send queue would hold the reservation. That was a wrong guess: a frame is a copy. The queues have their own limit, which is
+a term of the total.
+
+Three things follow from it:
+
+- A pending state holds memory that its own retry may need, and the writer works only during a call. So the gateway
+  synchronizes after a failed state write.
+- A cached blob would delay other writes for 3 s, so caches are evicted after 0.5 s while the budget is half full.
+- Blobs that the writer loads itself (the log, a retrieval for a state post) have no body. They are reserved beforehand, until the
+  write or the next synchronization succeeds.
+
+| Rejected without a run | Reason |
+|---|---|
+| A limit that the writers of a process share | The cache and the uploads can be dropped at a limit, but a signed header's blob cannot |
+| Drop a suspended window's blobs, and reload them from the log | The reload needs the same accounting |
+| A limit on the sum of the send queues | Would save up to 1.6 GiB of the total at 100 validators, but paused validators could then fill it for the others |
+
+**Order.** Bodies of later sequences could fill a share while the earlier one waited for it, and then failed as a gap. A state write now
+reserves only after its predecessor has. The cost is that a real gap is reported after 4 s, not 2 s.
+
+**Lookups.** A lookup of a pending state lasts 30 s. Releasing its reservation meanwhile would leave its memory unbounded, and concurrent
+head reads cannot share one answer, since each must be current. So an app has half of the lookups, and one state or head a quarter.
+Two apps that each have two stalled states can still occupy all of them.
+
+MEASUREMENTS
