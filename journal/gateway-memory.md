@@ -13,7 +13,7 @@ Three things follow from it:
 
 - A pending state holds memory that its own retry may need, and the writer works only during a call. So the gateway
   synchronizes after a failed state write.
-- A cached blob would delay other writes for 3 s, so caches are evicted after 0.5 s while the budget is half full.
+- A cached blob would delay other writes for 3 s, so caches are evicted after 0.2 s while the budget is half full.
 - Blobs that the writer loads itself (the log, a retrieval for a state post) have no body. They are reserved beforehand, until the
   write or the next synchronization succeeds.
 
@@ -30,4 +30,3 @@ reserves only after its predecessor has. The cost is that a real gap is reported
 head reads cannot share one answer, since each must be current. So an app has half of the lookups, and one state or head a quarter.
 Two apps that each have two stalled states can still occupy all of them.
 
-MEASUREMENTS

@@ -16,9 +16,9 @@ use certda_core::{AppId, Certificate, Verified};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const CACHE_EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+const CACHE_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Long enough for a client to post the state of the blob that it has just posted.
-const MIN_CACHED_BLOB_AGE: Duration = Duration::from_millis(500);
+const MIN_CACHED_BLOB_AGE: Duration = Duration::from_millis(200);
 
 type WriteResult = Result<Verified<Certificate>, WriteError>;
 
