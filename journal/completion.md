@@ -23,7 +23,7 @@ A validator resolves its *own* votes, and nobody reads anybody's list. Repair ha
 4. More than `n - k` answers without a claim settle the vote, if the vote window had closed before the poll. An
    earlier verdict could miss late signers.
 5. Anything else is inconclusive. After 60 s the vote no longer delays a recovering peer. The newest 32 of an app are still retried.
-6. An app with 128 overdue votes gets no new vote. Settled votes leave that count, so it bounds a rate.
+6. An app with 128 recent overdue votes gets no new vote. Settled votes leave that count, so it bounds a rate.
 7. After a loss, `ready` and denials wait until `2f` (or `2f + 1`) peers report no older unresolved vote. Their certificates are fetched after that report.
 
 ## Where this departs from the first design, and why
@@ -50,8 +50,38 @@ recovering validator hears, only one may be a correct holder, and it cannot take
 | Answering polls from the unresolved votes in memory | A holder that has the certificate would not claim the blob, so the poll could find too few holders |
 | Keeping the store's list of uncertified blobs | It also lists refused and shed uploads, on which no vote rests, and it cannot hold the app's signature across a relocation |
 
+## What the independent check found
+
+Each has a test in the simulation's `repair_tests/`.
+
+**All ranks started together after an outage.** Each holder retried its poll at its own interval, so their order was lost, and a header's
+blob was completed beside the header. With 13 validators, 80 proposals took 188 rounds. Now the first poll that reaches a quorum
+starts the turns again, and they take 79 (two proposals had one blob).
+
+**Concurrent copies of a completion were each charged.** The store's status shows committed records only. 40 copies from a liar put an
+app with a quota of one request a second 8 s in debt. The charge is now decided under the lock of the decision.
+
+**A liar could block an app for ever.** It repeated 150 uploads that had failed long before and claimed them, which kept them overdue, and the
+validator refused the app. Only signed votes whose timestamps are younger than twice the time to give one up now count.
+
+**Selective completions multiplied the quota.** Claims show that *one* correct validator admitted a blob, and a correct completer then charges
+all of them. A liar completes each validator's blobs on `f` others only, and repair, which was free, brought them to all. With 7 validators
+it stored 843 blobs where the quota allowed 369; the factor is `k`. With `f - 1` voters and no certificate, those voters store `k + 1` quotas or more. Two rules bound it:
+
+- A validator that has restored its inventory charges repair to the app, at twice the quota with a burst of 120 s. With 13 validators the attack got
+  172 blobs a minute at a quota of 60. An honest app loses a validator's votes only if that validator, while running, missed more than 4 minutes of its whole quota.
+- In deep debt, a peer's next new blob needs a certificate of its last one, or `k` times that blob's cost in time. A correct completer always has the certificate.
+
+| Option | Why not |
+|---|---|
+| No completion in deep debt, or a fixed share for each completer | A liar could then delay the completion of a hidden certificate until its holders give up |
+| The voter reports the blob to all validators, which charge it | A new message, and a permanent set of charged blobs, without which a liar could charge an honest app's failed uploads again and again |
+
 ## What still waits
 
 - A header that rival locks or a fence keep from a quorum stays pending. Its blob is certified at the app's timestamp.
   If liars certify it later under a fresh timestamp and hide that, the blob is repaired only for the retention from the app's timestamp.
+- An app can fill each validator's quota with other abandoned uploads for a time T, and have a liar certify them all at once. All validators then
+  store up to `k` quotas for T, and the app's debt is about `k T / 2`. This is by calculation.
+- A validator whose promised fragment is damaged stays `repairing` for as long as liars or silent validators may be the blob's other holders.
 - Debt is in memory, so a restart of a validator clears that validator's share.

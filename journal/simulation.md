@@ -91,3 +91,22 @@ Readers likewise do not count a state that is marked as outdated. A temporary lo
 These four now take their page from `ListApps`, which is not refused, and mark every state as current. The check `ineffective_liar` keeps both counts at 0.
 A switch in the validator that ignores the loss was rejected: it would put an unsafe path in the product. The other behaviors still refuse, and `sign-and-discard`
 did so in 129 of 1,748 queries. Seeds 0 to 4,999 pass with the stricter liars.
+
+## Completions, chained votes and replacements
+
+The ledger now takes every ancestor of a certifiable header as final, and the header's voters as its holders. A completed state counts from
+the app's timestamp for its retention, since nobody may have built the later certificate.
+
+The first 300 seeds passed unchanged. The faults of completions came from fixed scenarios and from reading the code
+([completion.md](completion.md)); random seeds reach neither quotas nor hundreds of votes. Seeds found three things in the writer:
+
+1. **A post failed with a permanent `SequenceGap`** while the writer was still finishing the locked headers below it, one at a time. Fixed.
+2. **A directory that is lost during the first state** looks like a new app's if no answering validator has the header. The writer then signs an
+   ordinary rival (4 of 6,000 seeds). Denials before every app's first state would close this, at two more round trips. It is in the fault model instead.
+3. **A lost window whose blobs have expired** can be neither finished nor replaced, only posted again. It is in the fault model too.
+
+Two checks were wrong at first. A vote for the state of an invalid encoding rests on the proof's certificate, and promises no fragment. And a head may stay
+pending after healing while more than `f - c` honest validators hold a header that cannot be completed.
+
+The test of writes that arrive late lost its mechanism when the vote delay became the one load signal. Its replacement delays the commits too. With
+only the link delayed by 5 s, a validator repaired 80 fragments that were on their way; before, it repaired none.
