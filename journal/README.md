@@ -10,6 +10,7 @@ at its own time. [docs/](../docs) describes the present.
 | [design-changes.md](design-changes.md) | Where the product differs from the starting design |
 | [baseline.md](baseline.md) | The baseline |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
+| [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
 | [codec.md](codec.md) | The erasure codec |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
