@@ -51,7 +51,7 @@ pub enum Step {
         size: usize,
         interval_ms: NonZeroU64,
     },
-    /// Ends every `Load`, and every rival header.
+    /// Ends every `Load`, and every continuous attack.
     Stop,
     Fault {
         action: FaultAction,
@@ -105,6 +105,9 @@ pub enum CrashMode {
     StaleLog,
     MissingLog,
     TwoProcesses,
+    /// The process is a gateway with a window of blocks in flight. Only its key and grant survive,
+    /// and a validator restarts before or while the next one starts.
+    LostDirectory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +116,7 @@ pub enum Condition {
     /// Every earlier event has finished, apart from those that `Stop` ends.
     Idle,
     Voting,
-    /// Ready, and reporting no problem.
+    /// Ready, and reporting no problem. After a wipe, the history records the blobs that it then lacks.
     Ready,
     /// Reporting a problem, such as a full disk.
     Problem,
@@ -121,6 +124,8 @@ pub enum Condition {
     Scrubbed,
     /// Serves a valid fragment of every blob certified so far.
     Repaired,
+    /// Has served the blob of every hidden certificate. Fails for a blob that took over 60 s.
+    Spread,
 }
 
 /// One index, or a list of indexes.

@@ -50,15 +50,31 @@ impl Fixture {
     }
 
     fn certify_header(&self, header: StateHeader) -> Box<Encoded<Certificate>> {
-        let (subject, timestamp) = (Subject::State(header), Timestamp(0));
+        Box::new(Encoded(self.certify_statement(Subject::State(header))))
+    }
+
+    fn certify_statement<S: Statement>(&self, subject: S) -> Certificate<S> {
+        let timestamp = Timestamp(0);
         let message = VoteMessage::new(self.network.id(), &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         for (keys, index) in self.keys.iter().zip(0..) {
             aggregator.add_vote(ValidatorIndex(index), &message.sign(&keys.vote_key));
         }
-        Box::new(Encoded(
-            aggregator.build_certificate().unwrap().into_inner(),
-        ))
+        aggregator.build_certificate().unwrap().into_inner()
+    }
+
+    /// Inventories with one start time, in which `validators` lack the blob of sequence 0.
+    fn push_missing_blob(&mut self, kind: InventoryKind, validators: &[u16]) -> &mut Self {
+        let start_ms = Timestamp(10 * self.events.len() as u64);
+        for validator in validators {
+            self.push_operation(Operation::Inventory(Inventory {
+                validator: ValidatorIndex(*validator),
+                kind,
+                missing_blob_ids: [self.header.blob_id].into(),
+            }));
+            self.events.last_mut().unwrap().start_ms = start_ms;
+        }
+        self
     }
 
     fn push_post(&mut self, state_root: StateRoot, result: PostResult) -> &mut Self {
@@ -110,6 +126,7 @@ impl Fixture {
         self.push_operation(Operation::Votes(VoteTally {
             header: Encoded(header),
             timestamp: Timestamp(timestamp_ms),
+            denials: None,
             voters,
         }))
     }
@@ -171,13 +188,114 @@ fn p1_forbids_a_stale_head() {
     let mut fixture = Fixture::new();
     let second = forge_header(APP_ID, Some(&fixture.header), [1; 32]);
     fixture
-        .post_header(second)
         .read_first_state(ReadTarget::Head)
-        .expect_violations(&[]);
-    fixture.post_header(forge_header(APP_ID, Some(&second), [2; 32]));
-    fixture
+        .post_header(second)
+        .expect_violations(&[])
         .read_first_state(ReadTarget::Head)
         .expect_violations(&[Promise::P1]);
+    // The read began before the post returned.
+    fixture.events[3].start_ms = fixture.events[2].start_ms;
+    fixture.expect_violations(&[]);
+}
+
+#[test]
+fn p1_forbids_the_denial_of_an_ancestor() {
+    let second = forge_header(APP_ID, Some(&Fixture::new().header), [1; 32]);
+    for target in [ReadTarget::State(1), ReadTarget::Blob(second.blob_id)] {
+        let denial = Operation::Read(Read {
+            app_id: APP_ID,
+            target,
+            is_audit: false,
+            certificate: None,
+            result: ReadResult::NotFound,
+        });
+        Fixture::new()
+            .push_votes(second, 0, &[])
+            .push_operation(denial.clone())
+            .post_header(forge_header(APP_ID, Some(&second), [2; 32]))
+            .expect_violations(&[])
+            .push_operation(denial)
+            .expect_violations(&[Promise::P1]);
+    }
+}
+
+#[test]
+fn p1_forbids_ready_without_a_saved_blob() {
+    Fixture::new()
+        .push_missing_blob(InventoryKind::ReadyAfterWipe, &[0])
+        .expect_violations(&[Promise::P1]);
+}
+
+#[test]
+fn p1_needs_k_honest_holders_in_an_audit() {
+    let validator = ValidatorIndex(3);
+    Fixture::new()
+        .push_missing_blob(InventoryKind::Audit, &[0, 1])
+        .push_missing_blob(InventoryKind::Audit, &[2])
+        .expect_violations(&[])
+        .push_operation(Operation::Byzantine { validator })
+        .expect_violations(&[Promise::P1]);
+}
+
+#[test]
+fn p3_counts_an_ancestor_as_final() {
+    let mut fixture = Fixture::new();
+    let [second, rival] =
+        [1, 2].map(|seed| forge_header(APP_ID, Some(&fixture.header), [seed; 32]));
+    fixture
+        .push_operation(Operation::UnreliableApp { app_id: APP_ID })
+        .push_votes(second, 0, &[])
+        .push_votes(forge_header(APP_ID, Some(&second), [3; 32]), 0, &[0, 1, 2])
+        .expect_violations(&[])
+        .post_header(rival)
+        .expect_violations(&[Promise::P3]);
+}
+
+#[test]
+fn p3_allows_a_second_header_only_as_a_valid_replacement_after_a_lost_log() {
+    let fixture = Fixture::new();
+    let [lost, replacement] =
+        [1, 2].map(|seed| forge_header(APP_ID, Some(&fixture.header), [seed; 32]));
+    let deny_sequence = |sequence| {
+        let app_id = APP_ID;
+        fixture.certify_statement(Denial { app_id, sequence })
+    };
+    let forged_denials = Denials {
+        signature: deny_sequence(2).signature,
+        ..deny_sequence(1)
+    };
+    for (denials, timestamp_ms, expected) in [
+        (Some(deny_sequence(1)), 1, &[][..]),
+        (None, 1, &[Promise::P3]),
+        (Some(deny_sequence(1)), 0, &[Promise::P3]),
+        (Some(deny_sequence(2)), 1, &[Promise::P3]),
+        (Some(forged_denials), 1, &[Promise::P3]),
+    ] {
+        Fixture::new()
+            .push_votes(lost, 0, &[0])
+            .push_operation(Operation::Votes(VoteTally {
+                header: Encoded(replacement),
+                timestamp: Timestamp(timestamp_ms),
+                denials: denials.map(|denials| Box::new(Encoded(denials))),
+                voters: [].into(),
+            }))
+            .expect_violations(&[Promise::P3])
+            .push_operation(Operation::LostLog { app_id: APP_ID })
+            .push_votes(forge_header(APP_ID, Some(&lost), [3; 32]), 0, &[])
+            .push_votes(forge_header(APP_ID, Some(&replacement), [4; 32]), 0, &[])
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn p3_forbids_a_finding_against_an_honest_app() {
+    let (app_id, sequence) = (APP_ID, 1);
+    Fixture::new()
+        .push_operation(Operation::LostLog { app_id })
+        .push_operation(Operation::EquivocationFinding { app_id, sequence })
+        .expect_violations(&[Promise::P3])
+        .push_operation(Operation::UnreliableApp { app_id })
+        .expect_violations(&[]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use certda::bench::Payload;
 use certda_core::{
     BlobId, BlobProposal, Certificate, Fragment, Proposal, ProposalBody, Request, Response,
-    SignedHeader, StateHeader, StateRoot, Subject, ValidatorIndex, Verified, VoteAggregator,
+    SignedHeader, StateHeader, StateRoot, Subject, ValidatorIndex, Verified, Vote, VoteAggregator,
 };
 use futures::future::join_all;
 use std::collections::BTreeSet;
@@ -158,6 +158,29 @@ impl DishonestApp {
         join_all(calls).await.into_iter().flatten().collect()
     }
 
+    /// Sends `body` once, and returns the votes unverified.
+    pub(super) async fn request_votes(
+        &self,
+        body: &ProposalBody,
+        blob: &Blob,
+        validators: &[ValidatorIndex],
+    ) -> Vec<(ValidatorIndex, Vote)> {
+        let create_request = |validator| {
+            let index = (self.client.network.codec()).assign_fragment(blob.blob_id, validator);
+            let fragment = blob.fragments.get(index.to_usize()).cloned();
+            Request::Propose(Proposal {
+                body: body.clone(),
+                fragment,
+            })
+        };
+        let get_vote = |(validator, response)| match response {
+            Response::Vote(vote) => Some((validator, vote)),
+            _ => None,
+        };
+        let responses = self.call_validators(validators, create_request).await;
+        responses.into_iter().filter_map(get_vote).collect()
+    }
+
     /// Sends `body` once, and records the certificate if the votes make one.
     pub(super) async fn send_proposal(
         &self,
@@ -167,21 +190,11 @@ impl DishonestApp {
     ) -> Round {
         let (network, start_ms, subject) =
             (&self.client.network, self.history.now(), body.subject());
-        let create_request = |validator| {
-            let index = network.codec().assign_fragment(blob.blob_id, validator);
-            let fragment = blob.fragments.get(index.to_usize()).cloned();
-            Request::Propose(Proposal {
-                body: body.clone(),
-                fragment,
-            })
-        };
         let mut aggregator = VoteAggregator::new(network.clone(), subject, body.timestamp());
         let mut voters = BTreeSet::new();
-        for (validator, response) in self.call_validators(validators, create_request).await {
-            if let Response::Vote(vote) = response {
-                aggregator.add_vote(validator, &vote);
-                voters.insert(validator);
-            }
+        for (validator, vote) in self.request_votes(&body, blob, validators).await {
+            aggregator.add_vote(validator, &vote);
+            voters.insert(validator);
         }
         let certificate = aggregator.build_certificate();
         voters.retain(|voter| !aggregator.invalid_voters().contains(voter));
@@ -255,19 +268,26 @@ impl DishonestApp {
             .partition(|validator| round.voters.contains(validator))
     }
 
-    /// Proposes to the first `count` of `validators`, and to one more for each missing vote, until
-    /// there is a certificate or the client's timeout passes.
     pub(super) async fn certify_draft(
         &self,
         draft: &Draft,
         validators: &[ValidatorIndex],
+        count: usize,
+    ) -> Certificates {
+        let propose = |count| self.propose_draft(draft, &validators[..count]);
+        self.repeat_round(count, propose).await
+    }
+
+    /// Calls `propose` for `count` validators, and for one more for each missing vote, until there is
+    /// a certificate or the client's timeout passes.
+    pub(super) async fn repeat_round<F: Future<Output = Round>>(
+        &self,
         mut count: usize,
+        propose: impl Fn(usize) -> F,
     ) -> Certificates {
         let deadline = Instant::now() + self.client.timeout;
         loop {
-            let round = self
-                .propose_draft(draft, &validators[..count.min(validators.len())])
-                .await;
+            let round = propose(count.min(self.client.network.validators().len())).await;
             if round.certificate.is_some() || Instant::now() >= deadline {
                 return Vec::from_iter(round.certificate);
             }

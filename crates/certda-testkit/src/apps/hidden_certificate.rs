@@ -10,6 +10,7 @@ impl DishonestApp {
     }
 
     pub(super) async fn hide_state(&self, head: Option<&Certificate>, size: usize) -> Certificates {
+        *self.hidden_state_base.lock() = Some(head.cloned());
         self.certify_with_bare_quorum(&self.draft_state(head, self.encode_correctly(size)))
             .await
     }

@@ -3,7 +3,9 @@
 //! An attack records what it obtained in the history, and the checker decides whether that breaks a
 //! promise. An attack that obtains nothing is not an error.
 
+mod abandoned_uploads;
 mod bad_certificates;
+mod chains;
 mod dispersal;
 mod equivocation;
 mod foreign_replay;
@@ -14,14 +16,17 @@ mod rival_header;
 mod undispersed_blob;
 mod wrong_predecessor;
 
+pub use abandoned_uploads::AbandonedUploads;
+
 use crate::history::{History, Operation, record_votes};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, Client, FileError, KeyRole, ReadError, Reader, read_grant_file,
     read_key_file,
 };
 use certda_core::{
-    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, Verified,
+    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, Quota, Verified,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::time::Duration;
@@ -49,26 +54,69 @@ pub enum AppBehavior {
     HiddenInvalidBlob,
     /// Certifies a state with a bare quorum, and submits no certificate
     HiddenState,
-    /// Proposes another header at the validators' next sequence, again and again
+    /// Proposes another header at the hidden state's sequence, or the next one, again and again
     RivalHeader,
     /// Submits forged certificates, which fail the batches that contain them
     BadCertificates,
     /// Replays a proposal and a certificate of another network
     ForeignReplay,
+    /// Certifies a chain of states at once with a bare quorum, and submits no certificate
+    HiddenChain,
+    /// Like hidden-chain, but builds and submits the certificate of the last state only
+    TopCertificateOnly,
+    /// Splits the honest validators between two chains, and then offers both to all
+    ForkedChains,
+    /// Proposes the descendants of a header that no validator has received
+    BrokenChain,
+    /// Uploads blobs to one validator at the app's full quota, and certifies none
+    AbandonOnOne,
+    /// Like abandon-on-one, to k - 1 validators
+    AbandonBelowK,
+    /// Like abandon-on-one, to k validators
+    AbandonOnK,
+}
+
+impl AppBehavior {
+    /// The attacks that concern one blob or state: the variants before `HiddenChain`.
+    pub fn list_single_write_attacks() -> &'static [Self] {
+        &<Self as clap::ValueEnum>::value_variants()[..Self::HiddenChain as usize]
+    }
+
+    /// Whether the attack lasts for [`Attack::duration`].
+    pub fn is_continuous(self) -> bool {
+        use AppBehavior::*;
+        matches!(
+            self,
+            RivalHeader | AbandonOnOne | AbandonBelowK | AbandonOnK
+        )
+    }
+
+    /// Whether the attack obtains certificates from a bare quorum, and withholds some.
+    pub fn hides_certificates(self) -> bool {
+        use AppBehavior::*;
+        matches!(
+            self,
+            HiddenBlob | HiddenInvalidBlob | HiddenState | HiddenChain
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Attack {
     pub behavior: AppBehavior,
     pub blob_size: usize,
-    /// How long [`AppBehavior::RivalHeader`] goes on. It makes at least one attempt.
+    /// How long a continuous attack goes on. It makes at least one attempt.
     pub duration: Duration,
 }
 
 pub struct DishonestApp {
     client: Client,
     key: Ed25519SecretKey,
+    quota: Quota,
     history: History,
+    /// The head that the latest hidden state follows, if there is such a state.
+    hidden_state_base: Mutex<Option<Option<Certificate>>>,
+    abandoned_uploads: Mutex<AbandonedUploads>,
 }
 
 /// The certificates that an attack obtained.
@@ -77,7 +125,7 @@ type Certificates = Vec<Verified<Certificate>>;
 impl DishonestApp {
     /// Adds its own vote recorder to `client`.
     pub fn new(client: Client, key: Ed25519SecretKey, grant: AppGrant, history: &History) -> Self {
-        let app_id = key.app_id();
+        let (app_id, quota) = (key.app_id(), grant.quota);
         history.record_operation(history.now(), Operation::UnreliableApp { app_id });
         client.transport.add_credential(Credential {
             principal: Principal::App(grant),
@@ -86,7 +134,10 @@ impl DishonestApp {
         Self {
             client: record_votes(client, history),
             key,
+            quota,
             history: history.clone(),
+            hidden_state_base: Mutex::default(),
+            abandoned_uploads: Mutex::default(),
         }
     }
 
@@ -103,6 +154,7 @@ impl DishonestApp {
             .await?
             .head;
         let head = head.as_deref();
+        let data_count = self.client.network.thresholds().data_fragment_count();
         Ok(match attack.behavior {
             AppBehavior::InconsistentFragments => {
                 self.publish_state(head, self.encode_inconsistently(size))
@@ -126,6 +178,13 @@ impl DishonestApp {
             }
             AppBehavior::BadCertificates => self.submit_bad_certificates(head).await,
             AppBehavior::ForeignReplay => self.replay_foreign_messages(head, size).await,
+            AppBehavior::HiddenChain => self.hide_chain(head, size).await,
+            AppBehavior::TopCertificateOnly => self.publish_top_certificate(head, size).await,
+            AppBehavior::ForkedChains => self.fork_chains(head, size).await,
+            AppBehavior::BrokenChain => self.propose_broken_chain(head, size).await,
+            AppBehavior::AbandonOnOne => self.abandon_uploads(1, attack).await,
+            AppBehavior::AbandonBelowK => self.abandon_uploads(data_count - 1, attack).await,
+            AppBehavior::AbandonOnK => self.abandon_uploads(data_count, attack).await,
         })
     }
 }

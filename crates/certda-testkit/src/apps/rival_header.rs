@@ -7,13 +7,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 impl DishonestApp {
-    /// Follows a hidden state, whose certificate left the validators' `head` unchanged.
+    /// Contests the app's hidden state even after the validators have completed it.
     pub(super) async fn propose_rival_header(
         &self,
         head: Option<&Certificate>,
         size: usize,
         duration: Duration,
     ) -> Certificates {
+        let base = self.hidden_state_base.lock().clone();
+        let head = base.as_ref().map_or(head, Option::as_ref);
         let (draft, validators) = (
             self.draft_state(head, self.encode_correctly(size)),
             self.list_validators(),

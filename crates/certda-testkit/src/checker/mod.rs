@@ -2,12 +2,13 @@
 //!
 //! The checker trusts no result of the SDK: it verifies every certificate and proof again.
 
+mod chains;
 mod one_result;
 mod one_state;
 mod progress;
 mod saved;
 
-use crate::history::{Event, Operation, Post, PostResult, Read};
+use crate::history::{Event, Operation, Post, PostResult, Read, VoteTally};
 use certda_core::{Certificate, Network, ValidatorIndex};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -71,6 +72,13 @@ pub fn list_posts(events: &[Event]) -> impl Iterator<Item = (&Event, &Post)> {
 pub fn list_reads(events: &[Event]) -> impl Iterator<Item = (&Event, &Read)> {
     events.iter().filter_map(|event| match &event.operation {
         Operation::Read(read) => Some((event, read)),
+        _ => None,
+    })
+}
+
+pub fn list_tallies(events: &[Event]) -> impl Iterator<Item = &VoteTally> {
+    events.iter().filter_map(|event| match &event.operation {
+        Operation::Votes(tally) => Some(tally),
         _ => None,
     })
 }

@@ -1,98 +1,118 @@
-//! P3: at most one header at each sequence can be certified, and it links to its predecessor.
-//!
-//! A header counts as *certifiable* if a call returned its certificate, or if the votes seen for one
-//! of its timestamps make a quorum together with the keys of all Byzantine validators.
+//! P3: at most one header at each sequence is final, it links to its predecessor, and an honest app
+//! never equivocates.
 
-use super::{list_byzantine_validators, list_certificates, list_reads};
-use crate::history::{Event, Operation, ReadTarget};
-use certda_core::{AppId, Network, StateHeader};
+use super::chains::KnownHeaders;
+use super::{list_byzantine_validators, list_reads, list_tallies};
+use crate::history::{Event, Operation, ReadTarget, VoteTally};
+use certda_core::{AppId, Denial, Network, StateHeader};
 use std::collections::{BTreeMap, BTreeSet};
 
-type HeaderSets = BTreeMap<(AppId, u64), BTreeSet<StateHeader>>;
-
 pub(super) fn check_one_state(network: &Network, events: &[Event]) -> Vec<String> {
-    let byzantine_validators = list_byzantine_validators(events);
-    let (mut certifiable, mut proposed) = (HeaderSets::new(), HeaderSets::new());
-    let (mut voters, mut unreliable_apps) = (BTreeMap::new(), BTreeSet::new());
-    let mut messages = Vec::new();
-    for (_, certificate) in list_certificates(events) {
-        if let Some(header) = certificate.subject.state_header() {
-            insert_header(&mut certifiable, *header);
-        }
-    }
-    for event in events {
-        match &event.operation {
-            Operation::Votes(tally) => {
-                let header = tally.header.0;
-                insert_header(&mut proposed, header);
-                let key = (header, tally.timestamp);
-                let signers = voters
-                    .entry(key)
-                    .or_insert_with(|| byzantine_validators.clone());
-                signers.extend(&tally.voters);
-                if signers.len() >= network.thresholds().quorum() {
-                    insert_header(&mut certifiable, header);
-                }
-            }
-            Operation::InvalidRequestAccepted {
-                validators,
-                request,
-            } => {
-                let describe =
-                    |validator| format!("honest validator {validator} accepted {request}");
-                messages.extend(validators.difference(&byzantine_validators).map(describe));
-            }
-            Operation::UnreliableApp { app_id } => drop(unreliable_apps.insert(*app_id)),
-            _ => {}
-        }
-    }
-    for ((app_id, sequence), headers) in &proposed {
-        if headers.len() > 1 && !unreliable_apps.contains(app_id) {
-            messages.push(format!(
-                "honest app {app_id} signed {} headers at sequence {sequence}",
-                headers.len()
-            ));
-        }
-    }
-    messages.extend(check_chains(&certifiable));
+    let mut messages = check_invalid_requests(events);
+    messages.extend(check_honest_apps(network, events));
+    messages.extend(check_chains(network, events));
     messages.extend(check_state_reads(events));
     messages
 }
 
-fn insert_header(sets: &mut HeaderSets, header: StateHeader) {
-    sets.entry((header.app_id, header.sequence))
-        .or_default()
-        .insert(header);
+fn check_invalid_requests(events: &[Event]) -> Vec<String> {
+    let byzantine_validators = list_byzantine_validators(events);
+    let mut messages = Vec::new();
+    for event in events {
+        if let Operation::InvalidRequestAccepted {
+            validators,
+            request,
+        } = &event.operation
+        {
+            let describe = |validator| format!("honest validator {validator} accepted {request}");
+            messages.extend(validators.difference(&byzantine_validators).map(describe));
+        }
+    }
+    messages
 }
 
-fn check_chains(certifiable: &HeaderSets) -> Vec<String> {
+fn check_honest_apps(network: &Network, events: &[Event]) -> Vec<String> {
+    let (mut unreliable_apps, mut lost_log_apps) = (BTreeSet::new(), BTreeSet::new());
+    let mut accused_apps = BTreeSet::new();
+    for event in events {
+        match event.operation {
+            Operation::UnreliableApp { app_id } => unreliable_apps.insert(app_id),
+            Operation::LostLog { app_id } => lost_log_apps.insert(app_id),
+            Operation::EquivocationFinding { app_id, sequence } => {
+                accused_apps.insert((app_id, sequence))
+            }
+            _ => continue,
+        };
+    }
+    let mut tallies = BTreeMap::<(AppId, u64), Vec<&VoteTally>>::new();
+    for tally in list_tallies(events) {
+        let key = (tally.header.0.app_id, tally.header.0.sequence);
+        tallies.entry(key).or_default().push(tally);
+    }
+    tallies.retain(|(app_id, _), _| !unreliable_apps.contains(app_id));
+    accused_apps.retain(|(app_id, _)| !unreliable_apps.contains(app_id));
     let mut messages = Vec::new();
-    for (&(app_id, sequence), headers) in certifiable {
+    for ((app_id, sequence), tallies) in tallies {
+        let header_count = BTreeSet::from_iter(tallies.iter().map(|tally| tally.header.0)).len();
+        if header_count > 1 && !lost_log_apps.contains(&app_id) {
+            messages.push(format!(
+                "honest app {app_id} signed {header_count} headers at sequence {sequence}"
+            ));
+        } else if header_count > 1 && has_fork_attempt(network, &tallies) {
+            messages.push(format!(
+                "honest app {app_id} signed two headers with one predecessor at sequence {sequence}, and neither has valid denials"
+            ));
+        }
+    }
+    messages.extend(accused_apps.iter().map(|(app_id, sequence)| {
+        format!("a reader found honest app {app_id} to equivocate at sequence {sequence}")
+    }));
+    messages
+}
+
+/// Whether the proposals of one sequence include two siblings, neither of which is a replacement (S16).
+fn has_fork_attempt(network: &Network, tallies: &[&VoteTally]) -> bool {
+    let mut originals = BTreeMap::new();
+    (tallies.iter())
+        .filter(|tally| !is_valid_replacement(network, tally))
+        .map(|tally| tally.header.0)
+        .any(|header| {
+            *originals
+                .entry(header.previous_header_hash)
+                .or_insert(header)
+                != header
+        })
+}
+
+fn is_valid_replacement(network: &Network, tally: &VoteTally) -> bool {
+    let (app_id, sequence) = (tally.header.0.app_id, tally.header.0.sequence);
+    tally.denials.as_ref().is_some_and(|denials| {
+        denials.0.subject == Denial { app_id, sequence }
+            && denials.0.timestamp < tally.timestamp
+            && denials.0.clone().verify(network).is_ok()
+    })
+}
+
+fn check_chains(network: &Network, events: &[Event]) -> Vec<String> {
+    let known_headers = KnownHeaders::collect(events);
+    let mut final_headers = BTreeMap::<_, Vec<StateHeader>>::new();
+    let mut messages = Vec::new();
+    for header in known_headers.list_final_headers(network, events) {
+        let (app_id, sequence) = (header.app_id, header.sequence);
+        if !header.is_successor_of(known_headers.find_predecessor(&header).as_ref()) {
+            messages.push(format!(
+                "app {app_id} has a final header at sequence {sequence} whose previous_header_hash {} is no header of the sequence before",
+                header.previous_header_hash
+            ));
+        }
+        (final_headers.entry((app_id, sequence)).or_default()).push(header);
+    }
+    for ((app_id, sequence), headers) in final_headers {
         if headers.len() > 1 {
             let hashes: Vec<_> = headers.iter().map(StateHeader::compute_hash).collect();
             messages.push(format!(
-                "app {app_id} can certify the headers {hashes:?} at sequence {sequence}"
+                "app {app_id} has the final headers {hashes:?} at sequence {sequence}"
             ));
-        }
-        let predecessors: Vec<_> = match sequence.checked_sub(1) {
-            None => vec![None],
-            Some(previous) => certifiable
-                .get(&(app_id, previous))
-                .into_iter()
-                .flatten()
-                .map(Some)
-                .collect(),
-        };
-        for header in headers {
-            if !predecessors
-                .iter()
-                .any(|previous| header.is_successor_of(*previous))
-            {
-                messages.push(format!(
-                    "app {app_id} can certify a header at sequence {sequence} whose previous_header_hash {} is not certified",
-                    header.previous_header_hash
-                ));
-            }
         }
     }
     messages

@@ -18,7 +18,7 @@ pub struct DishonestAppArguments {
     /// The size of the attack's blobs
     #[arg(long, default_value = "512KiB", value_parser = parse_blob_size)]
     size: usize,
-    /// How long rival-header goes on
+    /// How long rival-header and the abandon attacks go on
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
 }
@@ -70,6 +70,7 @@ pub async fn run_attack(options: &GlobalOptions, arguments: DishonestAppArgument
         "app_id": app.app_id(),
         "behavior": behavior,
         "certificates": certificates.iter().map(|certificate| describe_certificate(certificate)).collect::<Vec<_>>(),
+        "abandoned_uploads": app.count_abandoned_uploads(),
         "proposals": proposals,
         "invalid_requests": invalid_requests,
     });

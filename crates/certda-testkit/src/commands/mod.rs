@@ -2,6 +2,7 @@
 
 mod dishonest_app;
 mod flood;
+mod gateway;
 mod post_loop;
 mod run;
 mod simulate;
@@ -37,6 +38,9 @@ enum Command {
     /// Post blocks, and print each history event at once
     #[command(hide = true)]
     PostLoop(post_loop::PostLoopArguments),
+    /// Serve one app over HTTP, and print each history event at once
+    #[command(hide = true)]
+    Gateway,
 }
 
 pub fn run_command_line() -> u8 {
@@ -52,6 +56,7 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::DishonestApp(arguments) => block_on(dishonest_app::run_attack(options, arguments)),
         Command::Flood(arguments) => block_on(flood::flood_network(options, arguments)),
         Command::PostLoop(arguments) => block_on(post_loop::post_blocks(options, arguments)),
+        Command::Gateway => block_on(gateway::run_gateway(options)),
     }
 }
 

@@ -6,7 +6,7 @@ use crate::runner::{RunOptions, run_trace};
 use crate::scenarios::{Scenario, ScenarioLoad, generate_trace};
 use crate::trace::Trace;
 use anyhow::{Context, Result, ensure};
-use certda::commands::ParameterArguments;
+use certda::commands::{ParameterArguments, QuotaArguments};
 use certda::exit::ExitReason;
 use certda::input::is_standard_stream;
 use certda::options::GlobalOptions;
@@ -30,6 +30,9 @@ pub struct RunArguments {
     /// The size of the scenario's blocks
     #[arg(long, default_value = "512KiB", value_parser = parse_blob_size, conflicts_with = "trace")]
     size: usize,
+    /// The apps that abandon uploads in the scenario abandoned-uploads
+    #[arg(long, value_name = "N", default_value_t = 3, conflicts_with = "trace")]
+    abandoning_apps: u16,
     /// The number of validator processes
     #[arg(long, value_name = "N")]
     validators: usize,
@@ -38,6 +41,8 @@ pub struct RunArguments {
     dir: PathBuf,
     #[command(flatten)]
     parameters: ParameterArguments,
+    #[command(flatten)]
+    quota: QuotaArguments,
 }
 
 pub async fn run_network(options: &GlobalOptions, arguments: RunArguments) -> Result<()> {
@@ -50,6 +55,7 @@ pub async fn run_network(options: &GlobalOptions, arguments: RunArguments) -> Re
         let load = ScenarioLoad {
             app_count: arguments.apps.into(),
             blob_size: arguments.size,
+            abandoning_app_count: arguments.abandoning_apps.into(),
         };
         write_json_lines(
             &mut generated_trace,
@@ -78,6 +84,7 @@ pub async fn run_network(options: &GlobalOptions, arguments: RunArguments) -> Re
         directory: arguments.dir,
         validator_count: arguments.validators,
         parameters,
+        quota: arguments.quota.to_quota(),
         timeout: options.get_timeout(),
         executable: std::env::current_exe()?,
     };

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{
-    AppId, BlobId, Certificate, InvalidEncodingProof, StateHeader, StateRoot, Timestamp,
+    AppId, BlobId, Certificate, Denials, InvalidEncodingProof, StateHeader, StateRoot, Timestamp,
     ValidatorIndex, decode, encode, parse_hex,
 };
 use serde::de::Error;
@@ -37,10 +37,38 @@ pub enum Operation {
         validators: BTreeSet<ValidatorIndex>,
         request: String,
     },
-    /// The app is dishonest or lost its write-ahead log, so it may sign conflicting headers.
+    /// The app is dishonest or runs on a stale write-ahead log, so it may sign conflicting headers.
     UnreliableApp {
         app_id: AppId,
     },
+    /// The app loses its write-ahead log, so it may replace headers (S16).
+    LostLog {
+        app_id: AppId,
+    },
+    /// A reader's view of the app had an equivocation proof.
+    EquivocationFinding {
+        app_id: AppId,
+        sequence: u64,
+    },
+    Inventory(Inventory),
+}
+
+/// The result of asking one validator for its fragments of saved blobs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub validator: ValidatorIndex,
+    pub kind: InventoryKind,
+    /// The blobs of which it served neither a valid fragment nor an invalid-encoding certificate.
+    pub missing_blob_ids: BTreeSet<BlobId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InventoryKind {
+    /// Of every saved blob. The inventories of one audit have the same `start_ms`.
+    Audit,
+    /// Of the blobs that were saved before the validator's wipe, once it reported ready.
+    ReadyAfterWipe,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +148,9 @@ pub enum ReadResult {
 pub struct VoteTally {
     pub header: Encoded<StateHeader>,
     pub timestamp: Timestamp,
+    /// Set if the proposal is a replacement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub denials: Option<Box<Encoded<Denials>>>,
     pub voters: BTreeSet<ValidatorIndex>,
 }
 

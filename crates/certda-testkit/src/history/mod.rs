@@ -7,10 +7,10 @@ mod votes;
 pub use event::*;
 pub use votes::record_votes;
 
-use certda_core::{StateHeader, Timestamp, ValidatorIndex};
+use certda_core::{StateHeader, Timestamp};
 use certda_net::SharedEnvironment;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -24,8 +24,9 @@ pub struct History {
 enum Sink {
     Memory {
         events: Vec<Event>,
-        /// Merged here, because there are `n` times more votes than calls.
-        votes: BTreeMap<(StateHeader, Timestamp), BTreeSet<ValidatorIndex>>,
+        /// Merged here, because there are `n` times more votes than calls. The second timestamp is
+        /// that of the denials.
+        votes: BTreeMap<(StateHeader, Timestamp, Option<Timestamp>), VoteTally>,
     },
     Stream(Box<dyn Write + Send>),
 }
@@ -70,8 +71,10 @@ impl History {
                     ..
                 },
             ) => {
-                let key = (tally.header.0, tally.timestamp);
-                votes.entry(key).or_default().extend(tally.voters);
+                let denied_at = tally.denials.as_ref().map(|denials| denials.0.timestamp);
+                (votes.entry((tally.header.0, tally.timestamp, denied_at)))
+                    .and_modify(|merged| merged.voters.extend(&tally.voters))
+                    .or_insert(tally);
             }
             (Sink::Memory { events, .. }, event) => events.push(event),
         }
@@ -82,14 +85,10 @@ impl History {
         let Sink::Memory { events, votes } = &*self.sink.lock() else {
             return Vec::new();
         };
-        let vote_events = votes.iter().map(|(&(header, timestamp), voters)| Event {
-            start_ms: timestamp,
-            end_ms: timestamp,
-            operation: Operation::Votes(VoteTally {
-                header: Encoded(header),
-                timestamp,
-                voters: voters.clone(),
-            }),
+        let vote_events = votes.values().map(|tally| Event {
+            start_ms: tally.timestamp,
+            end_ms: tally.timestamp,
+            operation: Operation::Votes(tally.clone()),
         });
         let mut events: Vec<_> = events.iter().cloned().chain(vote_events).collect();
         events.sort_by_key(|event| event.start_ms);

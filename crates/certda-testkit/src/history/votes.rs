@@ -2,9 +2,7 @@
 
 use super::{Encoded, History, Operation, VoteTally};
 use certda_client::Client;
-use certda_core::{
-    Credential, ProposalBody, Request, Response, SignedHeader, StateProposal, ValidatorIndex,
-};
+use certda_core::{Credential, ProposalBody, Request, Response, StateProposal, ValidatorIndex};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,13 +25,14 @@ struct VoteRecorder {
     history: History,
 }
 
-fn record_tally(history: &History, proposal: &SignedHeader, voter: Option<ValidatorIndex>) {
+fn record_tally(history: &History, proposal: &StateProposal, voter: Option<ValidatorIndex>) {
     let tally = VoteTally {
-        header: Encoded(proposal.header),
-        timestamp: proposal.timestamp,
+        header: Encoded(*proposal.header()),
+        timestamp: proposal.timestamp(),
+        denials: (proposal.denials.clone()).map(|denials| Box::new(Encoded(*denials))),
         voters: voter.into_iter().collect(),
     };
-    history.record_operation(proposal.timestamp, Operation::Votes(tally));
+    history.record_operation(proposal.timestamp(), Operation::Votes(tally));
 }
 
 impl Transport for VoteRecorder {
@@ -47,17 +46,17 @@ impl Transport for VoteRecorder {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let Request::Propose(certda_core::Proposal {
-            body: ProposalBody::State(StateProposal { signed_header, .. }),
+            body: ProposalBody::State(proposal),
             ..
-        }) = *request
+        }) = request
         else {
             return self.transport.call(validator, request);
         };
-        record_tally(&self.history, &signed_header, None);
-        let history = self.history.clone();
+        record_tally(&self.history, proposal, None);
+        let (history, proposal) = (self.history.clone(), proposal.clone());
         let record_vote = move |result: &Result<Response, CallError>| {
             if let Ok(Response::Vote(_)) = result {
-                record_tally(&history, &signed_header, Some(validator));
+                record_tally(&history, &proposal, Some(validator));
             }
         };
         self.transport

@@ -1,33 +1,30 @@
-//! The writers, readers and dishonest apps of a run, and its audit.
+//! The writers, readers and dishonest apps of a run.
 
 use super::Run;
 use super::partial_transport::PartialTransport;
 use crate::apps::{Attack, DishonestApp, read_app_directory};
-use crate::checker::list_certificates;
 use crate::history::{History, record_votes};
 use crate::trace::{AppRole, Step, Trace};
 use anyhow::{Context, Result};
 use certda::bench::Payload;
 use certda::localnet::Localnet;
 use certda_client::{Client, Reader, Writer};
-use certda_core::{AppId, Verified};
+use certda_core::AppId;
 use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 const READER_COUNT: usize = 4;
-const CONCURRENT_AUDIT_READ_COUNT: usize = 32;
+const CONCURRENT_HANDSHAKE_COUNT: usize = 32;
 
 pub(super) struct Clients {
     app_ids: Vec<AppId>,
     writers: BTreeMap<usize, Writer>,
-    dishonest_apps: BTreeMap<usize, DishonestApp>,
+    pub dishonest_apps: BTreeMap<usize, DishonestApp>,
     /// On connections of their own, so they share nothing with the writers.
-    readers: Vec<Reader>,
+    pub readers: Vec<Reader>,
 }
 
 impl Clients {
@@ -64,7 +61,7 @@ impl Clients {
         let mut writers = BTreeMap::new();
         // In steps, so that a small host is not given every handshake at once.
         let assignments: Vec<_> = honest_apps.into_iter().zip(pools.iter().cycle()).collect();
-        for step in assignments.chunks(CONCURRENT_AUDIT_READ_COUNT) {
+        for step in assignments.chunks(CONCURRENT_HANDSHAKE_COUNT) {
             writers.extend(try_join_all(step.iter().copied().map(open_writer)).await?);
         }
         let (mut app_ids, mut dishonest_apps) = (Vec::new(), BTreeMap::new());
@@ -90,7 +87,7 @@ impl Clients {
         self.app_ids[app]
     }
 
-    fn get_reader(&self, index: usize) -> &Reader {
+    pub fn get_reader(&self, index: usize) -> &Reader {
         &self.readers[index % self.readers.len()]
     }
 
@@ -131,7 +128,7 @@ impl Run {
                     let client = reader.client().clone();
                     let transport = Arc::new(PartialTransport {
                         transport: client.transport.clone(),
-                        excluded_validators: exclude.0,
+                        excluded_validators: exclude.0.into(),
                     });
                     reader = Reader::new(Client {
                         transport,
@@ -160,6 +157,9 @@ impl Run {
         let certificates = self.clients.dishonest_apps[&app].run_attack(attack).await;
         let certificates = certificates
             .with_context(|| format!("app {app} cannot start {:?}", attack.behavior))?;
+        if attack.behavior.hides_certificates() {
+            self.watch_hidden_blobs(&certificates);
+        }
         let signer_counts = certificates
             .iter()
             .map(|certificate| certificate.signers.signer_count());
@@ -167,60 +167,5 @@ impl Run {
             .lock()
             .record_attack(attack.behavior, signer_counts);
         Ok(())
-    }
-
-    /// Reads every state of the honest apps, with its blob, and every blob of the dishonest ones,
-    /// whose certificates may be hidden.
-    pub(super) async fn audit_history(self: &Arc<Self>) {
-        let dishonest_app_ids: Vec<_> = self
-            .clients
-            .dishonest_apps
-            .values()
-            .map(DishonestApp::app_id)
-            .collect();
-        let (mut last_sequences, mut dishonest_certificates) = (BTreeMap::new(), BTreeMap::new());
-        for (_, certificate) in list_certificates(&self.history.list_events()) {
-            let subject = certificate.subject;
-            if let Some(header) = subject
-                .state_header()
-                .filter(|header| !dishonest_app_ids.contains(&header.app_id))
-            {
-                let last_sequence = last_sequences.entry(header.app_id).or_default();
-                *last_sequence = header.sequence.max(*last_sequence);
-            } else {
-                // The checker verifies it.
-                dishonest_certificates
-                    .insert(subject, Verified::new_unchecked(certificate.clone()));
-            }
-        }
-        let mut reads = Vec::new();
-        for (app_id, last_sequence) in last_sequences {
-            for sequence in 0..=last_sequence {
-                let (history, reader) = (
-                    self.history.clone(),
-                    self.clients.get_reader(reads.len()).clone(),
-                );
-                reads.push(
-                    async move { history.read_block(&reader, app_id, sequence, true).await }
-                        .boxed(),
-                );
-            }
-        }
-        for certificate in dishonest_certificates.into_values() {
-            for reader in self.clients.readers.clone() {
-                let (history, certificate) = (self.history.clone(), certificate.clone());
-                reads.push(
-                    async move { history.read_blob(&reader, &certificate, true).await }.boxed(),
-                );
-            }
-        }
-        tracing::info!(read_count = reads.len(), "auditing");
-        let tasks = reads
-            .into_iter()
-            .map(|read| AbortOnDropHandle::new(tokio::spawn(read)));
-        futures::stream::iter(tasks)
-            .buffer_unordered(CONCURRENT_AUDIT_READ_COUNT)
-            .count()
-            .await;
     }
 }

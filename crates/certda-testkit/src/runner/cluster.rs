@@ -36,6 +36,8 @@ struct State {
     mounted_directories: Vec<PathBuf>,
     /// Each validator's count of repaired fragments when it was last corrupted.
     repaired_counts: BTreeMap<ValidatorIndex, u64>,
+    /// The wipes that no wait has checked yet.
+    wipe_times: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 struct Outage {
@@ -49,6 +51,7 @@ impl Cluster {
     pub fn create(trace: &Trace, options: &RunOptions, history: History) -> Result<Self> {
         let spec = LocalnetSpec {
             parameters: options.parameters,
+            quota: options.quota,
             ..LocalnetSpec::new(options.validator_count, trace.app_count)
         };
         let command = LaunchCommand {
@@ -105,12 +108,16 @@ impl Cluster {
             .await
     }
 
-    pub fn list_running_honest_validators(&self) -> Vec<ValidatorIndex> {
+    pub fn list_honest_validators(&self) -> Vec<ValidatorIndex> {
         let mut validators = self.localnet.list_validators();
+        validators.retain(|index| !self.byzantine_validators.contains(index));
+        validators
+    }
+
+    pub fn list_running_honest_validators(&self) -> Vec<ValidatorIndex> {
+        let mut validators = self.list_honest_validators();
         let killed_validators = &self.state.lock().killed_validators;
-        validators.retain(|index| {
-            !self.byzantine_validators.contains(index) && !killed_validators.contains(index)
-        });
+        validators.retain(|index| !killed_validators.contains(index));
         validators
     }
 
@@ -155,7 +162,11 @@ impl Cluster {
             }
             Pause => localnet.pause_validators(validators)?,
             Resume => localnet.resume_validators(validators)?,
-            Wipe => localnet.wipe_validators(validators).await?,
+            Wipe => {
+                localnet.wipe_validators(validators).await?;
+                let wipes = validators.iter().map(|index| (*index, self.history.now()));
+                self.state.lock().wipe_times.extend(wipes);
+            }
             Snapshot | Restore | Corrupt | FillDisk | FreeDisk => {
                 try_join_all(
                     validators
@@ -184,7 +195,14 @@ impl Cluster {
                 .repaired_counts
                 .insert(index, repaired_count);
         }
+        if action == FaultAction::Restore {
+            self.take_wipe_time(index);
+        }
         disks::change_disk(action, &self.localnet.layout().validator(index)).await
+    }
+
+    pub fn take_wipe_time(&self, index: ValidatorIndex) -> Option<Timestamp> {
+        self.state.lock().wipe_times.remove(&index)
     }
 
     pub fn get_repaired_count_at_corruption(&self, index: ValidatorIndex) -> u64 {
@@ -213,6 +231,13 @@ impl Cluster {
         let validators = self.localnet.list_validators();
         self.localnet.resume_validators(&validators)?;
         self.apply_fault(FaultAction::Restart, &validators).await
+    }
+
+    /// Whether a quorum is honest and in no outage, as the read of a head needs.
+    pub fn has_honest_quorum(&self) -> bool {
+        let mut validators = self.list_honest_validators();
+        validators.retain(|index| !self.state.lock().outages.contains_key(index));
+        validators.len() >= self.localnet.network().thresholds().quorum()
     }
 
     /// Fails if a validator has exited by itself.

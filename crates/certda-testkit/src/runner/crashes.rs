@@ -5,6 +5,7 @@ use super::disks::replace_directory;
 use crate::history::{Event, Operation};
 use crate::trace::CrashMode;
 use anyhow::{Context, Result, bail, ensure};
+use certda_client::{APP_GRANT_FILE, APP_KEY_FILE};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -13,9 +14,9 @@ use tokio::process::{Child, ChildStdout, Command};
 
 const LOG_FILES: [&str; 2] = ["wal.0", "wal.1"];
 
-struct PostingProcess {
-    child: Child,
-    lines: Lines<BufReader<ChildStdout>>,
+pub(super) struct PostingProcess {
+    pub child: Child,
+    pub lines: Lines<BufReader<ChildStdout>>,
 }
 
 impl Run {
@@ -27,12 +28,19 @@ impl Run {
         size: usize,
     ) -> Result<()> {
         let directory = self.cluster.localnet.layout().app_directory(app);
-        if matches!(mode, CrashMode::StaleLog | CrashMode::MissingLog) {
-            let app_id = self.clients.get_app_id(app);
-            self.history
-                .record_operation(self.history.now(), Operation::UnreliableApp { app_id });
+        let app_id = self.clients.get_app_id(app);
+        let record = |operation| self.history.record_operation(self.history.now(), operation);
+        match mode {
+            CrashMode::StaleLog => record(Operation::UnreliableApp { app_id }),
+            CrashMode::MissingLog | CrashMode::LostDirectory => {
+                record(Operation::LostLog { app_id })
+            }
+            _ => {}
         }
         let crash_and_recover = async {
+            if mode == CrashMode::LostDirectory {
+                return self.crash_gateways(app, count, size).await;
+            }
             for crash_index in 0..count {
                 self.kill_while_posting(&directory, size, mode).await?;
                 change_directory(&directory, mode, crash_index).await?;
@@ -41,7 +49,7 @@ impl Run {
                 .finish_process(self.spawn_process(&directory, size, Some(1))?)
                 .await?;
             ensure!(is_success, "it cannot post after its crashes: {message}");
-            Ok(())
+            self.record_equivocation(app).await
         };
         crash_and_recover
             .await
@@ -90,18 +98,25 @@ impl Run {
         size: usize,
         post_count: Option<u64>,
     ) -> Result<PostingProcess> {
+        let (size, count) = (size.to_string(), post_count.unwrap_or(u64::MAX).to_string());
+        self.spawn_command(
+            directory,
+            &["post-loop", "--size", &size, "--count", &count],
+        )
+    }
+
+    pub(super) fn spawn_command(
+        &self,
+        directory: &Path,
+        arguments: &[&str],
+    ) -> Result<PostingProcess> {
         let mut child = Command::new(&self.cluster.executable)
-            .args([
-                "post-loop",
-                "--size",
-                &size.to_string(),
-                "--count",
-                &post_count.unwrap_or(u64::MAX).to_string(),
-            ])
+            .args(arguments)
             .arg("--network")
             .arg(self.cluster.localnet.layout().network_file())
             .arg("--app-dir")
             .arg(directory)
+            .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .kill_on_drop(true)
@@ -121,7 +136,10 @@ impl Run {
     }
 
     /// Returns whether the process succeeded, and its standard error.
-    async fn finish_process(&self, mut process: PostingProcess) -> Result<(bool, String)> {
+    pub(super) async fn finish_process(
+        &self,
+        mut process: PostingProcess,
+    ) -> Result<(bool, String)> {
         while self.record_next_event(&mut process).await? {}
         let output = process.child.wait_with_output().await?;
         Ok((
@@ -131,7 +149,11 @@ impl Run {
     }
 }
 
-async fn change_directory(directory: &Path, mode: CrashMode, crash_index: usize) -> Result<()> {
+pub(super) async fn change_directory(
+    directory: &Path,
+    mode: CrashMode,
+    crash_index: usize,
+) -> Result<()> {
     let copy = directory.with_extension("copy");
     match mode {
         CrashMode::Kill | CrashMode::TwoProcesses => {}
@@ -144,6 +166,14 @@ async fn change_directory(directory: &Path, mode: CrashMode, crash_index: usize)
             replace_directory(directory, &copy).await?
         }
         CrashMode::StaleLog => replace_directory(&copy, directory).await?,
+        CrashMode::LostDirectory => {
+            std::fs::rename(directory, &copy)?;
+            std::fs::create_dir(directory)?;
+            for name in [APP_KEY_FILE, APP_GRANT_FILE] {
+                std::fs::copy(copy.join(name), directory.join(name))?;
+            }
+            std::fs::remove_dir_all(copy)?;
+        }
         CrashMode::MissingLog => {
             for path in LOG_FILES
                 .map(|name| directory.join(name))

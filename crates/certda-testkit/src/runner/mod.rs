@@ -1,23 +1,28 @@
 //! Plays a trace against a network of real processes, records the history, and checks it.
 //!
 //! `player` keeps the trace's clock. `clients` makes the calls, `cluster` and `disks` inject the
-//! faults, `crashes` kills posting processes, `conditions` waits, and `report` sums up.
+//! faults, `crashes` and `lost_directory` kill posting processes, `conditions` waits, `holders` asks
+//! who stores a blob, `audit` reads everything back, and `report` sums up.
 
+mod audit;
 mod clients;
 mod cluster;
 mod conditions;
 mod crashes;
 mod disks;
+mod holders;
+mod lost_directory;
 mod partial_transport;
 mod player;
 mod report;
 
+pub(crate) use partial_transport::PartialTransport;
 pub use report::RunReport;
 
 use crate::history::{History, write_json_lines};
 use crate::trace::Trace;
 use anyhow::{Context, Result, anyhow};
-use certda_core::Parameters;
+use certda_core::{Parameters, Quota};
 use certda_net::get_system_environment;
 use clients::Clients;
 use cluster::Cluster;
@@ -34,6 +39,8 @@ pub struct RunOptions {
     pub directory: PathBuf,
     pub validator_count: usize,
     pub parameters: Parameters,
+    /// Of each app.
+    pub quota: Quota,
     /// Bounds each client call.
     pub timeout: Duration,
     /// The `certda-testkit` binary, which runs the validators and the crashing apps.
@@ -46,6 +53,9 @@ struct Run {
     clients: Clients,
     history: History,
     measurements: Arc<Mutex<Measurements>>,
+    hidden_blobs: holders::HiddenBlobs,
+    /// Held from a validator's kill between two gateways until it votes again.
+    validator_restart: tokio::sync::Mutex<()>,
 }
 
 /// Writes `history.jsonl` and ends every process, also after an error or a signal.
@@ -69,6 +79,8 @@ pub async fn run_trace(trace: Trace, options: &RunOptions) -> Result<RunReport> 
                 clients,
                 history,
                 measurements,
+                hidden_blobs: Default::default(),
+                validator_restart: Default::default(),
             }),
             trace.events,
         )

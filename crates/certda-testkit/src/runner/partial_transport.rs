@@ -3,10 +3,11 @@
 use certda_core::{Credential, Request, Response, ValidatorIndex};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
-pub(super) struct PartialTransport {
+pub(crate) struct PartialTransport {
     pub transport: SharedTransport,
-    pub excluded_validators: Vec<ValidatorIndex>,
+    pub excluded_validators: Mutex<Vec<ValidatorIndex>>,
 }
 
 impl Transport for PartialTransport {
@@ -19,7 +20,7 @@ impl Transport for PartialTransport {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
-        if self.excluded_validators.contains(&validator) {
+        if self.excluded_validators.lock().contains(&validator) {
             let cause = "excluded by the trace".to_owned();
             return Box::pin(std::future::ready(Err(CallError::Unreachable { cause })));
         }
@@ -27,7 +28,7 @@ impl Transport for PartialTransport {
     }
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
-        if !self.excluded_validators.contains(&validator) {
+        if !self.excluded_validators.lock().contains(&validator) {
             self.transport.notify(validator, request);
         }
     }

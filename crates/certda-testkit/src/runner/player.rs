@@ -1,7 +1,7 @@
 //! Starts each event at its time, whether or not earlier ones have finished.
 
 use super::Run;
-use crate::apps::{AppBehavior, Attack};
+use crate::apps::Attack;
 use crate::trace::{Condition, Step, TraceEvent};
 use anyhow::Result;
 use futures::FutureExt;
@@ -16,7 +16,7 @@ struct Player {
     run: Arc<Run>,
     /// Operations that end by themselves.
     operations: TaskTracker,
-    /// Loads with their posts, and rival headers.
+    /// Loads with their posts, and continuous attacks.
     continuous_operations: TaskTracker,
     stop: CancellationToken,
     /// Ends every task when the run does.
@@ -35,6 +35,10 @@ pub(super) async fn play_trace(run: Arc<Run>, events: Vec<TraceEvent>) -> Result
         last_fault: std::future::ready(()).boxed().shared(),
     };
     let _abort_guard = player.abort.clone().drop_guard();
+    let watcher = run.clone();
+    player.spawn_operation(&TaskTracker::new(), async move {
+        watcher.poll_hidden_blobs().await
+    });
     let ends_with_audit = events.last().is_some_and(|event| event.step == Step::Audit);
     tracing::info!(event_count = events.len(), "playing the trace");
     let mut origin = Instant::now();
@@ -59,10 +63,13 @@ pub(super) async fn play_trace(run: Arc<Run>, events: Vec<TraceEvent>) -> Result
     }
     player.stop_continuous_operations();
     player.wait_until_idle().await;
+    for app in run.clients.dishonest_apps.values() {
+        run.measurements.lock().abandoned_uploads += app.count_abandoned_uploads();
+    }
     run.cluster.check_processes().await?;
     if !ends_with_audit {
         run.cluster.heal_validators().await?;
-        run.audit_history().await;
+        run.audit_history().await?;
         run.cluster.check_processes().await?;
     }
     Ok(())
@@ -95,7 +102,7 @@ impl Player {
                     duration: Duration::MAX,
                 };
                 let operation = async move { run.attack_network(app, attack).await };
-                if behavior == AppBehavior::RivalHeader {
+                if behavior.is_continuous() {
                     let operation = self.stop.clone().run_until_cancelled_owned(operation);
                     self.spawn_operation(
                         &self.continuous_operations,
@@ -137,7 +144,7 @@ impl Player {
             }
             Step::Audit => {
                 self.wait_until_idle().await;
-                run.audit_history().await;
+                run.audit_history().await?;
             }
             Step::Post { .. } | Step::Read { .. } | Step::Head { .. } | Step::Replay { .. } => {
                 self.spawn_operation(

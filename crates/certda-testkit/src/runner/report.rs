@@ -1,6 +1,7 @@
 //! The result of a run.
 
-use crate::apps::AppBehavior;
+use super::lost_directory::GatewayKills;
+use crate::apps::{AbandonedUploads, AppBehavior};
 use crate::checker::{Violation, check_history, list_posts, list_reads};
 use crate::history::{Event, PostResult, ReadResult};
 use certda::bench::{LatencyHistogram, LatencySummary};
@@ -14,6 +15,11 @@ const MAX_LISTED_FAILURE_COUNT: usize = 5;
 #[derive(Clone, Default)]
 pub(super) struct Measurements {
     pub post_latencies: LatencyHistogram,
+    pub regain_times: LatencyHistogram,
+    pub ready_times: LatencyHistogram,
+    pub spread_times: LatencyHistogram,
+    pub abandoned_uploads: AbandonedUploads,
+    pub gateway_kills: GatewayKills,
     attacks: BTreeMap<AppBehavior, Vec<usize>>,
     errors: Vec<String>,
 }
@@ -56,6 +62,14 @@ pub struct RunReport {
     pub distinct_proofs: usize,
     /// For each attack, the signer count of every certificate that it obtained.
     pub attacks: BTreeMap<AppBehavior, Vec<usize>>,
+    pub abandoned_uploads: AbandonedUploads,
+    /// From a validator's wipe until it served every blob that was saved before.
+    pub regain_ms: LatencySummary,
+    /// From a validator's wipe until it reported ready.
+    pub ready_ms: LatencySummary,
+    /// From a hidden certificate until every honest validator had served its blob.
+    pub spread_ms: LatencySummary,
+    pub gateway_kills: GatewayKills,
 }
 
 impl RunReport {
@@ -100,6 +114,11 @@ impl RunReport {
             reads,
             distinct_proofs: proofs.len(),
             attacks: measurements.attacks,
+            abandoned_uploads: measurements.abandoned_uploads,
+            regain_ms: measurements.regain_times.summarize(),
+            ready_ms: measurements.ready_times.summarize(),
+            spread_ms: measurements.spread_times.summarize(),
+            gateway_kills: measurements.gateway_kills,
         }
     }
 }

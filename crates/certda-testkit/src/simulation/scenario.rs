@@ -8,7 +8,6 @@ use super::random::Random;
 use crate::apps::AppBehavior;
 use crate::validators::ValidatorBehavior;
 use certda_core::{Parameters, Thresholds, ValidatorIndex};
-use clap::ValueEnum;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -106,7 +105,7 @@ impl Scenario {
             mean_post_gap: fault_duration / random.choose_item(&[2, 4, 8]),
             app_crash_probability: random.choose_item(&[0.0, 0.2, 0.6]),
             attacks: (0..random.draw_count(0..=3))
-                .map(|_| random.choose_item(AppBehavior::value_variants()))
+                .map(|_| random.choose_item(AppBehavior::list_single_write_attacks()))
                 .collect(),
             has_equivocator: is_over_budget || random.draw_chance(0.4),
             has_abandoner: random.draw_chance(0.3),

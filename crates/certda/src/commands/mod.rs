@@ -22,7 +22,7 @@ mod verify;
 #[doc(hidden)]
 pub use audit::check_export;
 
-pub use parameters::ParameterArguments;
+pub use parameters::{ParameterArguments, QuotaArguments};
 
 use crate::exit::ExitReason;
 use crate::logging::initialize_logging;

@@ -1,5 +1,7 @@
 //! Generates the traces of the standard fault tests, for any committee size.
 
+mod unfinished_writes;
+
 use crate::apps::AppBehavior;
 use crate::trace::{Condition, CrashMode, FaultAction, Step, TraceEvent, ValidatorList};
 use crate::validators::ValidatorBehavior;
@@ -30,6 +32,14 @@ pub enum Scenario {
     FullDisk,
     /// Posting processes are killed, and their directories moved, restored, emptied or shared
     AppCrashes,
+    /// Like wipe-all-byzantine, while apps abandon uploads at their quotas and hide certificates
+    AbandonedUploads,
+    /// Apps hide states and chains, or publish only their top certificates; heads are read at once
+    HiddenChains,
+    /// Apps post windows of states, and fork or break their chains, while validators fail
+    Pipelining,
+    /// Gateways are killed with states in flight and lose their directories, while validators restart
+    LostDirectories,
 }
 
 /// The honest write load of a scenario: each app posts one block a second.
@@ -37,6 +47,8 @@ pub enum Scenario {
 pub struct ScenarioLoad {
     pub app_count: usize,
     pub blob_size: usize,
+    /// Of [`Scenario::AbandonedUploads`].
+    pub abandoning_app_count: usize,
 }
 
 struct TraceBuilder {
@@ -63,17 +75,20 @@ pub fn generate_trace(
         honest: thresholds.validator_indexes().collect(),
     };
     builder.start_load();
+    let liar_count = (thresholds.max_faulty() * 20 / 33).max(1);
     match scenario {
         Scenario::Byzantine => builder.add_byzantine_scenario(),
         Scenario::Adversaries => builder.add_adversaries_scenario(),
         Scenario::LostLock => builder.add_lost_lock_scenario(parameters),
         Scenario::WipeAll => builder.add_wipe_scenario(0),
-        Scenario::WipeAllByzantine => {
-            builder.add_wipe_scenario((thresholds.max_faulty() * 20 / 33).max(1))
-        }
+        Scenario::WipeAllByzantine => builder.add_wipe_scenario(liar_count),
         Scenario::BitFlips => builder.add_bit_flip_scenario(),
         Scenario::FullDisk => builder.add_full_disk_scenario(),
         Scenario::AppCrashes => builder.add_crash_scenario(),
+        Scenario::AbandonedUploads => builder.add_abandoned_upload_scenario(liar_count),
+        Scenario::HiddenChains => builder.add_hidden_chain_scenario(),
+        Scenario::Pipelining => builder.add_pipelining_scenario(liar_count),
+        Scenario::LostDirectories => builder.add_lost_directory_scenario(),
     }
     builder.events
 }
@@ -84,7 +99,7 @@ impl TraceBuilder {
         self.at_ms += 2000;
         let attacks = AppBehavior::value_variants().iter();
         let apps: Vec<_> = attacks
-            .filter(|behavior| **behavior != AppBehavior::RivalHeader)
+            .filter(|behavior| !behavior.is_continuous())
             .map(|behavior| (*behavior, self.attack_with_new_app(*behavior)))
             .collect();
         self.wait_until(Condition::Idle, None);
@@ -174,7 +189,6 @@ impl TraceBuilder {
 
     fn add_wipe_scenario(&mut self, byzantine_count: usize) {
         use AppBehavior::*;
-        use FaultAction::*;
         self.make_byzantine(byzantine_count, ValidatorBehavior::Mixed);
         self.at_ms += 3000;
         if byzantine_count > 0 {
@@ -189,11 +203,27 @@ impl TraceBuilder {
             }
             self.wait_until(Condition::Idle, None);
         }
-        let batch_length = (self.thresholds.max_faulty() - byzantine_count).max(1);
-        for batch in self.honest.clone().chunks(batch_length) {
-            self.apply_faults(&[Kill, Wipe, Restart], batch);
-            self.wait_until(Condition::Ready, Some(batch));
+        for batch in self.list_wipe_batches() {
+            self.wipe_validators(&batch);
         }
+        self.audit_first_validators();
+    }
+
+    /// The honest validators, in groups that use up the faults that the Byzantine ones leave.
+    fn list_wipe_batches(&self) -> Vec<Vec<ValidatorIndex>> {
+        let byzantine_count = self.thresholds.validator_count() - self.honest.len();
+        let batch_length = (self.thresholds.max_faulty() - byzantine_count).max(1);
+        self.honest.chunks(batch_length).map(Vec::from).collect()
+    }
+
+    fn wipe_validators(&mut self, validators: &[ValidatorIndex]) {
+        use FaultAction::*;
+        self.apply_faults(&[Kill, Wipe, Restart], validators);
+        self.wait_until(Condition::Ready, Some(validators));
+    }
+
+    /// Ends the load, kills all but the first `k` honest validators, and audits.
+    fn audit_first_validators(&mut self) {
         self.push(Step::Stop);
         self.wait_until(Condition::Idle, None);
         self.wait_until(Condition::Ready, None);
@@ -204,7 +234,7 @@ impl TraceBuilder {
             .validator_indexes()
             .filter(|index| !survivors.contains(index))
             .collect();
-        self.apply_faults(&[Kill], &killed);
+        self.apply_faults(&[FaultAction::Kill], &killed);
         self.push(Step::Audit);
     }
 
@@ -270,6 +300,7 @@ impl TraceBuilder {
         let ScenarioLoad {
             app_count,
             blob_size,
+            ..
         } = self.load;
         self.push(Step::Load {
             apps: app_count,
