@@ -156,10 +156,8 @@ impl TraceBuilder {
 
     fn add_lost_lock_scenario(&mut self, parameters: &Parameters) {
         use FaultAction::*;
-        self.make_byzantine(
-            self.thresholds.max_faulty(),
-            ValidatorBehavior::SignEverything,
-        );
+        // Beside the rival locks, no completion gets a quorum, so only locks protect the first app's state.
+        self.make_byzantine(self.thresholds.max_faulty(), ValidatorBehavior::SignForApps);
         // The hidden state's honest signers have the lowest indexes.
         let (wiped, restored) = ([self.honest[0]], [self.honest[1]]);
         self.apply_faults(&[Kill, Snapshot, Restart], &restored);
@@ -181,7 +179,7 @@ impl TraceBuilder {
             self.apply_faults(&[Kill, Wipe, Restart], &[validator]);
             self.wait_until(Condition::Voting, Some(&[validator]));
         }
-        // Every disk that this app's first header was locked on is gone.
+        // Every disk that this app's first header was locked on is gone, and validators have completed it.
         self.add_attack(apps[1], AppBehavior::RivalHeader);
         self.at_ms += 1000;
         self.wait_until(Condition::Ready, None);

@@ -11,6 +11,8 @@ pub enum ValidatorBehavior {
     Honest,
     /// One of the others, selected by the validator's index
     Mixed,
+    /// Like sign-everything, but votes for no completion. Not part of mixed
+    SignForApps,
     /// Votes for every proposal, and reports no lock
     SignEverything,
     /// Votes at once, and never serves the fragment
@@ -42,9 +44,9 @@ pub enum ValidatorBehavior {
 }
 
 impl ValidatorBehavior {
-    /// Every adversary: all variants but `Honest` and `Mixed`.
+    /// Every adversary: all variants but `Honest`, `Mixed` and the variation `SignForApps`.
     pub fn list_adversaries() -> &'static [Self] {
-        &Self::value_variants()[2..]
+        &Self::value_variants()[3..]
     }
 
     pub fn resolve_mixed(self, index: ValidatorIndex) -> Self {
@@ -59,7 +61,11 @@ impl ValidatorBehavior {
     pub fn falsifies_app_states(self) -> bool {
         matches!(
             self,
-            Self::SignEverything | Self::FalseDenials | Self::CatchUpLies | Self::StaleHeads
+            Self::SignEverything
+                | Self::SignForApps
+                | Self::FalseDenials
+                | Self::CatchUpLies
+                | Self::StaleHeads
         )
     }
 
@@ -71,6 +77,7 @@ impl ValidatorBehavior {
         match self {
             Self::Honest | Self::Mixed => exchange.honest_response.await,
             Self::SignEverything => sign_everything::answer_request(adversary, exchange).await,
+            Self::SignForApps => sign_for_apps::answer_request(adversary, exchange).await,
             Self::SignAndDiscard => sign_and_discard::answer_request(adversary, exchange).await,
             Self::InvalidVotes => invalid_votes::answer_request(adversary, exchange).await,
             Self::CorruptFragments => corrupt_fragments::answer_request(adversary, exchange).await,

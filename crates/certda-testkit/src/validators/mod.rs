@@ -14,6 +14,7 @@ mod lying_repairer;
 mod repair_flood;
 mod sign_and_discard;
 mod sign_everything;
+mod sign_for_apps;
 mod silent;
 mod slow;
 mod stale_heads;
