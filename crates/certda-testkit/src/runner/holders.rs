@@ -143,24 +143,22 @@ impl Run {
     ) -> Result<()> {
         let earlier_blobs = (saved_blobs.iter()).filter(|(_, saved_at)| **saved_at < wiped_at);
         let mut missing_blob_ids = BTreeSet::from_iter(earlier_blobs.map(|(blob_id, _)| *blob_id));
-        let mut regained_at = None;
+        let mut has_regained = false;
         let ready_at = loop {
             let is_ready = self.is_condition_met(Condition::Ready, validator).await;
             let asked_at = self.history.now();
             let is_answered = (self.remove_served_blobs(validator, &mut missing_blob_ids)).await?;
-            if missing_blob_ids.is_empty() {
-                regained_at.get_or_insert(self.history.now());
+            if missing_blob_ids.is_empty() && !std::mem::replace(&mut has_regained, true) {
+                let elapsed = self.history.now().duration_since(wiped_at);
+                self.measurements.lock().regain_times.record(elapsed);
             }
             if is_ready && is_answered {
                 break asked_at;
             }
             sleep(POLL_INTERVAL).await;
         };
-        let mut measurements = self.measurements.lock();
-        (measurements.ready_times).record(ready_at.duration_since(wiped_at));
-        if let Some(regained_at) = regained_at {
-            (measurements.regain_times).record(regained_at.duration_since(wiped_at));
-        }
+        let elapsed = ready_at.duration_since(wiped_at);
+        self.measurements.lock().ready_times.record(elapsed);
         let inventory = Inventory {
             validator,
             kind: InventoryKind::ReadyAfterWipe,

@@ -73,18 +73,19 @@ pub async fn run_trace(trace: Trace, options: &RunOptions) -> Result<RunReport> 
             Clients::connect(&cluster.localnet, &trace, options.timeout, &history).await?;
         let (cluster, history, measurements) =
             (cluster.clone(), history.clone(), measurements.clone());
-        player::play_trace(
-            Arc::new(Run {
-                cluster,
-                clients,
-                history,
-                measurements,
-                hidden_blobs: Default::default(),
-                validator_restart: Default::default(),
-            }),
-            trace.events,
-        )
-        .await
+        let run = Arc::new(Run {
+            cluster,
+            clients,
+            history,
+            measurements,
+            hidden_blobs: Default::default(),
+            validator_restart: Default::default(),
+        });
+        let result = player::play_trace(run.clone(), trace.events).await;
+        for app in run.clients.dishonest_apps.values() {
+            run.measurements.lock().abandoned_uploads += app.count_abandoned_uploads();
+        }
+        result
     };
     let result = tokio::select! {
         result = play => result,

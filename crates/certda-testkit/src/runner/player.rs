@@ -63,9 +63,6 @@ pub(super) async fn play_trace(run: Arc<Run>, events: Vec<TraceEvent>) -> Result
     }
     player.stop_continuous_operations();
     player.wait_until_idle().await;
-    for app in run.clients.dishonest_apps.values() {
-        run.measurements.lock().abandoned_uploads += app.count_abandoned_uploads();
-    }
     run.cluster.check_processes().await?;
     if !ends_with_audit {
         run.cluster.heal_validators().await?;
