@@ -90,6 +90,8 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
     };
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    // With a handler, a log write past `RLIMIT_FSIZE` fails instead of ending every app's gateway.
+    let _file_size_handler = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let gateway = Gateway::bind(client, config)
         .await
         .map_err(|error| match error {

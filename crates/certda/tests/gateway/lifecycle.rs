@@ -2,7 +2,7 @@
 
 use crate::harness::assert_exit_code;
 use crate::support::*;
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -132,4 +132,21 @@ async fn shutdown_answers_the_write_in_progress_and_submits_its_certificate() {
     let reader = network.start_gateway("").await;
     let head = expect_json(reader.get(&format!("/v1/apps/{}/head", gateway.app_ids[0]))).await;
     assert_eq!(head["sequence"], 1);
+}
+
+#[tokio::test]
+async fn a_log_write_past_the_file_size_limit_fails_only_that_write() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    expect_json(gateway.put_block(0, "first")).await;
+    let set_file_size_limit = |current| {
+        let (pid, maximum) = (Some(Pid::from_child(&gateway.process)), None);
+        prlimit(pid, Resource::Fsize, Rlimit { current, maximum }).unwrap();
+    };
+    let bytes = generate_bytes(MAX_BLOB_BYTES);
+    set_file_size_limit(Some(MAX_BLOB_BYTES as u64));
+    expect_error(gateway.put_block(1, &bytes), 500, "internal").await;
+    expect_bytes(gateway.put("/put", "a blob needs no log")).await;
+    set_file_size_limit(None);
+    expect_json(gateway.put_block(1, &bytes)).await;
 }
