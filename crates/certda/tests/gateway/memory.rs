@@ -37,28 +37,28 @@ async fn large_blocks_of_many_apps_keep_to_the_total_through_an_outage_and_a_cra
     const BLOCK_BYTES: usize = 8 << 20;
     const MAX_MEMORY_BYTES: usize = 300 << 20;
     let network = TestNetwork::start_with("--max-blob-size 8MiB");
-    network.run_localnet("up --apps 20");
+    network.run_localnet("up --apps 28");
     let options = format!("--apps-dir apps --max-connections 64 --max-memory {MAX_MEMORY_BYTES}");
-    let gateway = (network.start_gateway(&format!("{options} --timeout 4s"))).await;
-    post_all_blocks(&gateway, 0, 1).await;
+    let check_peak = |gateway: &TestGateway, phase: &str| {
+        let peak_bytes = read_peak_resident_bytes(gateway);
+        assert!(peak_bytes < MAX_MEMORY_BYTES, "{phase}: {peak_bytes}");
+    };
+    let gateway = network.start_gateway(&options).await;
+    post_all_blocks(&gateway, 0, BLOCK_BYTES).await;
+    check_peak(&gateway, "writes");
+    // After SIGKILL, every app's log ends with a large block that is pending.
+    drop(gateway);
 
     network.run_localnet("pause 2-3");
-    let post = |app_id: &String| put_block(&gateway, app_id, 1, BLOCK_BYTES).send();
+    let gateway = (network.start_gateway(&format!("{options} --timeout 3s"))).await;
+    let post = |app_id: &String| put_block(&gateway, app_id, 1, 1).send();
     for response in join_all(gateway.app_ids.iter().map(post)).await {
-        assert!(!response.is_ok_and(|response| response.status() == 200));
+        assert!([429, 503].contains(&response.unwrap().status().as_u16()));
     }
-    let peak_bytes = read_peak_resident_bytes(&gateway);
-    assert!(peak_bytes < MAX_MEMORY_BYTES, "outage: {peak_bytes}");
-    drop(gateway);
+    check_peak(&gateway, "outage");
     network.run_localnet("resume 2-3");
-
-    // After the second SIGKILL, every app's log ends with a large block that is pending.
-    for (sequence, size) in [(1, BLOCK_BYTES), (2, 1)] {
-        let gateway = network.start_gateway(&options).await;
-        post_all_blocks(&gateway, sequence, size).await;
-        let peak_bytes = read_peak_resident_bytes(&gateway);
-        assert!(peak_bytes < MAX_MEMORY_BYTES, "{sequence}: {peak_bytes}");
-    }
+    post_all_blocks(&gateway, 1, 1).await;
+    check_peak(&gateway, "recovery");
 }
 
 #[tokio::test]
