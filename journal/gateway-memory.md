@@ -30,3 +30,25 @@ reserves only after its predecessor has. The cost is that a real gap is reported
 head reads cannot share one answer, since each must be current. So an app has half of the lookups, and one state or head a quarter.
 Two apps that each have two stalled states can still occupy all of them.
 
+## Measurements
+
+Development builds, with the validators' data in memory, on a 32-core machine at a load average of 250 to 450 from other jobs.
+The times are only comparable with each other.
+
+4 validators and default options. 64 apps each post one 64 MiB blob at once while another posts 1 kB every 100 ms, and then 24 of
+the blobs are read at once. Three alternating runs; every write was certified.
+
+| | Before | After |
+|---|---|---|
+| Peak memory, MiB | 1,892, 2,311, 2,534 | 780, 538, 455 |
+| Time of the writes, s | 34, 20, 17 | 48, 45, 30 |
+| Reads refused with 429 | 0, 0, 0 | 4, 1, 0 |
+
+That is the cost: two large bodies are in flight instead of four, and five large reads instead of sixteen. The peak is far below the
+total, because this workload leaves the small budget, the connections and the queues idle.
+
+With `--max-memory 1GiB`, 7 validators, 40 apps, 2,000 connections stalled in 60 kB of headers, and 280 clients that write and read up to
+16 MiB while five validators pause for 15 s, the peak was 732 MiB (one run).
+
+The first version of the regression test passed on the old code too, since the old budget let only three apps reach their
+windows. Restarting during an outage with 28 large logs takes the old code to 478 MiB, against the test's total of 300 MiB.
