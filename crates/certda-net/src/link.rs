@@ -26,6 +26,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a dropped pool keeps trying to deliver its queued requests.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUEUED_FRAMES: usize = 8192;
+/// More would not fit in one system call with the next request.
+const MAX_DEFERRED_FRAMES: usize = 31;
 /// The queue holds this many fragments of the largest blob.
 const MAX_QUEUED_LARGE_FRAMES: usize = 4;
 /// Holds a burst of 1,000 fragments of 16 KB, as a gateway sends them.
@@ -37,7 +39,7 @@ pub(crate) struct PoolContext {
     pub max_response_bytes: usize,
     pub received_bytes: AtomicU64,
     max_queue_bytes: usize,
-    runtime: tokio::runtime::Handle,
+    pub runtime: tokio::runtime::Handle,
 }
 
 /// The most bytes that a connection pool queues for one validator.
@@ -72,6 +74,8 @@ pub(crate) struct Link {
 struct LinkState {
     phase: Phase,
     queue: SendQueue,
+    /// One-way frames that follow `queue`, and enter it with the next request or flush.
+    deferred_frames: SendQueue,
     calls: PendingCalls,
     credentials: BTreeMap<Option<AppId>, Arc<Credential>>,
     backoff: Duration,
@@ -134,8 +138,32 @@ impl Link {
         let _ = self.send_request(request, None);
     }
 
+    /// The caller must call [`Self::flush_deferred_frames`] later.
+    pub fn send_deferred(self: &Arc<Self>, request: &Request) {
+        let mut state = self.state.lock();
+        // Behind queued frames it shares a write anyway, and the limits of the queue apply.
+        if !matches!(state.phase, Phase::Connected(_))
+            || state.queue.frame_count() > 0
+            || state.deferred_frames.frame_count() >= MAX_DEFERRED_FRAMES
+        {
+            drop(state);
+            return self.send_one_way(request);
+        }
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        (state.deferred_frames).push_frame(encode_frame(request_id, true, request), None);
+    }
+
+    pub fn flush_deferred_frames(&self) {
+        let mut state = self.state.lock();
+        if state.deferred_frames.frame_count() > 0 {
+            state.queue_deferred_frames();
+            state.write_directly();
+        }
+    }
+
     pub fn close(&self) {
         let mut state = self.state.lock();
+        state.queue_deferred_frames();
         state.close_deadline = Some(Instant::now() + CLOSE_TIMEOUT);
         state.wake_task();
     }
@@ -159,6 +187,7 @@ impl Link {
         if let Some(sender) = sender {
             state.calls.insert(request_id, sender);
         }
+        state.queue_deferred_frames();
         state.queue.push_frame(frame, None);
         // With earlier frames in the queue, the task is already scheduled or waits for the socket.
         if frame_count == 0 {
@@ -276,6 +305,11 @@ impl LinkState {
         }
     }
 
+    fn queue_deferred_frames(&mut self) {
+        self.queue
+            .append_queue(std::mem::take(&mut self.deferred_frames));
+    }
+
     /// Writes on the caller's thread, which saves a wake-up. The task takes over what remains, and
     /// gets any error again.
     fn write_directly(&mut self) {
@@ -338,7 +372,7 @@ impl Drop for LinkTask {
             until: now + add_jitter(state.backoff),
             error: self.error.clone(),
         };
-        state.queue = SendQueue::default();
+        (state.queue, state.deferred_frames) = Default::default();
         state.task_waker = None;
         let calls = std::mem::take(&mut state.calls);
         drop(state);

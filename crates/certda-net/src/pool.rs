@@ -1,12 +1,12 @@
 //! One lazily opened, self-reconnecting TLS connection to each validator.
 
 use crate::link::{Link, PoolContext};
-use crate::{CallError, SharedTransport, Transport};
+use crate::{CallError, MAX_NOTIFICATION_DELAY, SharedTransport, Transport};
 use certda_core::{Credential, Network, Request, Response, ValidatorIndex};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Connects over TCP and TLS, on the current tokio runtime. Dropping the last handle closes the
 /// connections, after a bounded attempt to deliver the queued requests.
@@ -21,12 +21,18 @@ pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
         .iter()
         .map(|validator| Arc::new(Link::new(context.clone(), validator)))
         .collect();
-    Arc::new(ConnectionPool { context, links })
+    Arc::new(ConnectionPool {
+        context,
+        links,
+        is_flush_scheduled: Arc::default(),
+    })
 }
 
 struct ConnectionPool {
     context: Arc<PoolContext>,
-    links: Vec<Arc<Link>>,
+    links: Arc<[Arc<Link>]>,
+    /// One timer serves the deferred notifications of all links.
+    is_flush_scheduled: Arc<AtomicBool>,
 }
 
 impl ConnectionPool {
@@ -37,12 +43,24 @@ impl ConnectionPool {
             cause: format!("validator index {validator} is not below the validator count {count}"),
         })
     }
+
+    fn schedule_flush(&self) {
+        if self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (links, is_scheduled) = (self.links.clone(), self.is_flush_scheduled.clone());
+        self.context.runtime.spawn(async move {
+            tokio::time::sleep(MAX_NOTIFICATION_DELAY).await;
+            is_scheduled.store(false, Ordering::SeqCst);
+            links.iter().for_each(|link| link.flush_deferred_frames());
+        });
+    }
 }
 
 impl Transport for ConnectionPool {
     fn add_credential(&self, credential: Credential) {
         let credential = Arc::new(credential);
-        for link in &self.links {
+        for link in self.links.iter() {
             link.add_credential(credential.clone());
         }
     }
@@ -67,6 +85,13 @@ impl Transport for ConnectionPool {
         }
     }
 
+    fn notify_deferred(&self, validator: ValidatorIndex, request: &Request) {
+        if let Ok(link) = self.get_link(validator) {
+            link.send_deferred(request);
+            self.schedule_flush();
+        }
+    }
+
     fn received_bytes(&self) -> u64 {
         self.context.received_bytes.load(Ordering::Relaxed)
     }
@@ -74,7 +99,7 @@ impl Transport for ConnectionPool {
 
 impl Drop for ConnectionPool {
     fn drop(&mut self) {
-        for link in &self.links {
+        for link in self.links.iter() {
             link.close();
         }
     }

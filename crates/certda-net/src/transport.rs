@@ -3,6 +3,10 @@
 use certda_core::{Credential, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long [`Transport::notify_deferred`] may wait for another request to the same validator.
+pub const MAX_NOTIFICATION_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -32,6 +36,12 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Queues `request` one-way: there is no response, and no report of a failure.
     fn notify(&self, validator: ValidatorIndex, request: &Request);
+
+    /// Like [`Self::notify`], but `request` may wait up to [`MAX_NOTIFICATION_DELAY`] to share a
+    /// system call, and a wake-up of `validator`, with the next request.
+    fn notify_deferred(&self, validator: ValidatorIndex, request: &Request) {
+        self.notify(validator, request);
+    }
 
     /// The payload bytes of all responses received so far.
     fn received_bytes(&self) -> u64;

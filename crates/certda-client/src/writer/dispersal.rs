@@ -172,6 +172,7 @@ impl<S: VoteSubject> Dispersal<S> {
         let round = Round::new(context, subject, denials.as_ref());
         let submitted = context.submissions.find_predecessor(&round.request);
         let now = Instant::now();
+        context.submissions.record_proposal(&round.request, now);
         let create_request = |validator| {
             let attachments = Attachments {
                 fragment: upload == Upload::Eager,

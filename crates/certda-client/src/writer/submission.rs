@@ -8,7 +8,7 @@ use super::context::Context;
 use super::dispersal::{Dispersal, verify_votes};
 use super::vote_request::VoteRequest;
 use certda_core::{Certificate, Request, Subject, Timestamp, Verified, VoteAggregator};
-use certda_net::JobClass;
+use certda_net::{JobClass, MAX_NOTIFICATION_DELAY};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -44,9 +44,21 @@ struct SubmissionState {
     /// In sequence order, each with its final form once that is known.
     scheduled_states: VecDeque<((Subject, Timestamp), Option<Certificate>)>,
     last_submitted_state: Option<Certificate>,
+    /// When the last two states were proposed, the earlier one first.
+    proposal_times: [Option<Instant>; 2],
     /// The latest state certificate and blob certificate that no flush has sent.
     unacknowledged_state: Option<Certificate>,
     unacknowledged_blob: Option<Certificate>,
+}
+
+impl SubmissionState {
+    /// Whether the app proposes often enough that a certificate can share its next proposal's write.
+    fn expects_proposal(&self) -> bool {
+        let [Some(earlier), Some(later)] = self.proposal_times else {
+            return false;
+        };
+        (later - earlier).max(later.elapsed()) < MAX_NOTIFICATION_DELAY
+    }
 }
 
 impl Submissions {
@@ -70,6 +82,15 @@ impl Submissions {
         let is_predecessor =
             Some(submitted.subject.state_header()?.sequence) == sequence.checked_sub(1);
         is_predecessor.then(|| submitted.clone())
+    }
+
+    pub fn record_proposal(&self, request: &Request, now: Instant) {
+        if let Request::Propose(proposal) = request
+            && proposal.body.subject().state_header().is_some()
+        {
+            let times = &mut self.state.lock().proposal_times;
+            *times = [times[1], Some(now)];
+        }
     }
 
     /// Ends the delay of blob certificates, and waits for the background tasks that have started.
@@ -115,8 +136,9 @@ pub(super) fn submit_certificate(context: &Context, certificate: &Certificate) {
 fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
     // Held while sending, so that a proposal which omits this certificate is queued after it.
     let (mut state, key) = (context.submissions.state.lock(), get_key(certificate));
+    let is_deferred = state.expects_proposal();
     if state.scheduled_blobs.remove(&key) {
-        broadcast_certificate(context, certificate);
+        broadcast_certificate(context, certificate, is_deferred);
         state.unacknowledged_blob = Some(certificate.clone());
     }
     for (_, final_form) in (state.scheduled_states.iter_mut()).filter(|(other, _)| *other == key) {
@@ -126,19 +148,23 @@ fn submit_if_scheduled(context: &Context, certificate: &Certificate) {
         (state.scheduled_states.front_mut()).and_then(|(_, form)| form.take())
     {
         state.scheduled_states.pop_front();
-        broadcast_certificate(context, &certificate);
+        broadcast_certificate(context, &certificate, is_deferred);
         state.last_submitted_state = Some(certificate.clone());
         state.unacknowledged_state = Some(certificate);
     }
 }
 
-fn broadcast_certificate(context: &Context, certificate: &Certificate) {
+fn broadcast_certificate(context: &Context, certificate: &Certificate, is_deferred: bool) {
     let request = Request::SubmitCertificate {
         certificate: certificate.clone(),
         signature_hint: certificate.signature.compute_hint(),
     };
+    let transport = &context.client.transport;
     for validator in context.thresholds().validator_indexes() {
-        context.client.transport.notify(validator, &request);
+        match is_deferred {
+            true => transport.notify_deferred(validator, &request),
+            false => transport.notify(validator, &request),
+        }
     }
 }
 

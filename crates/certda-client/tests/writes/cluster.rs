@@ -29,6 +29,7 @@ pub struct Cluster {
     /// How long each job of the write-ahead log takes.
     pub log_delay: Mutex<Duration>,
     pub log_job_count: AtomicUsize,
+    pub deferred_count: AtomicUsize,
     validators: Mutex<Vec<Validator>>,
     /// The connections of the writers that have not been killed.
     connections: Mutex<Vec<Arc<Connection>>>,
@@ -79,6 +80,7 @@ impl Cluster {
             validators: Mutex::new(validators),
             log_delay: Mutex::default(),
             log_job_count: AtomicUsize::new(0),
+            deferred_count: AtomicUsize::new(0),
             connections: Mutex::default(),
             started_at: Instant::now(),
         })
@@ -288,6 +290,11 @@ impl Transport for Connection {
 
     fn notify(&self, index: ValidatorIndex, request: &Request) {
         drop(self.call(index, request));
+    }
+
+    fn notify_deferred(&self, index: ValidatorIndex, request: &Request) {
+        self.cluster.deferred_count.fetch_add(1, Ordering::Relaxed);
+        self.notify(index, request);
     }
 
     fn received_bytes(&self) -> u64 {

@@ -57,6 +57,39 @@ async fn calls_and_notifications_arrive_in_order() {
 }
 
 #[tokio::test]
+async fn deferred_notifications_keep_their_order_and_need_no_later_request() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    let has_received = |count| {
+        fixture
+            .service
+            .sequences
+            .lock()
+            .iter()
+            .copied()
+            .eq(0..count)
+    };
+    let defer_requests = |sequences: std::ops::Range<u16>| {
+        for sequence in sequences {
+            pool.notify_deferred(VALIDATOR, &create_numbered_request(sequence));
+        }
+    };
+    // Before the connection, before a call, and beyond the limit on deferred frames.
+    for (start, end) in [(0, 2), (3, 5), (6, 100)] {
+        defer_requests(start..end);
+        let call = pool.call(VALIDATOR, &create_numbered_request(end));
+        assert!(call.await.is_ok() && has_received(end + 1));
+    }
+    for sequence in 101..103 {
+        defer_requests(sequence..sequence + 1);
+        wait_until(|| has_received(sequence + 1)).await;
+    }
+    defer_requests(103..104);
+    drop(pool);
+    wait_until(|| has_received(104)).await;
+}
+
+#[tokio::test]
 async fn slow_and_abandoned_calls_do_not_affect_later_ones() {
     let fixture = Fixture::start();
     let pool = fixture.create_pool();
