@@ -96,3 +96,5 @@ so validators could disagree. The gain of 6 to 20 us does not pay for that. This
   may emit a masked load, which need not touch memory.
 - **Zeroizing.** The digits are computed for each batch. Signing uses 88 KiB of stack, and 128 KiB are zeroed after it. A test compares the stack
   after two keys, and fails if only 1 KiB is zeroed. Vector registers are not cleared.
+
+The independent review for constant time is in [lanes-review.md](lanes-review.md). Its verdict: signing may use the lanes.

@@ -149,10 +149,18 @@ fn map_chunk<P: Points>(inputs: &[[u8; 128]], output: &mut Vec<blst_p1>) {
     });
 }
 
+/// On Intel CPUs without the flag `MCDT_NO`, a vector multiplication may take a cycle longer for
+/// some operands unless MXCSR is `0x1fbf`: its default, with all exception flags set.
+fn set_constant_time_mxcsr() {
+    // SAFETY: the control bits keep the default that Rust requires, and the flags may change.
+    unsafe { std::arch::asm!("ldmxcsr [{}]", "lfence", in(reg) &0x1fbf_u32, options(nostack)) };
+}
+
 /// Never inlined, so that its frame lies in the stack that the caller zeroizes.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn sign_inputs(inputs: &[[u8; 128]], key: &blst_scalar) -> Vec<SignedMessage> {
+    set_constant_time_mxcsr();
     let digits = Digits::from_key(&key.b);
     // The capacity is exact: a reallocation would leave projective coordinates behind.
     let mut pairs = Vec::with_capacity(inputs.len());
