@@ -11,6 +11,7 @@ at its own time. [docs/](../docs) describes the present.
 | [baseline.md](baseline.md) | The baseline |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
 | [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
+| [lanes-review.md](lanes-review.md) | An independent review of signing in the lanes |
 | [codec.md](codec.md) | The erasure codec |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
@@ -53,6 +54,7 @@ at its own time. [docs/](../docs) describes the present.
 | [transport.md](transport.md) | The transport's cost for a block |
 | [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
 | [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
+| [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 
 ## Gateway and command line

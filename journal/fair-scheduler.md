@@ -65,7 +65,7 @@ A flood of lists that keeps within 64 reads a connection shares the lists' class
 | Old, 90 s timeout, beside 64 slow readers | 64, in 48 s | 1,301 to 1,629 |
 | All four, likewise | 64, in 16 s | 592 to 888 |
 
-Still open:
+Open at that time ([memory-bounds.md](memory-bounds.md) continues):
 
 - The pools, their copies, 16,384 connections of about 17 KiB and repair's decoding add up to more than 1 GiB if all are full at once.
 - Each peer keeps budgets of its own, so that faulty peers cannot slow a refill. With 100 validators, 33 can hold 290 MiB.

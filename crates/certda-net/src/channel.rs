@@ -1,13 +1,10 @@
 //! An established TLS connection, with one system call for each message in each direction.
-//!
-//! rustls reads its input 4 KiB at a time, so the socket is read into a larger buffer first. That
-//! buffer belongs to the thread, and stays with a connection only while it holds unprocessed bytes.
 
 use crate::Permit;
 use crate::congestion::{
     LARGE_WRITE_BYTES, WindowStrategy, raise_pacing_rate, select_window_strategy,
 };
-use std::cell::Cell;
+use crate::read_buffer::ReadBuffer;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::ops::Range;
@@ -15,7 +12,6 @@ use std::task::{Context, Poll, ready};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-const READ_BUFFER_BYTES: usize = 64 << 10;
 /// The plaintext that is encrypted for one system call.
 const WRITE_BATCH_BYTES: usize = 128 << 10;
 const WRITE_BATCH_FRAMES: usize = 32;
@@ -26,10 +22,6 @@ const MAX_BATCHES_PER_POLL: usize = 4;
 /// two full records, and the rate pays for an empty frame in a record of its own.
 const MAX_CIPHERTEXT_CREDIT_BYTES: usize = 34 << 10;
 const CREDIT_PER_PLAINTEXT_BYTE: usize = 4;
-
-thread_local! {
-    static SPARE_READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
 
 /// Frames that are not encrypted yet, in order.
 #[derive(Default)]
@@ -65,7 +57,7 @@ impl SendQueue {
 pub(crate) struct Channel {
     socket: TcpStream,
     tls: rustls::Connection,
-    read_buffer: Vec<u8>,
+    read_buffer: ReadBuffer,
     /// The ciphertext in `read_buffer` that rustls has not taken yet.
     unprocessed: Range<usize>,
     ciphertext_credit_bytes: usize,
@@ -82,7 +74,7 @@ impl Channel {
             window_strategy: select_window_strategy(&socket),
             socket,
             tls,
-            read_buffer: Vec::new(),
+            read_buffer: ReadBuffer::default(),
             unprocessed: 0..0,
             ciphertext_credit_bytes: MAX_CIPHERTEXT_CREDIT_BYTES,
             encrypted_permits: Vec::new(),
@@ -112,7 +104,7 @@ impl Channel {
             if self.unprocessed.is_empty() {
                 ready!(self.poll_ciphertext(context))?;
             }
-            let mut ciphertext = &self.read_buffer[self.unprocessed.clone()];
+            let mut ciphertext = &self.read_buffer.as_mut()[self.unprocessed.clone()];
             let byte_count = self.tls.read_tls(&mut ciphertext)?;
             self.unprocessed.start += byte_count;
             self.ciphertext_credit_bytes = (self.ciphertext_credit_bytes.checked_sub(byte_count))
@@ -120,7 +112,7 @@ impl Channel {
                 io::Error::other("the TLS records carry too little plaintext")
             })?;
             if self.unprocessed.is_empty() {
-                SPARE_READ_BUFFER.set(std::mem::take(&mut self.read_buffer));
+                self.read_buffer = ReadBuffer::default();
             }
             self.tls.process_new_packets().map_err(io::Error::other)?;
         }
@@ -140,16 +132,18 @@ impl Channel {
     fn poll_ciphertext(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
             ready!(self.socket.poll_read_ready(context))?;
-            let mut buffer = SPARE_READ_BUFFER.take();
-            buffer.resize(READ_BUFFER_BYTES, 0);
+            let mut buffer = ReadBuffer::acquire();
             let mut length = None;
             let result = self.socket.try_io(Interest::READABLE, || {
-                let (count, _) =
-                    rustix::net::recv(&self.socket, &mut buffer, rustix::net::RecvFlags::empty())?;
+                let (count, _) = rustix::net::recv(
+                    &self.socket,
+                    buffer.as_mut(),
+                    rustix::net::RecvFlags::empty(),
+                )?;
                 length = Some(count);
                 // A short read has emptied the socket. Reporting that clears the readiness, and
                 // saves the read that would return EAGAIN.
-                if count < READ_BUFFER_BYTES {
+                if count < buffer.as_mut().len() {
                     return Err(io::ErrorKind::WouldBlock.into());
                 }
                 Ok(())
@@ -159,7 +153,6 @@ impl Channel {
                 self.unprocessed = 0..length;
                 return Poll::Ready(Ok(()));
             }
-            SPARE_READ_BUFFER.set(buffer);
             match result {
                 _ if length.is_some() => return Poll::Ready(Err(create_closed_error())),
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => {

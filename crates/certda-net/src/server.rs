@@ -19,8 +19,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// Bounds the memory of connections, about 17 KiB each, where the descriptor limit is high.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Bounds the memory of connections where the descriptor limit is high. The apps' half holds 3,000 apps.
+pub const DEFAULT_MAX_CONNECTIONS: usize = 6144;
+/// A connection's state, of about 17 KiB, and the TLS records that it has received and not consumed.
+pub const MAX_CONNECTION_BYTES: usize = 56 << 10;
 /// Left for files and outgoing connections, but at most half of the descriptor limit.
 const RESERVED_DESCRIPTORS: usize = 2048;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -39,14 +41,20 @@ pub struct ServerLimits {
 }
 
 impl Default for ServerLimits {
-    /// Derives `max_connections` from the current soft limit on descriptors.
     fn default() -> Self {
+        Self::new(DEFAULT_MAX_CONNECTIONS)
+    }
+}
+
+impl ServerLimits {
+    /// Lowers `max_connections` to what the current soft limit on descriptors allows.
+    pub fn new(max_connections: usize) -> Self {
         let descriptor_limit = getrlimit(Resource::Nofile).current;
         let descriptor_limit = descriptor_limit.and_then(|limit| usize::try_from(limit).ok());
         let descriptor_limit = descriptor_limit.unwrap_or(usize::MAX);
         let reserved_count = RESERVED_DESCRIPTORS.min(descriptor_limit / 2);
         Self {
-            max_connections: MAX_CONNECTIONS.min(descriptor_limit - reserved_count),
+            max_connections: max_connections.min(descriptor_limit - reserved_count),
             max_handshakes: 4096,
             max_requests_in_flight: 1024,
             progress_timeout: Duration::from_secs(20),

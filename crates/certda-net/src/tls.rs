@@ -15,6 +15,7 @@ use rustls::{
 use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -22,6 +23,8 @@ const PROTOCOL_NAME: &str = "certda/2";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Holds a client's handshake and the full record that may be read with it. rustls would buffer 64 KiB.
+const MAX_HANDSHAKE_BYTES: u64 = 32 << 10;
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
@@ -133,9 +136,11 @@ impl Acceptor {
 
     pub async fn accept_handshake(
         &self,
-        socket: TcpStream,
+        mut socket: TcpStream,
     ) -> io::Result<(TcpStream, rustls::Connection, ChannelBinding)> {
-        let (socket, connection) = self.acceptor.accept(socket).await?.into_inner();
+        let (input, output) = socket.split();
+        let stream = tokio::io::join(input.take(MAX_HANDSHAKE_BYTES), output);
+        let (_, connection) = self.acceptor.accept(stream).await?.into_inner();
         if !is_same_network(&connection, self.network_id) {
             return Err(io::Error::other("the client belongs to another network"));
         }

@@ -3,9 +3,10 @@
 use bytesize::ByteSize;
 use certda_client::{FileError, read_text_file};
 use certda_core::parse_toml;
+use certda_net::DEFAULT_MAX_CONNECTIONS;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub struct Limits {
     /// CPU, and adds up to itself to the latency under load. See journal/write-path.md.
     #[serde(with = "humantime_serde")]
     pub commit_interval: Duration,
+    /// Incoming connections, if the descriptor limit allows as many. Each may take 56 KiB.
+    pub max_connections: NonZeroUsize,
     /// For all readers together.
     pub read_requests_per_second: NonZeroU64,
     /// For all readers together.
@@ -104,6 +107,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             commit_interval: Duration::from_millis(2),
+            max_connections: const { NonZeroUsize::new(DEFAULT_MAX_CONNECTIONS).unwrap() },
             read_requests_per_second: const { NonZeroU64::new(20_000).unwrap() },
             read_bytes_per_second: ByteSize::gib(2),
             read_bytes_per_second_while_writing: ByteSize::mib(24),

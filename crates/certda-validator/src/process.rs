@@ -6,8 +6,8 @@ use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::{Network, ValidatorIndex, ValidatorKeys};
 use certda_net::{
-    JobClass, Server, Service, SharedEnvironment, create_connection_pool, get_system_environment,
-    limit_retained_memory, release_free_memory, wait_before_polling,
+    JobClass, Server, ServerLimits, Service, SharedEnvironment, create_connection_pool,
+    get_system_environment, limit_retained_memory, release_free_memory, wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
@@ -60,7 +60,8 @@ pub fn run_wrapped_validator(
     let _file_size_handler = signal(file_size_signal).map_err(StartError::Runtime)?;
 
     let server = Server::bind(address, network.id(), &keys.identity_key)
-        .map_err(|cause| StartError::Listen { address, cause })?;
+        .map_err(|cause| StartError::Listen { address, cause })?
+        .with_limits(ServerLimits::new(config.limits.max_connections.get()));
     let validator = Validator::start(ValidatorSetup {
         transport: create_connection_pool(network.clone()),
         environment: get_system_environment(),

@@ -3,10 +3,11 @@
 use crate::tuning::MAX_INLINE_FRAGMENT_BYTES;
 use crate::validator::Validator;
 use certda_core::{
-    BlobHeader, BlobId, Fragment, Record, Refusal, Subject, Timestamp, VerifiedFragment,
+    BlobHeader, BlobId, FRAGMENT_LIST_BYTES, Fragment, Record, Refusal, Subject, Timestamp,
+    VerifiedFragment,
 };
 use certda_net::JobClass;
-use certda_store::FragmentInfo;
+use certda_store::{FragmentInfo, Store, StoreError};
 
 pub(crate) struct Promise {
     pub record: Record,
@@ -40,7 +41,7 @@ impl Validator {
                 (record, header)
             }
             (None, None) => {
-                let renewal = self.run_on_store(JobClass::Read, move |store| {
+                let renewal = self.run_on_fragment(blob_id, move |store| {
                     store.create_renewal(blob_id, timestamp)
                 });
                 renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?
@@ -55,6 +56,25 @@ impl Validator {
             header,
             is_renewal,
         })
+    }
+
+    /// Runs `load`, which reads the stored fragment of `blob_id`. A short request can ask for that,
+    /// so a large fragment waits for memory.
+    pub(crate) async fn run_on_fragment<T: Send + 'static>(
+        &self,
+        blob_id: BlobId,
+        load: impl Fn(&Store) -> Result<T, StoreError> + Copy + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let load_if_small = move |store: &Store| match store.get_fragment_record_bytes(blob_id)? {
+            Some(byte_count) if byte_count > FRAGMENT_LIST_BYTES => Ok(Err(byte_count)),
+            _ => load(store).map(Ok),
+        };
+        let byte_count = match self.run_on_store(JobClass::Read, load_if_small).await? {
+            Ok(output) => return Ok(output),
+            Err(byte_count) => byte_count,
+        };
+        let _permit = self.admission.reserve_stored_fragment(byte_count).await;
+        self.run_on_store(JobClass::Read, load).await
     }
 
     pub(crate) fn check_blob_size(&self, fragment: Option<&Fragment>) -> Result<u64, Refusal> {

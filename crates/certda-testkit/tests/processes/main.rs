@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helper fails by panicking")]
 
 mod commands;
+mod memory;
 mod resource_limits;
 mod scenarios;
 mod slow_clients;

@@ -12,16 +12,16 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-const TARGET: ValidatorIndex = ValidatorIndex(0);
+pub(crate) const TARGET: ValidatorIndex = ValidatorIndex(0);
 
-fn read_credential(localnet: &Localnet, app_index: usize) -> Credential {
+pub(crate) fn read_credential(localnet: &Localnet, app_index: usize) -> Credential {
     let (key, grant) = read_app_directory(&localnet.layout().app_directory(app_index)).unwrap();
     let principal = Principal::App(grant);
     Credential { principal, key }
 }
 
-async fn read_peak_resident_bytes(localnet: &Localnet) -> usize {
-    let pid = localnet.get_statuses(&[TARGET]).await.unwrap()[0].pid;
+pub(crate) async fn read_peak_resident_bytes(localnet: &Localnet, index: ValidatorIndex) -> usize {
+    let pid = localnet.get_statuses(&[index]).await.unwrap()[0].pid;
     let status = std::fs::read_to_string(format!("/proc/{}/status", pid.unwrap())).unwrap();
     let mut fields = (status.split_whitespace()).skip_while(|field| *field != "VmHWM:");
     fields.nth(1).unwrap().parse::<usize>().unwrap() << 10
@@ -62,7 +62,7 @@ async fn the_largest_frames_of_64_apps_are_all_read_within_1_gib() {
         );
         assert!(is_decoded, "{response:?}");
     }
-    let peak_bytes = read_peak_resident_bytes(&localnet).await;
+    let peak_bytes = read_peak_resident_bytes(&localnet, TARGET).await;
     assert!(peak_bytes <= 1 << 30, "{} MiB", peak_bytes >> 20);
     localnet.kill_validators(&[TARGET]).await.unwrap();
 }

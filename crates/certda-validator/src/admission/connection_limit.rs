@@ -41,7 +41,7 @@ impl ConnectionLimitMonitor {
         let (evicted_at, connection_count) = self.0.lock().shortage?;
         (evicted_at.elapsed() < EVICTION_TTL).then(|| {
             format!(
-                "apps or peers are being disconnected at {connection_count} open connections; raise the descriptor limit (LimitNOFILE)"
+                "apps or peers are being disconnected at {connection_count} open connections; raise the descriptor limit (LimitNOFILE) or limits.max_connections"
             )
         })
     }

@@ -16,7 +16,9 @@ pub(super) const SMALL_BUFFER_POOL_BYTES: usize = 48 << 20;
 pub(super) const MIN_LARGE_RESPONSE_POOL_BYTES: usize = 48 << 20;
 /// A pool of large buffers is raised to hold this many of the largest size.
 pub(super) const MIN_LARGE_BUFFER_COUNT: usize = 4;
-/// For the large proofs that are being downloaded from all peers.
-pub(super) const LARGE_PROOF_BUDGET_BYTES: usize = 128 << 20;
-/// Such a proof bypasses that budget, which peers can hold with proofs that they send slowly.
+/// For the large fragments that are being loaded from the store. Loading one takes twice its size.
+pub(super) const STORED_FRAGMENT_BUDGET_BYTES: usize = 32 << 20;
+/// Each of the two budgets for the large proofs that are being downloaded from all peers.
+pub(super) const LARGE_PROOF_BUDGET_BYTES: usize = 64 << 20;
+/// Such a proof bypasses those budgets, which peers can hold with proofs that they send slowly.
 pub(super) const SMALL_PROOF_BYTES: usize = 4 << 20;

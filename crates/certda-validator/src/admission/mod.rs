@@ -12,6 +12,7 @@ mod connection_limit;
 mod fair_queue;
 mod load;
 mod memory;
+mod proof_downloads;
 mod read_rate;
 mod reads;
 mod scheduler;
@@ -60,6 +61,7 @@ pub(crate) struct Admission {
     pub load: LoadMonitor,
     pub backlog: backlog::Backlog,
     pub connection_limit: ConnectionLimitMonitor,
+    pub proof_downloads: proof_downloads::ProofDownloads,
     scheduler: Scheduler,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
@@ -70,7 +72,7 @@ pub(crate) struct Admission {
     large_frames: LargeBufferPool,
     small_buffers: SmallBufferPool,
     large_responses: LargeBufferPool,
-    large_proofs: ByteBudget,
+    stored_fragments: ByteBudget,
 }
 
 /// A peer's frames and large responses count against nothing that it shares. Each budget holds one
@@ -137,7 +139,8 @@ impl Admission {
             large_frames: create_pool(MIN_LARGE_FRAME_POOL_BYTES, max_app_frame_bytes),
             small_buffers: SmallBufferPool::new(SMALL_BUFFER_POOL_BYTES),
             large_responses: create_pool(MIN_LARGE_RESPONSE_POOL_BYTES, max_response_bytes),
-            large_proofs: ByteBudget::new(LARGE_PROOF_BUDGET_BYTES),
+            stored_fragments: ByteBudget::new(STORED_FRAGMENT_BUDGET_BYTES),
+            proof_downloads: proof_downloads::ProofDownloads::default(),
         }
     }
 
@@ -256,12 +259,9 @@ impl Admission {
         Ok(())
     }
 
-    /// Each peer has one proof downloaded at a time, and waiters are served in order.
-    pub async fn reserve_proof_buffer(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
-        if byte_count <= SMALL_PROOF_BYTES {
-            return None;
-        }
-        Some(self.large_proofs.acquire(byte_count).await)
+    /// The holder waits only for the disk, and each app, peer or pool has few waiters.
+    pub async fn reserve_stored_fragment(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        self.stored_fragments.acquire(byte_count).await
     }
 
     /// Charges a vote for a peer's proof, which read a fragment and adds a promise to the log.

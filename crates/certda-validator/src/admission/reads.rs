@@ -19,7 +19,7 @@ const MAX_FRAGMENT_READ_COUNT: usize = 64;
 /// A list in that class is charged this many times its size, so that a flood uses less of the
 /// uplink than the readers' rate allows. Reads of one blob are not: they arrive at their users'
 /// rate, so readers that had fallen behind would never catch up.
-const EXCESS_LIST_COST_FACTOR: usize = 2;
+const EXCESS_LIST_COST_FACTOR: usize = 3;
 /// Long lists cost CPU in proportion, so this many bytes of metadata count as one more request.
 const METADATA_BYTES_PER_REQUEST: usize = 2 << 10;
 /// While apps write, a list takes at most this fraction of a second of the readers' rate. Lists are
@@ -83,9 +83,18 @@ impl Admission {
         let _tracked_read = (kind.has_fragments()).then(|| connection.track_fragment_read());
         let read_rate = self.update_read_rate();
         let (class, queue_timeout) = self.classify_read(connection, kind);
+        // A flood's lists are charged in advance. Otherwise all its slots would start at once
+        // whenever the rate has no debt, against one read of a reader with one request in flight.
+        let (cost_factor, prepaid_bytes) = match (class, kind) {
+            (WorkClass::Excess, ReadKind::FragmentList) => (
+                EXCESS_LIST_COST_FACTOR,
+                EXCESS_LIST_COST_FACTOR * SHORT_LIST_BYTES,
+            ),
+            _ => (1, 0),
+        };
         let cost = Cost {
             request_count: 1 + count_metadata_requests(reservation.frame_bytes),
-            byte_count: 0,
+            byte_count: prepaid_bytes,
         };
         let start_job = async {
             reservation.hold(acquire_permits(connection.get_read_slots(kind), 1).await);
@@ -110,14 +119,10 @@ impl Admission {
             ReadOutput::Response(mut response) => {
                 let byte_count = measure_response(&response);
                 let metadata_bytes = if kind.has_fragments() { 0 } else { byte_count };
-                let cost_factor = match (class, kind) {
-                    (WorkClass::Excess, ReadKind::FragmentList) => EXCESS_LIST_COST_FACTOR,
-                    _ => 1,
-                };
                 self.charge_peer_response(connection, byte_count);
                 job.finish(Cost {
                     request_count: count_metadata_requests(metadata_bytes),
-                    byte_count: cost_factor * byte_count,
+                    byte_count: (cost_factor * byte_count).saturating_sub(prepaid_bytes),
                 });
                 if self.try_reserve_response(connection, byte_count, reservation) {
                     return Ok(response);
@@ -143,6 +148,10 @@ impl Admission {
         };
         let _job = (connection.wait_in_queue(LONG_QUEUE_TIMEOUT, start_job)).await?;
         self.charge_peer_response(connection, byte_count);
+        let _permit = match kind.has_fragments() && byte_count > FRAGMENT_LIST_BYTES {
+            true => Some(self.reserve_stored_fragment(byte_count).await),
+            false => None,
+        };
         let limits = ReadLimits {
             list_bytes: 0,
             fragment_bytes: max_bytes,

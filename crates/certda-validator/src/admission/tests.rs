@@ -1,6 +1,7 @@
 //! Senders that hold their reservations must not block others, nor take memory without a bound.
 
 mod frames;
+mod memory_sum;
 mod read_floods;
 
 use super::*;
@@ -212,20 +213,27 @@ async fn readers_take_a_small_rate_only_while_apps_write() {
 async fn slow_proof_downloads_are_bounded_and_served_in_order() {
     const PROOF_BYTES: usize = 64 << 20;
     const HOLD_DURATION: Duration = Duration::from_secs(600);
-    let (admission, held_count) = (create_admission(), Arc::new(AtomicUsize::new(0)));
+    // Each download in progress holds a clone of the token.
+    let (admission, download_token) = (create_admission(), Arc::new(()));
+    let mut slow_peers = JoinSet::<()>::new();
     for _ in 0..27 {
-        let (admission, held_count) = (admission.clone(), held_count.clone());
-        tokio::spawn(async move {
+        let (admission, download_token) = (admission.clone(), Arc::downgrade(&download_token));
+        slow_peers.spawn(async move {
             loop {
-                let _buffer = admission.reserve_proof_buffer(PROOF_BYTES).await;
-                held_count.fetch_add(1, Ordering::Relaxed);
-                sleep(HOLD_DURATION).await;
-                held_count.fetch_sub(1, Ordering::Relaxed);
+                let download = async || {
+                    let _token = download_token.upgrade();
+                    assert!(download_token.strong_count() <= 1 + 2);
+                    sleep(HOLD_DURATION).await;
+                };
+                (admission
+                    .proof_downloads
+                    .run_download(PROOF_BYTES, download))
+                .await;
             }
         });
     }
     sleep(Duration::from_millis(100)).await;
-    assert_eq!(held_count.load(Ordering::Relaxed), 2);
+    assert_eq!(Arc::strong_count(&download_token), 1 + 2);
 
     let started_at = Instant::now();
     let codec = create_network(28, Parameters::default()).codec();
@@ -234,13 +242,18 @@ async fn slow_proof_downloads_are_bounded_and_served_in_order() {
     assert_eq!(admit_frame(&list).await, Ok(()));
     let large_frame = Reservation::new(PROOF_BYTES);
     assert!(admit_frame(&large_frame).await.is_err());
-    admission.reserve_proof_buffer(SMALL_PROOF_BYTES).await;
+    let downloads = &admission.proof_downloads;
+    (downloads.run_download(SMALL_PROOF_BYTES, || std::future::ready(()))).await;
     assert_eq!(started_at.elapsed(), Duration::ZERO);
-    let buffer = timeout(
-        14 * HOLD_DURATION,
-        admission.reserve_proof_buffer(PROOF_BYTES),
-    );
-    assert!(buffer.await.unwrap().is_some());
+    // A download within `TIMED_DOWNLOAD_TIMEOUT`, and one as slow as the faulty peers'.
+    for (duration, max_delay) in [
+        (Duration::from_secs(59), 3 * HOLD_DURATION),
+        (HOLD_DURATION, 29 * HOLD_DURATION),
+    ] {
+        let download = downloads.run_download(PROOF_BYTES, || sleep(duration));
+        assert!(timeout(max_delay, download).await.unwrap().1.is_some());
+    }
+    assert!(slow_peers.try_join_next().is_none());
 }
 
 #[tokio::test(start_paused = true)]

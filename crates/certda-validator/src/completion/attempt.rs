@@ -48,7 +48,7 @@ impl Validator {
             && trusted.len() >= thresholds.data_fragment_count()
             && !self.is_proof_queued(blob_id)
         {
-            let read = self.run_on_store(JobClass::Read, move |store| store.read_fragment(blob_id));
+            let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
             let max_size = self.network.parameters().max_blob_bytes;
             let size = (read.await?).map_or(max_size, |(_, stored)| stored.header.size);
             let _large_blob = match size > SMALL_BLOB_BYTES {
@@ -131,7 +131,7 @@ impl Validator {
         drop(answers);
         let codec = self.network.codec();
         let reconstruct = move || codec.reconstruct_blob(fragments).ok();
-        (self.environment.run_job(JobClass::Background, reconstruct)).await
+        self.run_decoding_job(size, reconstruct).await
     }
 
     /// Sends each validator outside `holders` its fragment of `blob`.

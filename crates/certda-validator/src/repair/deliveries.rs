@@ -3,6 +3,7 @@
 //! Each recipient has its own task and its own record, so one that answers slowly or never delays
 //! only its own requests.
 
+use super::repairer::BATCH_BYTES;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, FRAGMENT_LIST_BYTES, Fragment, List, Request, Response, ValidatorIndex};
@@ -17,7 +18,8 @@ use tokio::time::Instant;
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
-/// A recipient with this many unfinished deliveries gets only those that it requested.
+/// A recipient with this many unfinished deliveries, or the fragments of as many full batches, gets only
+/// those that it requested.
 const MAX_PENDING_COUNT: usize = 8;
 /// A request for a blob that was delivered within this time crossed the delivery, or is a flood.
 const DELIVERY_MEMORY: Duration = Duration::from_secs(4);
@@ -31,6 +33,8 @@ pub(super) struct Deliveries {
 struct Recipient {
     /// The blobs of each unfinished delivery.
     pending: Vec<Vec<BlobId>>,
+    /// The total size of those blobs that are decoded.
+    pending_bytes: u64,
     delivered_at: BTreeMap<BlobId, Instant>,
     has_finished: Arc<Notify>,
 }
@@ -73,6 +77,8 @@ pub(super) struct Delivery {
     validator: Arc<Validator>,
     recipient: ValidatorIndex,
     blob_ids: Vec<BlobId>,
+    /// Its part of `Recipient::pending_bytes`.
+    blob_bytes: u64,
     needs: BoxFuture<'static, Result<Response, PeerError>>,
     delivered_ids: Vec<BlobId>,
 }
@@ -87,11 +93,13 @@ impl Validator {
     ) -> Option<Delivery> {
         {
             let mut recipients = self.repair.repairer.deliveries.recipients.lock();
-            let pending = &mut recipients.entry(recipient).or_default().pending;
-            if !is_requested && pending.len() >= MAX_PENDING_COUNT {
+            let state = recipients.entry(recipient).or_default();
+            let is_full = state.pending.len() >= MAX_PENDING_COUNT
+                || state.pending_bytes >= (MAX_PENDING_COUNT * BATCH_BYTES) as u64;
+            if is_full && !is_requested {
                 return None;
             }
-            pending.push(blob_ids.to_vec());
+            state.pending.push(blob_ids.to_vec());
         }
         let request = Request::GetNeeds {
             blob_ids: List(blob_ids.to_vec()),
@@ -100,6 +108,7 @@ impl Validator {
             validator: self.clone(),
             recipient,
             blob_ids: blob_ids.to_vec(),
+            blob_bytes: 0,
             needs: self
                 .call_peer_within(OFFER_TIMEOUT, recipient, &request)
                 .boxed(),
@@ -115,6 +124,14 @@ impl Delivery {
 
     /// The recipient asks again for what this fails to deliver.
     pub async fn send_fragments(mut self, mut fragments: Vec<(BlobId, Fragment)>) {
+        self.blob_bytes = fragments
+            .iter()
+            .map(|(_, fragment)| fragment.header.size)
+            .sum();
+        {
+            let mut recipients = self.validator.repair.repairer.deliveries.recipients.lock();
+            recipients.entry(self.recipient).or_default().pending_bytes += self.blob_bytes;
+        }
         let Ok(Response::Needs(List(needs))) = (&mut self.needs).await else {
             return;
         };
@@ -133,6 +150,8 @@ impl Delivery {
             };
             let response =
                 (self.validator).call_peer_within(DELIVERY_TIMEOUT, self.recipient, &request);
+            // The link has its own copy.
+            drop(request);
             if response.await.is_err() {
                 return;
             }
@@ -152,6 +171,7 @@ impl Drop for Delivery {
         if let Some(index) = state.pending.iter().position(|ids| *ids == self.blob_ids) {
             state.pending.swap_remove(index);
         }
+        state.pending_bytes -= self.blob_bytes;
         (state.delivered_at).retain(|_, instant| now - *instant < DELIVERY_MEMORY);
         (state.delivered_at).extend(self.delivered_ids.iter().map(|blob_id| (*blob_id, now)));
         state.has_finished.notify_waiters();

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(5);
-/// A queue takes a further proof while it is below both limits.
+/// A queue takes a further proof if that keeps it within both limits, or if it is empty.
 const MAX_QUEUED_COUNT: usize = 16;
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
 /// The uplink that is assumed of another proposer. A slower one only causes a second proposal.
@@ -62,8 +62,9 @@ impl ProofQueue {
     fn try_insert(&self, blob_id: BlobId, proof: QueuedProof) -> bool {
         let mut entries = self.entries.lock();
         let queue = (entries.values()).filter(|entry| entry.is_certified == proof.is_certified);
-        queue.clone().count() < MAX_QUEUED_COUNT
-            && queue.map(|entry| entry.size).sum::<u64>() < MAX_QUEUED_BYTES
+        let queued_bytes: u64 = queue.clone().map(|entry| entry.size).sum();
+        queue.count() < MAX_QUEUED_COUNT
+            && (queued_bytes == 0 || queued_bytes + proof.size <= MAX_QUEUED_BYTES)
             && !entries.contains_key(&blob_id)
             && entries.insert(blob_id, proof).is_none()
     }
@@ -83,13 +84,14 @@ impl Validator {
             .is_ok_and(|(timestamp, _)| timestamp > Some(certificate.timestamp));
         self.deliver_certificate(requester, certificate.into_inner())
             .await;
-        if is_outdated
-            && let Err(ReadError::InvalidEncoding { proof, .. }) =
-                self.reader.get_blob(blob_id).await
-        {
-            return Some(*proof);
+        if !is_outdated {
+            return None;
         }
-        None
+        let _guard = self.repair.coding_lock.lock().await;
+        match self.reader.get_blob(blob_id).await {
+            Err(ReadError::InvalidEncoding { proof, .. }) => Some(*proof),
+            _ => None,
+        }
     }
 
     /// Certifies `proof` in a task that outlives the request. The receiver is ready when the task

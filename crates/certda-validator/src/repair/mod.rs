@@ -21,6 +21,7 @@ mod window;
 use crate::config::Limits;
 use crate::validator::Validator;
 use certda_core::{BlobId, Thresholds};
+use certda_net::JobClass;
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ pub(crate) struct Repair {
     progress: ComparisonProgress,
     leases: KeyLeases,
     imports: Semaphore,
+    /// Held while a proof or a large blob is decoded or encoded, which takes up to four times its size.
+    coding_lock: tokio::sync::Mutex<()>,
     history_imported_at: Mutex<Option<Instant>>,
     repairer: Repairer,
     proof_queue: ProofQueue,
@@ -49,6 +52,7 @@ impl Repair {
             progress: ComparisonProgress::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
+            coding_lock: tokio::sync::Mutex::default(),
             history_imported_at: Mutex::default(),
             repairer: Repairer::new(limits),
             proof_queue: ProofQueue::default(),
@@ -58,6 +62,19 @@ impl Repair {
 }
 
 impl Validator {
+    /// Runs `job`, which decodes a blob of `size` bytes. Large blobs are decoded one at a time.
+    pub(crate) async fn run_decoding_job<T: Send + 'static>(
+        &self,
+        size: u64,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _guard = match size > repairer::BATCH_BYTES as u64 {
+            true => Some(self.repair.coding_lock.lock().await),
+            false => None,
+        };
+        self.environment.run_job(JobClass::Background, job).await
+    }
+
     pub(crate) fn is_proof_queued(&self, blob_id: BlobId) -> bool {
         self.repair.proof_queue.contains_blob(&blob_id)
     }

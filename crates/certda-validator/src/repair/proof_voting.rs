@@ -22,8 +22,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct ProofVoting {
     /// By validator index, so that no proposer can delay or evict what belongs to another.
     proposers: Vec<Proposer>,
-    /// Checking and encoding a proof takes several times its size in memory.
-    coding_turn: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -41,7 +39,6 @@ impl ProofVoting {
         let indexes = thresholds.validator_indexes();
         Self {
             proposers: indexes.map(|_| Proposer::default()).collect(),
-            coding_turn: tokio::sync::Mutex::default(),
         }
     }
 
@@ -106,7 +103,7 @@ impl Validator {
         check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
         // The proposer can withhold the certificate and ask again, which must not store a copy.
         let renew = move |store: &Store| store.create_renewal(proof_blob_id, timestamp);
-        let renewal = self.run_on_store(JobClass::Read, renew).await?;
+        let renewal = self.run_on_fragment(proof_blob_id, renew).await?;
         let (record, proof_header) = renewal.ok_or(Refusal::MissingFragment {
             blob_id: proof_blob_id,
         })?;
@@ -157,12 +154,17 @@ impl Validator {
         let proof_bytes =
             (codec.compute_fragment_length(header.size)).saturating_mul(required_count);
         self.admission.reserve_proof(proposer, proof_bytes)?;
-        let _buffer = self.admission.reserve_proof_buffer(proof_bytes).await;
-        let mut fragments = Vec::new();
-        while fragments.len() < required_count {
-            let list = self.fetch_proof_fragments(proposer, subject, fragments.len());
-            fragments.extend(list.await?);
-        }
+        let download = || async move {
+            let mut fragments = Vec::new();
+            while fragments.len() < required_count {
+                let list = self.fetch_proof_fragments(proposer, subject, fragments.len());
+                fragments.extend(list.await?);
+            }
+            Ok::<_, Refusal>(fragments)
+        };
+        let downloads = &self.admission.proof_downloads;
+        let (fragments, _permit) = downloads.run_download(proof_bytes, download).await;
+        let fragments = fragments?;
         let reconstruct = move || codec.reconstruct_blob(fragments);
         let proof = match self.run_coding_job(reconstruct).await? {
             Reconstruction::Invalid(proof) => proof,
@@ -235,7 +237,7 @@ impl Validator {
         &self,
         job: impl FnOnce() -> Result<T, CodecError> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let _turn = self.repair.proof_voting.coding_turn.lock().await;
+        let _guard = self.repair.coding_lock.lock().await;
         let result = self.environment.run_job(JobClass::Background, job).await;
         result.map_err(refuse_proof)
     }

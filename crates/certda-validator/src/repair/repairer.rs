@@ -14,7 +14,7 @@ use certda_core::{
     BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
     ValidatorIndex, Verified, VerifiedFragment,
 };
-use certda_net::{JobClass, RateLimiter, sleep_unless_zero};
+use certda_net::{RateLimiter, sleep_unless_zero};
 use certda_store::BlobStatus;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 const CONCURRENT_BATCH_COUNT: usize = 2;
-const BATCH_BYTES: usize = 5 << 20;
+pub(super) const BATCH_BYTES: usize = 5 << 20;
 /// A validator that asked for fragments or accepted some within this time is offered every blob that
 /// is decoded here. One that others' requests keep supplied has no reason to ask.
 const RECOVERING_DURATION: Duration = Duration::from_secs(30);
@@ -254,7 +254,7 @@ impl Validator {
                         .map_or(0, |fragment| fragment.fragment().header.size);
                     let (codec, recipients) = (self.network.codec(), recipients.clone());
                     let decode = move || decode_for_recipients(codec, fragments, &recipients);
-                    match self.environment.run_job(JobClass::Background, decode).await {
+                    match self.run_decoding_job(size, decode).await {
                         Some(Ok(fragments)) => {
                             for (list, fragment) in fragment_lists.iter_mut().zip(fragments) {
                                 list.push((blob_id, fragment));

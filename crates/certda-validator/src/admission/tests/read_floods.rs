@@ -37,16 +37,20 @@ impl FloodCounts {
     }
 }
 
-/// Offers 50 reads a second on each of 60 anonymous connections from 15 addresses, without waiting
+/// Offers 50 reads a second on each anonymous connection, from up to 15 addresses, without waiting
 /// for responses.
-fn spawn_read_flood(admission: &Arc<Admission>, kind: ReadKind) -> (JoinSet<()>, Arc<FloodCounts>) {
+fn spawn_read_flood(
+    admission: &Arc<Admission>,
+    kind: ReadKind,
+    connection_count: u32,
+) -> (JoinSet<()>, Arc<FloodCounts>) {
     let (mut tasks, counts) = (JoinSet::new(), Arc::new(FloodCounts::default()));
     let frame_bytes = if kind == ReadKind::Fragment {
         37
     } else {
         2 << 10
     };
-    for index in 0..60 {
+    for index in 0..connection_count {
         let (admission, counts) = (admission.clone(), counts.clone());
         tasks.spawn(async move {
             let connection = open_connection(&admission, 1 + index % 15);
@@ -111,7 +115,7 @@ async fn a_flood_leaves_a_replay_half_of_the_rate() {
         (ReadKind::FragmentList, 15..25),
     ] {
         let admission = create_admission_with_writer();
-        let (mut tasks, counts) = spawn_read_flood(&admission, kind);
+        let (mut tasks, counts) = spawn_read_flood(&admission, kind, 60);
         sleep(Duration::from_secs(20)).await;
         counts.take_counts();
         let byte_count = measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 64).await;
@@ -148,10 +152,10 @@ async fn an_address_with_many_connections_leaves_another_half_of_the_rate() {
 async fn a_flood_is_pushed_back_and_delays_a_single_read_little() {
     for (kind, flood_percent) in [
         (ReadKind::Fragment, 70..85),
-        (ReadKind::FragmentList, 40..50),
+        (ReadKind::FragmentList, 27..34),
     ] {
         let admission = create_admission_with_writer();
-        let (_tasks, counts) = spawn_read_flood(&admission, kind);
+        let (_tasks, counts) = spawn_read_flood(&admission, kind, 60);
         sleep(Duration::from_secs(20)).await;
         counts.take_counts();
         let connection = open_connection(&admission, 0);
@@ -179,4 +183,41 @@ async fn the_first_lists_while_apps_write_are_short_too() {
     let connection = open_connection(&admission, 0);
     let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES).await;
     assert!(response.unwrap().0 < 300 << 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_is_limited_within_seconds_and_leaves_a_reader_with_one_request_a_share() {
+    let admission = create_admission_with_writer();
+    let (_tasks, counts) = spawn_read_flood(&admission, ReadKind::FragmentList, 60);
+    sleep(Duration::from_secs(4)).await;
+    counts.take_counts();
+    let byte_count = measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 1).await;
+    let [frame_count, _, served_bytes] = counts.take_counts();
+    let counts = format!("{frame_count} frames, {served_bytes} and {byte_count} bytes");
+    assert!(frame_count < 10_000, "{counts}");
+    assert!((1..60 << 20).contains(&served_bytes), "{counts}");
+    assert!(byte_count > 45 << 20, "{counts}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_gets_a_share_from_the_start_of_a_flood() {
+    let admission = create_admission_with_writer();
+    let _flood = spawn_read_flood(&admission, ReadKind::FragmentList, 60);
+    let byte_count = measure_read_bytes(&admission, 0..1, ReadKind::FragmentList, 64).await;
+    assert!(byte_count > 45 << 20, "{byte_count}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "fails with 134 MiB: a connection that keeps up is not in the excess class"]
+async fn connections_that_join_a_flood_late_do_not_inherit_the_whole_rate() {
+    let admission = create_admission_with_writer();
+    let (_first_tasks, first_counts) = spawn_read_flood(&admission, ReadKind::FragmentList, 56);
+    sleep(Duration::from_secs(4)).await;
+    let (_late_tasks, late_counts) = spawn_read_flood(&admission, ReadKind::FragmentList, 4);
+    sleep(Duration::from_secs(6)).await;
+    let take_served_bytes = || first_counts.take_counts()[2] + late_counts.take_counts()[2];
+    take_served_bytes();
+    sleep(MEASURED_DURATION).await;
+    let served_bytes = take_served_bytes();
+    assert!(served_bytes < 120 << 20, "{served_bytes}");
 }

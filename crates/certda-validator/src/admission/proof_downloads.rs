@@ -1,0 +1,54 @@
+//! Memory for the proofs of invalid encodings that are being downloaded from peers.
+//!
+//! An honest proposer may be arbitrarily slow, so one budget has no time limit. The other has one,
+//! so that peers that send their proofs slowly cannot hold both.
+
+use super::budget::ByteBudget;
+use super::memory::{LARGE_PROOF_BUDGET_BYTES, SMALL_PROOF_BYTES};
+use std::pin::pin;
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+const TIMED_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct ProofDownloads {
+    untimed: ByteBudget,
+    timed: ByteBudget,
+}
+
+impl Default for ProofDownloads {
+    fn default() -> Self {
+        Self {
+            untimed: ByteBudget::new(LARGE_PROOF_BUDGET_BYTES),
+            timed: ByteBudget::new(LARGE_PROOF_BUDGET_BYTES),
+        }
+    }
+}
+
+impl ProofDownloads {
+    /// Runs `download` once there is memory for `byte_count`, and again if it exceeded
+    /// `TIMED_DOWNLOAD_TIMEOUT`. Waiters are served in order. The permit covers the output.
+    pub async fn run_download<F: Future>(
+        &self,
+        byte_count: usize,
+        download: impl Fn() -> F,
+    ) -> (F::Output, Option<OwnedSemaphorePermit>) {
+        if byte_count <= SMALL_PROOF_BYTES {
+            return (download().await, None);
+        }
+        // Stays in its queue during a timed download.
+        let mut untimed_permit = pin!(self.untimed.acquire(byte_count));
+        let timed_permit = tokio::select! {
+            biased;
+            permit = &mut untimed_permit => return (download().await, Some(permit)),
+            permit = self.timed.acquire(byte_count) => permit,
+        };
+        if let Ok(output) = timeout(TIMED_DOWNLOAD_TIMEOUT, download()).await {
+            return (output, Some(timed_permit));
+        }
+        drop(timed_permit);
+        let permit = untimed_permit.await;
+        (download().await, Some(permit))
+    }
+}
