@@ -3,8 +3,8 @@
 use crate::admission::AppAccount;
 use crate::submission_queue::{Round, Submission, SubmissionQueue};
 use crate::tuning::{
-    MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL, PAIRING_COST,
-    PEER_COMPLETION_RATE, READER_TIMEOUT,
+    ITEMS_PER_APPS_LOCK, MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL,
+    PAIRING_COST, PEER_COMPLETION_RATE, READER_TIMEOUT,
 };
 use crate::validator::Validator;
 use certda_core::{
@@ -44,6 +44,10 @@ impl Validator {
         account.reserve_certificate()?;
         let (reply, result) = (!is_one_way).then(oneshot::channel).unzip();
         if self.log.lock_apps().get_state(account.app_id).head.as_ref() != Some(&certificate) {
+            if is_one_way {
+                let age = self.environment.now().duration_since(certificate.timestamp);
+                (self.admission.write_lag).record_submission(account.app_id, age);
+            }
             self.certificates.submitted.push_submission(Submission {
                 item: account.create_batch_item(certificate, signature_hint),
                 account: account.clone(),
@@ -200,13 +204,13 @@ impl Validator {
         &self,
         certificates: Vec<Verified<Certificate>>,
     ) -> Result<(), Refusal> {
-        let has_unrecorded_vote = {
+        let has_unrecorded_vote = certificates.chunks(ITEMS_PER_APPS_LOCK).any(|chunk| {
             let apps = self.log.lock_apps();
-            certificates.iter().any(|certificate| {
+            chunk.iter().any(|certificate| {
                 apps.get_state(certificate.subject.app_id())
                     .is_unrecorded_vote(certificate, self.index)
             })
-        };
+        });
         if has_unrecorded_vote {
             // Marked first, because the certificate, once it is the head, hides the evidence.
             self.report_lock_loss("a certificate holds a vote of which the log has no record")
@@ -216,7 +220,9 @@ impl Validator {
             .into_iter()
             .map(|certificate| Record::Certificate(certificate.into_inner()))
             .collect();
-        self.log.append(&mut self.log.lock_apps(), &records)?;
+        for chunk in records.chunks(ITEMS_PER_APPS_LOCK) {
+            self.log.append(&mut self.log.lock_apps(), chunk)?;
+        }
         self.certificates.has_appended.notify_waiters();
         Ok(())
     }

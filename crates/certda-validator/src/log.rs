@@ -65,6 +65,10 @@ impl Log {
         self.apps.lock()
     }
 
+    pub fn get_record_count(&self) -> u64 {
+        self.apps.lock().appended.0
+    }
+
     /// Appends and applies all of `records`, or none. Returns the end of the log.
     pub fn append(&self, apps: &mut Apps, records: &[Record]) -> Result<LogPosition, Refusal> {
         if !records.is_empty() {

@@ -1,5 +1,6 @@
 //! Periodic tasks: checkpoints and expiry, relocation, and the scrubber.
 
+use crate::tuning::{MIN_MAINTENANCE_INTERVAL, RECORDS_PER_MAINTENANCE};
 use crate::validator::Validator;
 use certda_core::Refusal;
 use certda_net::JobClass;
@@ -29,6 +30,12 @@ fn compute_scrub_step(max_bytes: u64, written_bytes: u64, stored_bytes: u64) -> 
         .min(max_bytes)
 }
 
+/// The pause before the next maintenance, after `record_count` records in `elapsed`.
+fn compute_maintenance_pause(elapsed: Duration, record_count: u64) -> Duration {
+    let pause = elapsed.mul_f64(RECORDS_PER_MAINTENANCE as f64 / record_count.max(1) as f64);
+    pause.clamp(MIN_MAINTENANCE_INTERVAL, CHECKPOINT_INTERVAL)
+}
+
 impl Validator {
     pub(crate) fn compute_phase_offset(&self, period: Duration) -> Duration {
         Phase::new(self.network.thresholds(), self.index).compute_offset(period)
@@ -38,14 +45,21 @@ impl Validator {
         let started_at = Instant::now();
         let mut last_error: Option<Refusal> = None;
         let mut pause = self.compute_phase_offset(CHECKPOINT_INTERVAL);
+        let mut previous = (started_at, 0);
         loop {
-            sleep(std::mem::replace(&mut pause, CHECKPOINT_INTERVAL)).await;
+            sleep(pause).await;
+            let current = (Instant::now(), self.log.get_record_count());
+            let (previous_at, previous_count) = std::mem::replace(&mut previous, current);
+            pause = compute_maintenance_pause(current.0 - previous_at, current.1 - previous_count);
+            // At such a rate, appends are refused as soon as the checkpoints fall behind.
+            let class = match pause < CHECKPOINT_INTERVAL {
+                true => JobClass::Compute,
+                false => JobClass::Background,
+            };
             self.metrics.update_repair_rate();
             let (now, elapsed) = (self.environment.now(), started_at.elapsed());
             let error = self
-                .run_on_store(JobClass::Background, move |store| {
-                    store.maintain_storage(now, elapsed)
-                })
+                .run_on_store(class, move |store| store.maintain_storage(now, elapsed))
                 .await
                 .err();
             match &error {

@@ -44,6 +44,7 @@ struct State {
     next_round: u64,
     running_rounds: BTreeSet<u64>,
     is_urgent: bool,
+    queued_count: usize,
 }
 
 impl SubmissionQueue {
@@ -58,8 +59,12 @@ impl SubmissionQueue {
         if submission.item.certificate.subject.state_header().is_some() {
             state.state_rounds.insert(app_id, round);
         }
-        // A fast app must not reach the end of its window.
-        if submission.reply.is_some() || queued_count as u64 >= LOCK_WINDOW / 4 {
+        state.queued_count += 1;
+        // A fast app must not reach the end of its window, and full batches gain nothing by waiting.
+        if submission.reply.is_some()
+            || queued_count as u64 >= LOCK_WINDOW / 4
+            || state.queued_count >= 4 * MAX_BATCH_LENGTH
+        {
             self.request_round(&mut state);
         }
         state.queued.entry(app_id).or_default().push(submission);
@@ -120,7 +125,7 @@ impl SubmissionQueue {
     pub fn take_round(&self) -> Round {
         let mut state = self.state.lock();
         let (number, queued) = (state.next_round, std::mem::take(&mut state.queued));
-        state.next_round += 1;
+        (state.next_round, state.queued_count) = (number + 1, 0);
         state.running_rounds.insert(number);
         let is_urgent = std::mem::take(&mut state.is_urgent);
         drop(state);

@@ -19,7 +19,7 @@ pub const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 /// A longer batch is no cheaper for each certificate, and would use one core only.
 pub const MAX_BATCH_LENGTH: usize = 512;
 /// Further submissions are dropped; anti-entropy fetches them later.
-pub const MAX_QUEUED_CERTIFICATE_COUNT: usize = 16_384;
+pub const MAX_QUEUED_CERTIFICATE_COUNT: usize = 49_152;
 /// How long a reader waits for a submitted certificate.
 pub const READER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Of a longer list from a peer, one certificate is verified first, so that forgeries are cheap to refuse.
@@ -33,10 +33,11 @@ pub const LOAD_SAMPLE_TTL: Duration = Duration::from_secs(2);
 pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
 pub const PAUSE_FACTOR: u32 = 50;
 pub const MAX_BACKGROUND_PAUSE: Duration = Duration::from_secs(1);
-/// Grace periods grow by `GRACE_EXTENSION_FACTOR` times the vote delay beyond this.
-pub const BACKLOG_VOTE_DELAY: Duration = Duration::from_millis(20);
-pub const GRACE_EXTENSION_FACTOR: u32 = 200;
-pub const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(30);
+/// Maintenance runs often enough that a checkpoint covers about this many records, but no more often than the interval.
+pub const RECORDS_PER_MAINTENANCE: u64 = 12_000;
+pub const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+/// The apps or certificates that a background task handles while no vote can be decided.
+pub const ITEMS_PER_APPS_LOCK: usize = 32;
 
 // Completions
 

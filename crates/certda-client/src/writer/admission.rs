@@ -7,6 +7,7 @@ use super::WriteError;
 use certda_core::Quota;
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -17,9 +18,13 @@ use tokio::time::{Instant, timeout_at};
 const BYTE_BURST: Duration = Duration::from_secs(6);
 const REQUEST_BURST: Duration = Duration::from_secs(3);
 /// A full window of states, and as many blobs for the next ones.
-const MAX_CONCURRENCY: u64 = 2 * super::chain::WINDOW_LENGTH;
+#[expect(clippy::cast_possible_truncation, reason = "the window is small")]
+const MAX_CONCURRENCY: usize = 2 * super::chain::WINDOW_LENGTH as usize;
 /// A slower write lowers the concurrency limit. Validators start to complete a proposal after 4 s.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
+/// A running write is late after twice the shortest latency so far, and no sooner than this. It then
+/// stops new uploads, without waiting for its own end to lower the limit.
+const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 
 pub(super) struct Admission {
     state: Mutex<AdmissionState>,
@@ -34,8 +39,10 @@ struct AdmissionState {
     requests: RateLimiter,
     waiting_count: u64,
     waiting_bytes: u64,
-    running_count: u64,
-    concurrency_limit: u64,
+    /// When each running write started, in ascending order.
+    running: VecDeque<Instant>,
+    concurrency_limit: usize,
+    min_latency: Option<Duration>,
 }
 
 /// A write that has not started.
@@ -77,9 +84,15 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
+    fn is_at_limit(&self) -> bool {
+        let late_duration = MIN_LATE_DURATION.max(2 * self.min_latency.unwrap_or_default());
+        let is_late = |started_at: &Instant| started_at.elapsed() > late_duration;
+        self.running.len() >= self.concurrency_limit || self.running.get(1).is_some_and(is_late)
+    }
+
     fn create_error(&self) -> WriteError {
-        let cause = if self.running_count >= self.concurrency_limit {
-            format!("{} earlier writes await a quorum", self.running_count)
+        let cause = if self.is_at_limit() {
+            format!("{} earlier writes await a quorum", self.running.len())
         } else {
             format!(
                 "the app's quota of {} bytes and {} requests a second is exhausted",
@@ -98,7 +111,8 @@ impl Admission {
             requests: RateLimiter::new(quota.requests_per_second.into(), REQUEST_BURST),
             waiting_count: 0,
             waiting_bytes: 0,
-            running_count: 0,
+            running: VecDeque::new(),
+            min_latency: None,
             concurrency_limit: MAX_CONCURRENCY,
         });
         Arc::new(Self {
@@ -136,10 +150,11 @@ impl Admission {
     }
 
     fn create_permit(self: &Arc<Self>) -> Permit {
-        self.state.lock().running_count += 1;
+        let (mut state, started_at) = (self.state.lock(), Instant::now());
+        state.running.push_back(started_at);
         Permit {
             admission: self.clone(),
-            started_at: Instant::now(),
+            started_at,
         }
     }
 }
@@ -174,8 +189,7 @@ impl Reservation {
         loop {
             let (is_at_limit, delay) = {
                 let state = admission.state.lock();
-                let is_at_limit = state.running_count >= state.concurrency_limit;
-                (is_at_limit, state.get_quota_delay())
+                (state.is_at_limit(), state.get_quota_delay())
             };
             if is_at_limit {
                 admission.permit_released.notified().await;
@@ -200,9 +214,14 @@ impl Drop for Reservation {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.admission.state.lock();
-        state.running_count -= 1;
-        state.concurrency_limit = match self.started_at.elapsed() > TARGET_LATENCY {
-            true => state.concurrency_limit.min(state.running_count).max(1),
+        let index = state
+            .running
+            .partition_point(|other| *other < self.started_at);
+        state.running.remove(index);
+        let latency = self.started_at.elapsed();
+        state.min_latency = Some(state.min_latency.map_or(latency, |min| min.min(latency)));
+        state.concurrency_limit = match latency > TARGET_LATENCY {
+            true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
         };
         self.admission.permit_released.notify_one();

@@ -1,13 +1,10 @@
-//! The validator's one load signal: the time that a vote takes to be signed, synced and woken.
+//! The validator's load signal: the time that a vote takes to be signed, synced and woken.
 //!
 //! It rises whether the CPU or the disk is short, and no client can raise it except by real load.
 //! The validator refuses no write because of it: a queue makes batches cheap, and writers limit what
 //! they keep in flight. Background work yields instead, by bounded amounts, so that it never starves.
 
-use crate::tuning::{
-    BACKLOG_VOTE_DELAY, GRACE_EXTENSION_FACTOR, LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE,
-    MAX_GRACE_EXTENSION, PAUSE_FACTOR, SLOW_VOTE_DELAY,
-};
+use crate::tuning::{LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY};
 use certda_core::to_milliseconds;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -84,44 +81,24 @@ impl LoadMonitor {
     pub fn compute_read_pause(&self) -> Duration {
         self.compute_background_pause() / 4
     }
-
-    /// What is added to the time after which a fragment or a certificate counts as missing. In a
-    /// backlog it is only late, and fetching it would cost up to `k` times as much as its arrival.
-    pub fn compute_grace_extension(&self) -> Duration {
-        let excess = self.get_vote_delay().saturating_sub(BACKLOG_VOTE_DELAY);
-        MAX_GRACE_EXTENSION.min(GRACE_EXTENSION_FACTOR * excess)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn get_yields(monitor: &LoadMonitor) -> (Duration, Duration) {
-        (
-            monitor.compute_background_pause(),
-            monitor.compute_grace_extension(),
-        )
-    }
-
     #[tokio::test(start_paused = true)]
     async fn background_work_yields_by_a_bounded_time_and_only_while_votes_are_slow() {
         let monitor = LoadMonitor::default();
         let record_votes = |delay| (0..200).for_each(|_| monitor.record_vote_delay(delay));
         record_votes(SLOW_VOTE_DELAY);
-        assert_eq!(get_yields(&monitor), (Duration::ZERO, Duration::ZERO));
-        record_votes(BACKLOG_VOTE_DELAY);
-        let (pause, extension) = get_yields(&monitor);
-        assert!(!pause.is_zero() && extension.is_zero());
+        assert_eq!(monitor.compute_background_pause(), Duration::ZERO);
         record_votes(Duration::from_secs(60));
-        assert_eq!(
-            get_yields(&monitor),
-            (MAX_BACKGROUND_PAUSE, MAX_GRACE_EXTENSION)
-        );
+        assert_eq!(monitor.compute_background_pause(), MAX_BACKGROUND_PAUSE);
         tokio::time::advance(LOAD_SAMPLE_TTL).await;
-        assert_eq!(get_yields(&monitor), (Duration::ZERO, Duration::ZERO));
+        assert_eq!(monitor.compute_background_pause(), Duration::ZERO);
         monitor.record_vote_delay(Duration::ZERO);
-        assert_eq!(get_yields(&monitor), (Duration::ZERO, Duration::ZERO));
+        assert_eq!(monitor.compute_background_pause(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,6 +16,7 @@ mod proof_downloads;
 mod read_rate;
 mod reads;
 mod scheduler;
+mod write_lag;
 
 pub(crate) use account::AppAccount;
 pub(crate) use backlog::ReservedFrames;
@@ -59,6 +60,7 @@ const PENALTY: Cost = Cost {
 
 pub(crate) struct Admission {
     pub load: LoadMonitor,
+    pub write_lag: write_lag::WriteLag,
     pub backlog: backlog::Backlog,
     pub connection_limit: ConnectionLimitMonitor,
     pub proof_downloads: proof_downloads::ProofDownloads,
@@ -125,6 +127,7 @@ impl Admission {
         };
         Self {
             load: LoadMonitor::default(),
+            write_lag: write_lag::WriteLag::default(),
             backlog: backlog::Backlog::default(),
             connection_limit: ConnectionLimitMonitor::default(),
             scheduler: Scheduler::new(ReadRate::new(limits)),

@@ -123,16 +123,16 @@ impl Validator {
     /// Returns the tasks that are due.
     fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
-        schedule.scan_apps(&self.log.lock_apps());
+        schedule.scan_apps(&self.log);
         schedule.update_phases(
-            self.admission.load.compute_grace_extension(),
+            self.admission.write_lag.compute_grace_extension(),
             now,
             can_start,
         );
         let settlements = schedule.summarize_votes(&mut self.completion.summary.lock(), now);
         self.append_settlements(&settlements);
         match can_start {
-            true => schedule.take_due_tasks(&self.log.lock_apps(), now),
+            true => schedule.take_due_tasks(&self.log, now),
             false => Vec::new(),
         }
     }

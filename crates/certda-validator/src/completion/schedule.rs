@@ -4,15 +4,17 @@
 //! a certificate of its own too. Holders take turns by rank, so that one of them does the work.
 
 use super::goals::{Goal, UnresolvedVote, list_goals};
+use crate::log::Log;
 use crate::tuning::{
-    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, MAX_OVERDUE_COUNT, MAX_POLL_LENGTH,
-    MAX_RETRIED_COUNT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, RANK_INTERVAL,
+    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK, MAX_OVERDUE_COUNT,
+    MAX_POLL_LENGTH, MAX_RETRIED_COUNT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, RANK_INTERVAL,
 };
 use certda_core::{
     AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Subject, Timestamp,
     ValidatorIndex, hash_with_domain,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -90,15 +92,28 @@ impl Schedule {
         }
     }
 
-    pub fn scan_apps(&mut self, apps: &BTreeMap<AppId, AppState>) {
-        let now = Instant::now();
-        for (app_id, state) in apps {
-            self.scan_app(*app_id, state, now);
+    /// Holds the lock of the apps only to copy a few apps' goals at a time.
+    pub fn scan_apps(&mut self, log: &Log) {
+        let (now, mut start) = (Instant::now(), Bound::Unbounded);
+        loop {
+            let apps = log.lock_apps();
+            let page = apps
+                .range((start, Bound::Unbounded))
+                .take(ITEMS_PER_APPS_LOCK);
+            let page = Vec::from_iter(page.map(|(app_id, state)| (*app_id, list_goals(state))));
+            drop(apps);
+            let Some((last_app_id, _)) = page.last() else {
+                break;
+            };
+            start = Bound::Excluded(*last_app_id);
+            for (app_id, goals) in page {
+                self.update_app(app_id, goals, now);
+            }
         }
         self.scanned_at = Some(now);
     }
 
-    fn scan_app(&mut self, app_id: AppId, state: &AppState, now: Instant) {
+    fn update_app(&mut self, app_id: AppId, goals: Vec<(Goal, UnresolvedVote)>, now: Instant) {
         let mut previous = self.apps.remove(&app_id).unwrap_or_default();
         let update_entry = |(goal, vote): (Goal, UnresolvedVote)| {
             // A later vote for a closed goal starts again. One for an open goal must not postpone it.
@@ -117,7 +132,7 @@ impl Schedule {
             });
             (goal, Entry { vote, ..entry })
         };
-        let entries = BTreeMap::from_iter(list_goals(state).into_iter().map(update_entry));
+        let entries = BTreeMap::from_iter(goals.into_iter().map(update_entry));
         if !entries.is_empty() {
             self.apps.insert(app_id, entries);
         }
@@ -199,11 +214,7 @@ impl Schedule {
 
     /// The tasks of one poll. Apps are served in turn; within one, early ranks go first, so that a
     /// blob with `k` holders is found soon however many of the app's have fewer.
-    pub fn take_due_tasks(
-        &mut self,
-        apps: &BTreeMap<AppId, AppState>,
-        wall_time: Timestamp,
-    ) -> Vec<Task> {
+    pub fn take_due_tasks(&mut self, log: &Log, wall_time: Timestamp) -> Vec<Task> {
         let (now, mut due) = (Instant::now(), Vec::new());
         for (app_id, entries) in &self.apps {
             let get_order = |(goal, entry): (&Goal, &Entry)| match entry.phase {
@@ -221,8 +232,9 @@ impl Schedule {
         due.sort_unstable();
         due.truncate(MAX_POLL_LENGTH);
         self.last_polled_app = due.last().map(|(_, _, app_id, _)| *app_id);
-        let start_task =
-            |(_, _, app_id, goal)| self.start_task(app_id, goal, apps.get(&app_id)?, wall_time);
+        let start_task = |(_, _, app_id, goal)| {
+            self.start_task(app_id, goal, log.lock_apps().get_state(app_id), wall_time)
+        };
         due.into_iter().filter_map(start_task).collect()
     }
 
@@ -234,7 +246,7 @@ impl Schedule {
         wall_time: Timestamp,
     ) -> Option<Task> {
         let app_id = certified.app_id;
-        self.scan_app(app_id, state, Instant::now());
+        self.update_app(app_id, list_goals(state), Instant::now());
         let entries = self.apps.get(&app_id)?;
         let goal = entries.iter().find_map(|(goal, entry)| {
             let Goal::State(header) = goal else {

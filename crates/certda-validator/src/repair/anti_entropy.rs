@@ -196,7 +196,7 @@ impl Validator {
                 biased;
                 Some(_) = turns.next() => {}
                 () = sleep_until(next_turn_at) => {
-                    let extension = self.admission.load.compute_grace_extension();
+                    let extension = self.admission.write_lag.compute_grace_extension();
                     next_turn_at = Instant::now() + COMPARISON_INTERVAL + extension / 8;
                     if peers.is_empty() {
                         peers = self.shuffle_peers();
@@ -215,7 +215,7 @@ impl Validator {
         let until = match is_full {
             true => now + 2 * self.network.parameters().clock_allowance,
             false => {
-                now - (SUBMISSION_GRACE_PERIOD + self.admission.load.compute_grace_extension())
+                now - (SUBMISSION_GRACE_PERIOD + self.admission.write_lag.compute_grace_extension())
             }
         };
         (self.fetch_missing_certificates(peer, until).await)

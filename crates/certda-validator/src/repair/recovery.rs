@@ -186,7 +186,7 @@ impl Validator {
         let mut candidates = Vec::from_iter(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
 
         // Until the inventory is restored, a missing blob may be one that this validator signed for.
-        let extension = self.admission.load.compute_grace_extension() * u32::from(is_restored);
+        let extension = self.admission.write_lag.compute_grace_extension() * u32::from(is_restored);
         let latest_due = self.environment.now() - (UPLOAD_GRACE_PERIOD + extension);
         let now = Instant::now();
         candidates.retain(|(blob_id, timestamp)| {
