@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import signal
 import subprocess
 import threading
 import time
@@ -15,18 +16,17 @@ HTTP_TIMEOUT_SECONDS = 60
 
 
 class Gateway:
-    """Restarts the process whenever it exits. `NAME.pid` lets a fault schedule kill it."""
+    """Restarts the process if it exits unasked. `NAME.pid` lets a fault schedule kill it."""
 
     def __init__(self, name: str, command: list[str], port: int, directory: Path, log: CallLog):
         self._command = [*command, "--listen", f"127.0.0.1:{port}"]
         self._port = port
         self._path = directory / name
         self._log = log
-        self._is_stopping = False
-        self._start_process()
-        threading.Thread(target=self._supervise_process, daemon=True).start()
+        self._stopped_process: subprocess.Popen[bytes] | None = None
+        self.start_process()
 
-    def _start_process(self) -> None:
+    def start_process(self) -> None:
         with self._path.with_suffix(".log").open("a") as output:
             self._process = subprocess.Popen(self._command, stdout=output, stderr=output)
         self._path.with_suffix(".pid").write_text(f"{self._process.pid}\n")
@@ -34,20 +34,19 @@ class Gateway:
             if self._process.poll() is not None:
                 raise RuntimeError(f"{self._command} exited with {self._process.returncode}")
             time.sleep(0.05)
+        threading.Thread(target=self._supervise_process, args=(self._process,), daemon=True).start()
 
-    def _supervise_process(self) -> None:
-        while True:
-            exit_code = self._process.wait()
-            if self._is_stopping:
-                return
+    def _supervise_process(self, process: subprocess.Popen[bytes]) -> None:
+        exit_code = process.wait()
+        if process is not self._stopped_process:
             call = Call("gateway_restart", start_ms=get_time_ms(), outcome=f"exit_{exit_code}")
             time.sleep(RESTART_DELAY_SECONDS)
-            self._start_process()
+            self.start_process()
             self._log.append_call(call)
 
-    def stop_process(self) -> None:
-        self._is_stopping = True
-        self._process.terminate()
+    def stop_process(self, number: signal.Signals = signal.SIGTERM) -> None:
+        self._stopped_process = self._process
+        self._process.send_signal(number)
         self._process.wait()
 
     def _exchange(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes, str]:

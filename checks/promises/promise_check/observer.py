@@ -8,13 +8,13 @@ import tempfile
 import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
 
-from .records import Call, CallLog, get_time_ms, hash_content
+from .records import REPLAY_BLOCK_COUNT, Call, CallLog, get_time_ms, hash_content
 
 EXIT_OUTCOMES = {0: "ok", 3: "unavailable", 4: "not_found", 5: "invalid_encoding"}
 STATE_LETTERS = {"ready": "R", "repairing": "r", "catching_up": "c"}
 FULL_DISK_PROBLEM = "disk is full"
-REPLAY_BLOCK_COUNT = 20
 # A proof is as large as its blob. Of those above this size, each blob's first is recorded.
 MAX_REPEATED_PROOF_BYTES = 2**20
 
@@ -23,6 +23,8 @@ MAX_REPEATED_PROOF_BYTES = 2**20
 class Observer:
     command: list[str]
     log: CallLog
+    # The blob id of each head that `audit_apps` has read, with the time of the first such read.
+    head_times_ms: dict[str, int] = field(default_factory=dict)
     _proven_blob_ids: set[str] = field(default_factory=set)
 
     def run_command(self, call: Call, *arguments: str) -> str:
@@ -77,14 +79,23 @@ class Observer:
     def audit_apps(self, app_ids: list[str], end_ms: int) -> None:
         while get_time_ms() < end_ms:
             app_id = random.choice(app_ids)
-            head = Call("get_head", app_id=app_id)
-            summary = json.loads(self.run_command(head, "head", "--app-id", app_id) or "{}")
-            head.artifact = summary.get("certificate", "")
-            self.log.append_call(head)
-            if head.artifact:
-                self.read_by_certificate(head.artifact, summary["blob_id"])
-                self._replay_chain(app_id, summary["sequence"])
+            if summary := self.read_head(app_id):
+                self.head_times_ms.setdefault(summary["blob_id"], get_time_ms())
+                self.read_by_certificate(summary["certificate"], summary["blob_id"])
+                last_sequence = summary["sequence"]
+                first_sequence = max(0, last_sequence - REPLAY_BLOCK_COUNT + 1)
+                call = Call("replay", app_id=app_id, sequence=last_sequence)
+                self.replay_chain(call, f"--from={first_sequence}", f"--to={last_sequence}")
             time.sleep(1)
+
+    def read_head(self, app_id: str) -> dict[str, Any]:
+        """Returns the printed fields, or none after an error."""
+        call = Call("get_head", app_id=app_id)
+        output = self.run_command(call, "head", "--app-id", app_id)
+        summary: dict[str, Any] = json.loads(output or "{}")
+        call.artifact = summary.get("certificate", "")
+        self.log.append_call(call)
+        return summary
 
     def read_by_certificate(self, certificate: str, blob_id: str) -> None:
         with tempfile.TemporaryDirectory() as directory:
@@ -108,20 +119,29 @@ class Observer:
                     Call("get_proof", blob_id=blob_id, start_ms=call.start_ms, artifact=proof)
                 )
 
-    def _replay_chain(self, app_id: str, last_sequence: int) -> None:
-        """Logs the replay, and each exported block as a read."""
-        first_sequence = max(0, last_sequence - REPLAY_BLOCK_COUNT + 1)
+    def replay_chain(self, call: Call, *options: str) -> None:
+        """Logs `call`, and each exported block as a read with the same times."""
         with tempfile.TemporaryDirectory() as directory:
-            call = Call("replay", app_id=app_id, sequence=last_sequence)
-            options = [f"--from={first_sequence}", f"--to={last_sequence}", f"--app-id={app_id}"]
-            self.run_command(call, "audit", "replay", *options, f"--output-dir={directory}")
+            options += f"--app-id={call.app_id}", f"--output-dir={directory}"
+            self.run_command(call, "audit", "replay", *options)
             self.log.append_call(call)
-            for part_path in Path(directory).glob("part-*.tar"):
-                with tarfile.open(part_path) as part:
-                    part.extractall(directory)
-            for path in Path(directory, app_id).glob("*.blob"):
-                block = Call("replay_block", app_id=app_id, sequence=int(path.stem))
+            files = read_export(Path(directory))
+        for name, content in files.items():
+            path = Path(name)
+            if path.suffix == ".blob":
+                block = Call("replay_block", app_id=path.parent.name, sequence=int(path.stem))
                 block.start_ms, block.end_ms = call.start_ms, call.end_ms
-                block.content_hash = hash_content(path.read_bytes())
-                block.artifact = path.with_suffix(".certificate").read_bytes().hex()
+                block.content_hash = hash_content(content)
+                block.artifact = files[str(path.with_suffix(".certificate"))].hex()
                 self.log.append_call(block)
+
+
+def read_export(directory: Path) -> dict[str, bytes]:
+    """Returns the files of the sealed parts by their names."""
+    files = {}
+    for path in directory.glob("part-*.tar"):
+        with tarfile.open(path) as part:
+            for member in part:
+                if file := part.extractfile(member):
+                    files[member.name] = file.read()
+    return files

@@ -92,6 +92,11 @@ class Reader:
                 self._proven_blob_ids.add(call.blob_id)
         return call
 
+    def read_head(self, app_id: str) -> None:
+        """Starts in a later millisecond than the caller's last call, so their order is recorded."""
+        time.sleep(0.001)
+        self._send_read(Call("get_head", app_id=app_id))
+
     def sample_apps(self, app_ids: list[str], end_ms: int) -> None:
         """Reads apps of other hosts: a head, a block near it, and sometimes a future state."""
         while app_ids and get_time_ms() < end_ms:

@@ -12,6 +12,17 @@ from pathlib import Path
 RETRYABLE_OUTCOMES = frozenset(
     {"connection_error", "outcome_unknown", "overloaded", "pending", "unavailable"}
 )
+# A `replay` covers this many sequences, up to its own.
+REPLAY_BLOCK_COUNT = 20
+# Dishonest apps whose states have no rival, and lack certificates that validators must produce.
+HIDDEN_STATE_BEHAVIORS = frozenset({"hidden-state", "hidden-chain", "top-certificate-only"})
+ABANDONING_BEHAVIORS = ("abandon-on-one", "abandon-below-k", "abandon-on-k")
+PUBLICATION_LIMIT_MS = 60_000
+
+
+def get_publication_limit_ms(retention_ms: int) -> int:
+    """Returns the time in which a certified write must reach all validators, hidden or not."""
+    return min(PUBLICATION_LIMIT_MS, retention_ms // 2)
 
 
 @dataclass(slots=True)

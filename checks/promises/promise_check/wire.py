@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .records import Call, CallLog, get_time_ms
 
@@ -38,27 +38,31 @@ class FragmentClient:
     addresses: Sequence[str]
     log: CallLog
 
-    def record_fragments(self, blob_ids: list[str]) -> None:
-        """Asks every validator for each blob, and then for each proof that a response names."""
+    def record_fragments(self, operation: str, blob_ids: list[str]) -> None:
+        """Asks every validator for each blob, and then for each proof that a response names.
+
+        All calls of one such round have the same `scheduled_ms`.
+        """
+        template = Call(operation, scheduled_ms=get_time_ms())
         proof_blob_ids = {
             payload.removeprefix(INVALID_ENCODING_PREFIX)[PROOF_BLOB_ID_RANGE].hex()
-            for payload in self._query_validators(blob_ids)
+            for payload in self._query_validators(template, blob_ids)
             if payload.startswith(INVALID_ENCODING_PREFIX)
         }
-        self._query_validators([blob_id for blob_id in proof_blob_ids if len(blob_id) == 64])
+        self._query_validators(template, [item for item in proof_blob_ids if len(item) == 64])
 
-    def _query_validators(self, blob_ids: list[str]) -> list[bytes]:
-        indexes = range(len(self.addresses))
-        with ThreadPoolExecutor(len(indexes)) as pool:
-            results = pool.map(lambda index: self._query_validator(index, blob_ids), indexes)
+    def _query_validators(self, template: Call, blob_ids: list[str]) -> list[bytes]:
+        calls = [replace(template, validator_index=index) for index in range(len(self.addresses))]
+        with ThreadPoolExecutor(len(calls)) as pool:
+            results = pool.map(lambda call: self._query_validator(call, blob_ids), calls)
             return [payload for payloads in results for payload in payloads]
 
-    def _query_validator(self, index: int, blob_ids: list[str]) -> list[bytes]:
-        """Logs a `get_fragment` call for each blob, with the response's payload as `detail`."""
-        start_ms = get_time_ms()
-        payloads = self._send_requests(self.addresses[index], blob_ids) if blob_ids else {}
+    def _query_validator(self, template: Call, blob_ids: list[str]) -> list[bytes]:
+        """Logs a copy of `template` for each blob, with the response's payload as `detail`."""
+        start_ms, address = get_time_ms(), self.addresses[template.validator_index]
+        payloads = self._send_requests(address, blob_ids) if blob_ids else {}
         for request_id, blob_id in enumerate(blob_ids):
-            call = Call("get_fragment", blob_id=blob_id, validator_index=index, start_ms=start_ms)
+            call = replace(template, blob_id=blob_id, start_ms=start_ms)
             call.detail = payloads.get(request_id, b"").hex()
             call.outcome = "ok" if call.detail else "connection_error"
             self.log.append_call(call)

@@ -1,9 +1,10 @@
-"""An honest app: one block a second, open loop, each retried until it is certified."""
+"""An honest app: one window of blocks a second, each retried until it is certified."""
 
 import json
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 from .gateway import Gateway
@@ -26,6 +27,8 @@ GAP_DISTANCE = 1_000_000
 
 @dataclass
 class Writer:
+    """The blocks of a window have consecutive sequences, and are sent at once in random order."""
+
     gateway: Gateway
     reader: Reader
     app_id: str
@@ -33,45 +36,74 @@ class Writer:
     is_two_step: bool
     start_ms: int
     end_ms: int
+    first_sequence: int = 0
+    window_size: int = 1
+    reads_own_head: bool = False
 
-    def post_blocks(self) -> None:
-        for sequence, scheduled_ms in enumerate(range(self.start_ms, self.end_ms, PERIOD_MS)):
-            block = generate_block(self.app_id, sequence, self.block_size)
-            call = Call(
-                "post_block",
-                app_id=self.app_id,
-                sequence=sequence,
-                state_root=generate_state_root(self.app_id, sequence),
-                content_hash=hash_content(block),
-                size=len(block),
-                scheduled_ms=scheduled_ms,
+    def post_blocks(self, max_window_count: int | None = None) -> int | None:
+        """Returns the next sequence, or `None` if a block was not certified."""
+        next_sequence = self.first_sequence
+        with ThreadPoolExecutor(self.window_size) as pool:
+            for scheduled_ms in range(self.start_ms, self.end_ms, PERIOD_MS)[:max_window_count]:
+                sequences = list(range(next_sequence, next_sequence + self.window_size))
+                random.shuffle(sequences)
+                if not all(pool.map(self.post_block, sequences, [scheduled_ms] * len(sequences))):
+                    return None
+                next_sequence += self.window_size
+                if self.reads_own_head:
+                    arguments = (self.app_id,)
+                    threading.Thread(
+                        target=self.reader.read_head, args=arguments, daemon=True
+                    ).start()
+        return next_sequence
+
+    def create_block(self, operation: str, sequence: int, scheduled_ms: int) -> tuple[Call, bytes]:
+        block = generate_block(self.app_id, sequence, self.block_size)
+        call = Call(
+            operation,
+            app_id=self.app_id,
+            sequence=sequence,
+            state_root=generate_state_root(self.app_id, sequence),
+            content_hash=hash_content(block),
+            size=len(block),
+            scheduled_ms=scheduled_ms,
+        )
+        return call, block
+
+    def post_block(self, sequence: int, scheduled_ms: int) -> bool:
+        """Returns whether the block was certified."""
+        call, block = self.create_block("post_block", sequence, scheduled_ms)
+        sleep_until(scheduled_ms)
+        if self.is_two_step:
+            blob_call = replace(call, operation="post_blob")
+            certificate = self.put_until_certified(
+                blob_call, f"/v1/apps/{self.app_id}/blobs", block
             )
-            sleep_until(scheduled_ms)
-            certificate = bytes.fromhex(self._post_state(call, block))
-            if not certificate:
-                return
-            # Offsets of the blob id and the timestamp in a state certificate file.
-            blob_id, timestamp = certificate[113:145], certificate[177:185]
-            timestamp_ms = int.from_bytes(timestamp, "little")
-            self.reader.schedule_reads(self.app_id, sequence, blob_id.hex(), timestamp_ms)
-            if random.random() < PROBE_PROBABILITY:
-                threading.Thread(target=self._send_probe, args=(call, block), daemon=True).start()
+            state_call = replace(call, operation="post_state")
+            certificate = certificate and self.post_state(state_call, certificate)
+        else:
+            certificate = self.put_until_certified(call, self.get_block_route(call), block)
+        self.schedule_reads(call, certificate)
+        if certificate and random.random() < PROBE_PROBABILITY:
+            threading.Thread(target=self._send_probe, args=(call, block), daemon=True).start()
+        return bool(certificate)
 
-    def _get_block_route(self, call: Call) -> str:
+    def schedule_reads(self, call: Call, certificate: str) -> None:
+        if content := bytes.fromhex(certificate):
+            # Offsets of the blob id and the timestamp in a state certificate file.
+            blob_id, timestamp = content[113:145], content[177:185]
+            timestamp_ms = int.from_bytes(timestamp, "little")
+            self.reader.schedule_reads(self.app_id, call.sequence, blob_id.hex(), timestamp_ms)
+
+    def get_block_route(self, call: Call) -> str:
         return f"/v1/apps/{self.app_id}/blocks/{call.sequence}?state_root={call.state_root}"
 
-    def _post_state(self, call: Call, block: bytes) -> str:
-        if not self.is_two_step:
-            return self._put_until_certified(call, self._get_block_route(call), block)
-        route = f"/v1/apps/{self.app_id}"
-        blob_call = replace(call, operation="post_blob")
-        certificate = self._put_until_certified(blob_call, f"{route}/blobs", block)
-        body = json.dumps({"blob_certificate": certificate, "state_root": call.state_root})
-        return certificate and self._put_until_certified(
-            replace(call, operation="post_state"), f"{route}/states/{call.sequence}", body.encode()
-        )
+    def post_state(self, call: Call, blob_certificate: str) -> str:
+        body = json.dumps({"blob_certificate": blob_certificate, "state_root": call.state_root})
+        route = f"/v1/apps/{self.app_id}/states/{call.sequence}"
+        return self.put_until_certified(call, route, body.encode())
 
-    def _put_until_certified(self, call: Call, route: str, body: bytes) -> str:
+    def put_until_certified(self, call: Call, route: str, body: bytes) -> str:
         """Returns the certificate in hex, or an empty string after the drain timeout."""
         while True:
             result = self.gateway.send_request(replace(call), "PUT", route, body)
@@ -94,4 +126,4 @@ class Writer:
             ]
         )
         time.sleep(random.choice([0, 3]))
-        self.gateway.send_request(probe, "PUT", self._get_block_route(probe), body)
+        self.gateway.send_request(probe, "PUT", self.get_block_route(probe), body)

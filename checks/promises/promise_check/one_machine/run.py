@@ -10,9 +10,11 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 from ..records import get_time_ms
+from ..settings import assign_apps
 from .injector import Injector
 from .schedule import PARTS, VALIDATOR_COUNTS, Schedule, join_parts, scale_schedule
 from .topology import (
+    APP_FAULT_HOST,
     AUDITOR,
     LOAD_HOSTS,
     create_hosts,
@@ -78,9 +80,13 @@ def start_validators(arguments: argparse.Namespace, app_count: int) -> list[Vali
 def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
     directory = arguments.directory
     dishonest_app_count = schedule.duration_seconds // DISHONEST_APP_PERIOD_SECONDS
-    recorded_app_count = (
-        arguments.app_count + dishonest_app_count + len(schedule.large_blob_seconds)
-    )
+    recorded_app_count = assign_apps(
+        arguments.app_count,
+        dishonest_app_count,
+        len(schedule.large_blob_seconds),
+        len(LOAD_HOSTS),
+        len(schedule.overload_seconds),
+    ).overloading.stop
     directory.mkdir()
     create_hosts()
     validators = start_validators(arguments, recorded_app_count + 1)
@@ -103,8 +109,10 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
         f"--start-ms={start_ms}",
         f"--duration-seconds={schedule.duration_seconds}",
         *("--large-blob-seconds", *map(str, schedule.large_blob_seconds)),
+        *("--overload-seconds", *map(str, schedule.overload_seconds)),
     ]
     roles = {AUDITOR: ["--auditor", f"--work-directory={directory}/auditor"]}
+    roles[APP_FAULT_HOST] = ["--app-faults", f"--work-directory={directory}/app-faults"]
     for index, host in enumerate(LOAD_HOSTS):
         roles[host] = [f"--host-index={index}", f"--work-directory={directory}/load-{index}"]
 

@@ -41,6 +41,7 @@ class Step:
 class Schedule:
     duration_seconds: int
     large_blob_seconds: list[int]
+    overload_seconds: list[int]
     steps: list[Step]
 
 
@@ -56,6 +57,7 @@ PARTS = {
     1: Schedule(
         580,
         [435],
+        [400],
         [
             Step(10, "crash", select_groups(0), 25),
             Step(15, "pause", select_groups(1), 30),
@@ -76,6 +78,7 @@ PARTS = {
     2: Schedule(
         630,
         [545],
+        [30],
         [
             Step(1, "wiped_disk", select_groups(0, 2, 3)),
             Step(21, "gateway_crash", [LOAD_HOSTS[2]]),
@@ -102,6 +105,7 @@ PARTS = {
     3: Schedule(
         615,
         [305],
+        [510],
         [
             Step(5, "byzantine", select_groups(8), behaviors=rotate_behaviors(8)),
             Step(15, "wiped_disk", select_groups(4)),
@@ -131,13 +135,15 @@ def join_parts(part_numbers: list[int], warm_up_seconds: int) -> Schedule:
     """Joins each part once, in ascending order, since Byzantine validators stay Byzantine."""
     offset = warm_up_seconds
     large_blob_seconds: list[int] = []
+    overload_seconds: list[int] = []
     steps: list[Step] = []
     for number in sorted(set(part_numbers)):
         part = PARTS[number]
         large_blob_seconds += [offset + seconds for seconds in part.large_blob_seconds]
+        overload_seconds += [offset + seconds for seconds in part.overload_seconds]
         steps += [replace(step, start_seconds=offset + step.start_seconds) for step in part.steps]
         offset += part.duration_seconds
-    return Schedule(offset, large_blob_seconds, steps)
+    return Schedule(offset, large_blob_seconds, overload_seconds, steps)
 
 
 def scale_schedule(schedule: Schedule, validator_count: int) -> Schedule:

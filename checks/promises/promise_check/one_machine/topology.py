@@ -8,13 +8,14 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-# Hosts are numbered: the validators by their indexes, the load hosts, the auditor, and the host
-# of an app that abandons its uploads.
+# Hosts are numbered: the validators by their indexes, the load hosts, the auditor, the host of
+# an app that abandons its uploads, and that of the apps that lose a directory or exceed a quota.
 VALIDATORS = range(100)
 LOAD_HOSTS = range(VALIDATORS.stop, VALIDATORS.stop + 4)
 AUDITOR = LOAD_HOSTS.stop
 ABANDONING_HOST = AUDITOR + 1
-HOSTS = range(ABANDONING_HOST + 1)
+APP_FAULT_HOST = ABANDONING_HOST + 1
+HOSTS = range(APP_FAULT_HOST + 1)
 
 _table_ids = itertools.count()
 
