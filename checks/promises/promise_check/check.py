@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from . import holders, liveness, safety
+from . import app_faults, coverage, holders, liveness, safety
 from .faults import read_faults
-from .history import History, Violation
+from .history import CLOCK_ERROR_MS, History, Violation
 from .network import Network
 from .records import read_calls
 from .summary import summarize_history
@@ -38,12 +38,22 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     liveness.check_disk_space,
     liveness.check_recovery,
     holders.check_holders,
+    holders.check_sampled_holders,
+    app_faults.check_publication,
+    app_faults.check_sequence_gaps,
+    app_faults.check_directory_losses,
+    app_faults.check_overload,
+    coverage.check_coverage,
 ]
 
 
 def describe_violation(violation: Violation) -> dict[str, object]:
     call = violation.call and asdict(
-        replace(violation.call, artifact=violation.call.artifact[:500])
+        replace(
+            violation.call,
+            artifact=violation.call.artifact[:500],
+            detail=violation.call.detail[:1000],
+        )
     )
     return {"message": violation.message, "call": call}
 
@@ -52,6 +62,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", type=Path, required=True, help="the network file")
     parser.add_argument("--faults", type=Path, required=True, help="the fault log")
+    parser.add_argument(
+        "--clock-error-ms",
+        type=int,
+        default=CLOCK_ERROR_MS,
+        help="between clients; 0 on one machine",
+    )
     parser.add_argument("records", type=Path, nargs="+", help="calls.jsonl files, plain or .xz")
     arguments = parser.parse_args()
     # A collection would visit millions of live objects, and copy their pages in each worker.
@@ -60,6 +76,7 @@ def main() -> int:
         Network.parse_toml(arguments.network.read_text()),
         (call for path in arguments.records for call in read_calls(path)),
         read_faults(arguments.faults),
+        arguments.clock_error_ms,
     )
     results = {check.__name__: list(check(history)) for check in CHECKS}
     report = summarize_history(history)

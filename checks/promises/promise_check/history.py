@@ -5,14 +5,26 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from .artifacts import CERTIFICATE_FILE, Certificate, Verifier
-from .faults import BYZANTINE_KIND, Fault, Interval, count_faulty, find_intervals_above
+from .faults import (
+    BYZANTINE_KIND,
+    DISK_LOSS_KINDS,
+    Fault,
+    Interval,
+    count_faulty,
+    find_intervals_above,
+)
 from .network import Network
 from .records import Call
 
 STATE_POSTS = ("post_block", "post_state")
 POSTS = (*STATE_POSTS, "post_blob")
+OVERLOAD_POSTS = ("overload_blob", "overload_state")
+# Around a lost directory. A `replacement_post` has other bytes than the two others.
+RESTORE_POSTS = ("lost_post", "replacement_post", "restored_post")
 BLOB_READS = ("get_block", "get_blob", "get_by_certificate", "replay_block")
 StateKey = tuple[str, int]
+# How far the clocks of the recording hosts and of the fault log may differ.
+CLOCK_ERROR_MS = 250
 
 
 @dataclass(frozen=True)
@@ -22,7 +34,15 @@ class Violation:
 
 
 class History:
-    def __init__(self, network: Network, calls: Iterable[Call], faults: list[Fault]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        calls: Iterable[Call],
+        faults: list[Fault],
+        clock_error_ms: int = CLOCK_ERROR_MS,
+    ) -> None:
+        """`clock_error_ms` bounds the difference between the clocks of two clients."""
+        self._clock_error_ms = clock_error_ms
         self.network = network
         self.verifier = Verifier(network)
         self.retention_ms = network.get_retention_ms()
@@ -43,7 +63,10 @@ class History:
             if call.artifact and call.artifact not in self.certificates:
                 self._index_artifact(call)
         self.writes = [call for call in self.get_calls(*STATE_POSTS) if self.get_certificate(call)]
-        self.honest_apps = {call.app_id for call in self.get_calls(*POSTS)}
+        self.honest_apps = {call.app_id for call in self.get_calls(*POSTS, *OVERLOAD_POSTS)}
+        self._replayed_sequences: dict[tuple[str, int], set[int]] = defaultdict(set)
+        for call in self.get_calls("replay_block"):
+            self._replayed_sequences[call.app_id, call.start_ms].add(call.sequence)
         self.statuses = [call for call in self.get_calls("status") if call.detail]
         self.nonvoting_counts = count_faulty(faults, self.statuses, "rR")
         self.unready_counts = count_faulty(faults, self.statuses, "R")
@@ -87,6 +110,39 @@ class History:
             for fault in self.faults
             if fault.kind in kinds and index in fault.validators
         ]
+
+    def has_outage(self, start_ms: int, end_ms: int) -> bool:
+        return any(outage.overlaps_range(start_ms, end_ms) for outage in self.write_outages)
+
+    def get_outage_end_ms(self, start_ms: int, end_ms: int) -> int:
+        """Returns the end of the last outage in the range, or 0."""
+        outages = [item for item in self.write_outages if item.overlaps_range(start_ms, end_ms)]
+        return outages[-1].end_ms if outages else 0
+
+    def count_faulty_validators(self, start_ms: int, end_ms: int) -> int:
+        """Returns the most validators that were Byzantine or not voting at once in the range."""
+        counts = [0]
+        for time_ms, count in self.nonvoting_counts:
+            if time_ms <= start_ms:
+                counts = [count]
+            elif time_ms <= end_ms:
+                counts.append(count)
+        return max(counts)
+
+    def count_disk_losses(self, start_ms: int, end_ms: int) -> int:
+        return sum(
+            len(fault.validators)
+            for fault in self.faults
+            if fault.kind in DISK_LOSS_KINDS and start_ms <= fault.start_ms <= end_ms
+        )
+
+    def is_earlier(self, earlier: Call, later: Call) -> bool:
+        """Returns whether `earlier` had certainly ended when `later` began."""
+        error_ms = 0 if earlier.client == later.client else self._clock_error_ms
+        return earlier.end_ms + error_ms < later.start_ms
+
+    def get_replayed_sequences(self, replay: Call) -> set[int]:
+        return self._replayed_sequences[replay.app_id, replay.start_ms]
 
     def get_certificate(self, call: Call) -> Certificate | None:
         return self.certificates.get(call.artifact)

@@ -1,4 +1,4 @@
-"""Counts the holders of dishonest apps' blobs, whose certificates an audit may not list."""
+"""Counts the holders of certified blobs from the fragments that each validator serves."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 from .artifacts import INVALID_ENCODING_SUBJECT, Certificate
 from .codec import Codec
-from .history import History, Violation
-from .records import Call
-from .safety import CLOCK_ERROR_MS
+from .faults import RESTART_KINDS, Fault
+from .history import CLOCK_ERROR_MS, History, Violation
+from .liveness import RECOVERY_LIMIT_MS, find_recovery_time
+from .records import Call, get_publication_limit_ms
 from .wire import FRAGMENT_PREFIX, INVALID_ENCODING_PREFIX, PROOF_BLOB_ID_RANGE
 
 
@@ -57,7 +58,7 @@ def find_proof_blob_ids(history: History, responses: list[Call]) -> set[str]:
 
 
 def count_holders(history: History) -> Iterator[HolderCount]:
-    """Yields a count for each certified blob of a dishonest app that outlives the last response.
+    """Yields a count for each dishonest or sampled blob that outlives the last response.
 
     A validator without a recorded response is no holder.
     """
@@ -74,6 +75,8 @@ def count_holders(history: History) -> Iterator[HolderCount]:
         for call in history.get_calls("dishonest_post")
         if (certificate := history.get_certificate(call))
     }
+    for blob_id in responses.keys() & history.blob_calls.keys():
+        posts.setdefault(blob_id, history.blob_calls[blob_id])
     for blob_id, post in posts.items():
         if history.blob_expiry_ms[blob_id] > end_ms + CLOCK_ERROR_MS:
             proof_blob_ids = find_proof_blob_ids(history, responses[blob_id])
@@ -83,9 +86,59 @@ def count_holders(history: History) -> Iterator[HolderCount]:
 
 
 def check_holders(history: History) -> Iterator[Violation]:
-    """In the end every honest validator holds each hidden blob (S11), or its proof (S12)."""
+    """In the end every honest validator holds each of them (S11, S15), or its proof (S12)."""
     for count in count_holders(history):
         if count.missing_holders:
             subject = "the blob's proof" if count.has_proof else "the blob"
             message = f"honest validators {sorted(count.missing_holders)} do not hold {subject}"
             yield Violation(message, count.post)
+
+
+def get_repair_deadline_ms(fault: Fault, recovery_ms: int, certified_ms: int, limit_ms: int) -> int:
+    """Returns when a validator must hold a blob again. A claim of `ready` only advances that."""
+    is_claimed = fault.kind in RESTART_KINDS and certified_ms + limit_ms < fault.start_ms
+    return min(fault.end_ms + RECOVERY_LIMIT_MS, recovery_ms + (0 if is_claimed else limit_ms))
+
+
+def find_required_samples(history: History) -> Iterator[tuple[Call, bool]]:
+    """Yields each sample that its validator had to serve, and whether it served it or its proof."""
+    limit_ms = get_publication_limit_ms(history.retention_ms)
+    codec = Codec(history.network.validator_count)
+    recoveries = defaultdict(list)
+    for fault in history.faults:
+        for index in fault.validators:
+            recoveries[index].append((fault, find_recovery_time(history, index, fault.end_ms)))
+    rounds: dict[tuple[int, str], list[Call]] = defaultdict(list)
+    for call in history.get_calls("sample_fragment"):
+        rounds[call.scheduled_ms, call.blob_id].append(call)
+    for (round_ms, blob_id), calls in rounds.items():
+        if blob_id not in history.blob_calls:
+            continue
+        certified_ms = history.blob_calls[blob_id].end_ms
+        proof_calls = [
+            call
+            for proof_blob_id in find_proof_blob_ids(history, calls)
+            for call in rounds.get((round_ms, proof_blob_id), [])
+        ]
+        holders = find_holders(codec, proof_calls or calls)
+        end_ms = max(call.end_ms for call in calls + proof_calls)
+        start_ms = max(certified_ms, history.get_outage_end_ms(certified_ms, end_ms))
+        if history.blob_expiry_ms[blob_id] <= end_ms + CLOCK_ERROR_MS:
+            continue
+        byzantine_validators = history.get_byzantine_validators(end_ms)
+        for call in calls:
+            deadlines_ms = [
+                get_repair_deadline_ms(fault, recovery_ms, certified_ms, limit_ms)
+                for fault, recovery_ms in recoveries[call.validator_index]
+                if fault.start_ms <= end_ms
+            ]
+            is_due = call.start_ms >= max([start_ms + limit_ms, *deadlines_ms])
+            if is_due and call.validator_index not in byzantine_validators:
+                yield call, call.validator_index in holders
+
+
+def check_sampled_holders(history: History) -> Iterator[Violation]:
+    """During the faults too, each recovered honest validator holds every certified blob."""
+    for call, is_held in find_required_samples(history):
+        if not is_held:
+            yield Violation(f"validator {call.validator_index} does not hold the blob", call)

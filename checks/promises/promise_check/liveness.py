@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
-from .history import BLOB_READS, POSTS, History, Violation
-from .records import RETRYABLE_OUTCOMES, Call
+from .history import BLOB_READS, CLOCK_ERROR_MS, POSTS, History, Violation
+from .records import REPLAY_BLOCK_COUNT, RETRYABLE_OUTCOMES, Call
 
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
@@ -72,10 +72,26 @@ def check_progress(history: History) -> Iterator[Violation]:
             yield Violation("the gateway exited without SIGKILL", call)
 
 
+def is_restoring(history: History, app_id: str, start_ms: int, end_ms: int) -> bool:
+    return any(
+        call.app_id == app_id and call.start_ms <= end_ms and call.end_ms >= start_ms
+        for call in history.get_calls("directory_loss", "directory_recovery")
+    )
+
+
 def measure_resumption(history: History, outage: Interval) -> Iterator[tuple[Call, int]]:
-    """Yields each app's first write after `outage`, and its delay."""
-    for writes in group_writes(history).values():
-        if write := next((write for write in writes if write.end_ms >= outage.end_ms), None):
+    """Yields each app's first write after `outage`, and its delay.
+
+    Overloading apps start later, and `check_directory_losses` times an app that is being restored.
+    """
+    overloading_apps = {call.app_id for call in history.get_calls("overload")}
+    for app_id, writes in group_writes(history).items():
+        write = next((write for write in writes if write.end_ms >= outage.end_ms), None)
+        if (
+            write
+            and app_id not in overloading_apps
+            and not is_restoring(history, app_id, outage.end_ms, write.end_ms)
+        ):
             yield write, write.end_ms - outage.end_ms
 
 
@@ -97,7 +113,8 @@ def check_retrieval(history: History) -> Iterator[Violation]:
     injected_faults = [fault for fault in history.faults if fault.kind != LOST_MACHINE_KIND]
     faults_end_ms = max((fault.end_ms for fault in injected_faults), default=0)
     run_end_ms = max([faults_end_ms, *(write.end_ms for write in history.writes)])
-    for write in history.writes:
+    overload_writes = filter(history.get_certificate, history.get_calls("overload_state"))
+    for write in *history.writes, *overload_writes:
         blob_id = history.certificates[write.artifact].blob_id
         if last_read_ms[blob_id] < write.end_ms:
             yield Violation("never read back", write)
@@ -105,6 +122,16 @@ def check_retrieval(history: History) -> Iterator[Violation]:
             last_read_ms[blob_id] < faults_end_ms
         ):
             yield Violation("not read back after the last fault", write)
+
+
+def is_audit_complete(history: History, audit: Call) -> bool:
+    """Rival locks keep a header pending, so an audit may list dishonest apps and exit with 3."""
+    if audit.outcome != "unavailable" or not audit.detail.startswith("{"):
+        return audit.outcome == "ok"
+    summary = json.loads(audit.detail)
+    pending_apps = {state["app_id"] for state in summary["pending_states"]}
+    is_available = summary["is_listing_complete"] and not summary["unavailable_count"]
+    return bool(is_available and pending_apps and not pending_apps & history.honest_apps)
 
 
 def check_read_availability(history: History) -> Iterator[Violation]:
@@ -122,16 +149,31 @@ def check_read_availability(history: History) -> Iterator[Violation]:
         elif read.operation in ("get_head", "get_state", "replay"):
             # The command line reports a pending state, which a dishonest app can cause, likewise.
             is_unavailable &= read.app_id in history.honest_apps
+        elif read.operation == "availability":
+            is_unavailable &= not is_audit_complete(history, read)
         if is_unavailable:
             yield Violation("unavailable with at most f faulty validators", read)
+        elif read.outcome == "pending" and read.app_id in history.honest_apps:
+            yield Violation("an honest app's state stayed pending", read)
 
 
 def check_replays(history: History) -> Iterator[Violation]:
-    """The replay of an honest app's chain has no finding, and no gap but expired blocks."""
-    accepted_outcomes = ("ok", "unavailable", "expired")
+    """The replay of an honest app's chain has no finding, and exports every retained block."""
     for call in history.get_calls("replay"):
-        if call.app_id in history.honest_apps and call.outcome not in accepted_outcomes:
+        if call.app_id not in history.honest_apps or call.outcome == "unavailable":
+            continue
+        if call.outcome not in ("ok", "expired"):
             yield Violation("the replay failed", call)
+            continue
+        sequences = range(max(0, call.sequence - REPLAY_BLOCK_COUNT + 1), call.sequence + 1)
+        missing_sequences = sorted(set(sequences) - history.get_replayed_sequences(call))
+        if bool(missing_sequences) != (call.outcome == "expired"):
+            yield Violation(f"the outcome contradicts the gaps {missing_sequences}", call)
+        for sequence in missing_sequences:
+            write = history.state_calls.get((call.app_id, sequence))
+            timestamp_ms = history.certificates[write.artifact].timestamp_ms if write else 0
+            if call.end_ms < timestamp_ms + history.retention_ms - CLOCK_ERROR_MS:
+                yield Violation(f"the retained sequence {sequence} was not exported", call)
 
 
 def find_recovery_time(history: History, index: int, after_ms: int) -> int:
@@ -246,5 +288,8 @@ def check_recovery(history: History) -> Iterator[Violation]:
     for audit in audits:
         lost_validators = set() if audit is audits[-1] else find_lost_validators(history, audit)
         holder_count = len(honest_validators - lost_validators)
-        if audit.outcome != "ok" or json.loads(audit.detail)["min_holder_count"] < holder_count:
+        if (
+            not is_audit_complete(history, audit)
+            or json.loads(audit.detail)["min_holder_count"] < holder_count
+        ):
             yield Violation(f"expected at least {holder_count} holders of every blob", audit)

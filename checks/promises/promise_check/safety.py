@@ -2,7 +2,7 @@
 
 import json
 import random
-from bisect import bisect_left
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -11,14 +11,21 @@ from functools import partial
 from .artifacts import EQUIVOCATION_FILE, Certificate, Verifier
 from .codec import Codec
 from .faults import DISK_LOSS_KINDS
-from .history import BLOB_READS, POSTS, History, Violation
+from .history import (
+    BLOB_READS,
+    CLOCK_ERROR_MS,
+    OVERLOAD_POSTS,
+    POSTS,
+    RESTORE_POSTS,
+    STATE_POSTS,
+    History,
+    Violation,
+)
 from .network import Network
 from .records import RETRYABLE_OUTCOMES, Call, generate_block, hash_content
 
 SIGNATURE_BATCH_SIZE = 2000
 ENCODED_SAMPLE_COUNT = 500
-# How far the clocks of the recording hosts and of the fault log may differ.
-CLOCK_ERROR_MS = 250
 PROBE_OUTCOMES = {"repeated_post": "ok", "conflicting_post": "conflict", "gap_post": "sequence_gap"}
 
 
@@ -75,7 +82,7 @@ def check_one_result(history: History) -> Iterator[Violation]:
     """All verdicts on a blob are equal, and for an honest app they are the posted bytes."""
     verdicts = {
         certificate.blob_id: call.content_hash
-        for call in history.get_calls(*POSTS)
+        for call in history.get_calls(*POSTS, *OVERLOAD_POSTS, *RESTORE_POSTS)
         if (certificate := history.get_certificate(call))
     }
     proven_ids = {call.blob_id for call in history.get_calls("get_proof") if call.artifact}
@@ -101,6 +108,8 @@ def check_proofs(history: History) -> Iterator[Violation]:
                 history.verifier.verify_equivocation(body)
                 if body[:32].hex() in history.honest_apps:
                     yield Violation("an honest app signed two headers", call)
+                elif body[40:72] != body[248:280]:
+                    yield Violation("the reported headers have different predecessors", call)
             elif call.blob_id not in (codec.verify_proof(body), ""):
                 yield Violation("the proof is about another blob", call)
         except ValueError as error:
@@ -134,6 +143,8 @@ def check_retries(history: History) -> Iterator[Violation]:
     """A repeated write succeeds, a changed one is refused, and an honest one is never rejected."""
     for call in history.get_calls(*PROBE_OUTCOMES, *POSTS):
         expected_outcome = PROBE_OUTCOMES.get(call.operation, "ok")
+        if call.outcome == "sequence_gap" and call.operation in STATE_POSTS:
+            continue  # `check_sequence_gaps` decides.
         if call.outcome != expected_outcome and call.outcome not in RETRYABLE_OUTCOMES:
             yield Violation(f"expected outcome {expected_outcome}", call)
 
@@ -155,26 +166,31 @@ def check_denials(history: History) -> Iterator[Violation]:
             yield Violation(f"expired {expiry_ms - read.end_ms} ms early", read)
         # Validators forget an expired blob's id, so only a sequence or certificate shows expiry.
         is_forgotten = read.operation == "get_blob" and read.end_ms >= expiry_ms
-        was_certified = target.end_ms + CLOCK_ERROR_MS < read.start_ms
+        was_certified = history.is_earlier(target, read)
         was_certified |= target.client == read.client and target.end_ms <= read.start_ms
         if read.outcome == "not_found" and was_certified and not is_forgotten:
             yield Violation(f"certified at {target.end_ms}, and not found", read)
 
 
 def check_heads(history: History) -> Iterator[Violation]:
-    """A head is at most one behind any earlier certificate, whose voters stored its predecessor."""
-    times: dict[str, list[int]] = defaultdict(list)
-    sequences: dict[str, list[int]] = defaultdict(list)
-    for (app_id, sequence), call in history.state_calls.items():
-        times[app_id].append(call.end_ms)
-        sequences[app_id].append(max([sequence, *sequences[app_id][-1:]]))
+    """A head is at least as high as every state that a client held before the read began (S17)."""
+    # By app and client, the calls that raised the highest sequence, in the order of their ends.
+    maxima: dict[str, dict[str, list[tuple[int, Call]]]] = defaultdict(lambda: defaultdict(list))
+    for call in history.calls:
+        if (certificate := history.get_certificate(call)) and certificate.is_state:
+            entries = maxima[certificate.app_id][call.client]
+            if not entries or certificate.sequence > entries[-1][0]:
+                entries.append((certificate.sequence, call))
     for read in history.get_calls("get_head"):
-        count = bisect_left(times[read.app_id], read.start_ms - CLOCK_ERROR_MS)
-        if count == 0 or read.outcome in RETRYABLE_OUTCOMES:
+        if read.outcome in RETRYABLE_OUTCOMES:
             continue
-        head, known_sequence = history.get_certificate(read), sequences[read.app_id][count - 1]
-        if head is None or head.sequence < known_sequence - 1:
-            yield Violation(f"sequence {known_sequence} was already certified", read)
+        head = history.get_certificate(read)
+        for entries in maxima[read.app_id].values():
+            index = bisect_right(entries, head.sequence if head else -1, key=lambda item: item[0])
+            if index < len(entries) and history.is_earlier(entries[index][1], read):
+                sequence, call = entries[index]
+                yield Violation(f"{call.client} held sequence {sequence} at {call.end_ms}", read)
+                break
 
 
 def check_abstentions(history: History) -> Iterator[Violation]:

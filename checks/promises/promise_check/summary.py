@@ -3,6 +3,8 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+from .app_faults import measure_goodput
+from .coverage import count_workloads
 from .faults import DISK_LOSS_KINDS
 from .history import BLOB_READS, History
 from .holders import count_holders
@@ -57,7 +59,7 @@ def summarize_holders(history: History) -> dict[str, Counter[str]]:
     summaries: dict[str, Counter[str]] = defaultdict(Counter)
     for count in count_holders(history):
         signers = history.certificates[count.post.artifact].signers
-        summaries[count.post.detail].update(
+        summaries[count.post.detail or "honest"].update(
             blob_count=1,
             proof_count=int(count.has_proof),
             holder_count=len(count.holders),
@@ -93,6 +95,14 @@ def summarize_history(history: History) -> dict[str, object]:
         "invalid_blob_count": len(invalid_ids),
         "blobs_with_several_readers": sum(len(clients) > 1 for clients in readers.values()),
         "outcomes": outcomes,
+        "workloads": count_workloads(history),
+        "overloads": [
+            {"quota": call.size, "goodput": round(measure_goodput(history, call), 1)}
+            for call in history.get_calls("overload")
+        ],
+        "directory_recovery_ms": compute_percentiles(
+            [call.end_ms - call.start_ms for call in history.get_calls("directory_recovery")]
+        ),
         "final_holders": summarize_holders(history),
         "write_latency_ms": compute_percentiles(
             [latency_ms for _, latency_ms, is_delayed in measurements if not is_delayed]

@@ -2,14 +2,18 @@
 
 import json
 import struct
+from collections.abc import Callable, Iterator
 
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from promise_check.artifacts import VOTE_TAG, Verifier, hash_value
 from promise_check.codec import Codec
+from promise_check.faults import Fault
+from promise_check.history import History, Violation
 from promise_check.network import Network
 from promise_check.records import Call, generate_block, generate_state_root, hash_content
 
+Check = Callable[[History], Iterator[Violation]]
 APP_ID = "07" * 32
 BLOCK_SIZE = 100
 RETENTION_MS = 600_000
@@ -26,6 +30,10 @@ NETWORK = Network(
     addresses=(),
 )
 VERIFIER = Verifier(NETWORK)
+
+
+def build_fault(kind: str, validators: list[int], start_ms: int, end_ms: int) -> list[Fault]:
+    return [Fault(kind, validators, start_ms, start_ms, end_ms, end_ms)]
 
 
 def build_subject(sequence: int) -> bytes:

@@ -1,30 +1,35 @@
 """Every check passes a correct record, and fails one that breaks its promise."""
 
-from collections.abc import Callable, Iterator
+import json
 from dataclasses import replace
 
 import pytest
 
-from promise_check import holders, liveness, safety
+from promise_check import coverage, holders, liveness, safety
 from promise_check.check import CHECKS
 from promise_check.faults import Fault
-from promise_check.history import History, Violation
+from promise_check.history import History
 from promise_check.records import Call
 
-from .builders import APP_ID, NETWORK, RETENTION_MS, START_MS, build_calls, build_subject
+from . import test_app_faults
+from .builders import (
+    APP_ID,
+    NETWORK,
+    RETENTION_MS,
+    START_MS,
+    Check,
+    build_calls,
+    build_fault,
+    build_subject,
+)
 from .builders import sign_subject as sign
 
-Check = Callable[[History], Iterator[Violation]]
 CALLS = build_calls()
 WRITE, READ = CALLS["write_2"], CALLS["read_2"]
 SUBJECT = build_subject(2)
 FAILED_READ = replace(READ, artifact="", content_hash="")
 FAILED_WRITE = replace(WRITE, artifact="", outcome="outcome_unknown")
 EXPIRY_MS = WRITE.start_ms + RETENTION_MS
-
-
-def build_fault(kind: str, validators: list[int], start_ms: int, end_ms: int) -> list[Fault]:
-    return [Fault(kind, validators, start_ms, start_ms, end_ms, end_ms)]
 
 
 def replace_field(offset: int) -> str:
@@ -35,9 +40,31 @@ def count_violations(check: Check, changes: dict[str, Call], faults: list[Fault]
     return len(list(check(History(NETWORK, (CALLS | changes).values(), faults))))
 
 
+def build_replay(outcome: str, end_ms: int, *sequences: int) -> dict[str, Call]:
+    """Returns a replay of all three states that exported `sequences`."""
+    replay = Call("replay", app_id=APP_ID, sequence=2, end_ms=end_ms)
+    blocks = {
+        str(item): replace(replay, operation="replay_block", sequence=item) for item in sequences
+    }
+    return blocks | {"replay": replace(replay, outcome=outcome)}
+
+
+def build_audit(operation: str, *pending_apps: str, **changes: int) -> dict[str, Call]:
+    summary = {
+        "min_holder_count": 4,
+        "is_listing_complete": True,
+        "unavailable_count": 0,
+        "pending_states": [{"app_id": app_id} for app_id in pending_apps],
+    }
+    return {"audit": Call(operation, outcome="unavailable", detail=json.dumps(summary | changes))}
+
+
+DISHONEST_APP_ID = "08" * 32
 OUTAGE = build_fault("partition", [0, 1], WRITE.start_ms - 1000, WRITE.start_ms + 20_000)
 WRONG_SIGNATURE = WRITE.artifact[:-96] + CALLS["write_1"].artifact[-96:]
 HEAD = Call("get_head", app_id=APP_ID, start_ms=READ.start_ms, end_ms=READ.end_ms)
+STALE_HEAD = replace(HEAD, start_ms=WRITE.end_ms + 1, artifact=CALLS["write_1"].artifact)
+FIRST_EXPIRY_MS = START_MS + RETENTION_MS
 LATE_READ = replace(FAILED_READ, outcome="unavailable", end_ms=EXPIRY_MS + 1)
 STATUS = CALLS["status"]
 UNREADY = replace(STATUS, end_ms=STATUS.end_ms + 1000, detail="rRRR")
@@ -85,6 +112,12 @@ VIOLATING_CASES: list[Case] = [
     ),
     (safety.check_heads, {"new": replace(HEAD, artifact=CALLS["write_0"].artifact)}, []),
     (safety.check_heads, {"new": replace(HEAD, outcome="not_found")}, []),
+    (safety.check_heads, {"new": STALE_HEAD}, OUTAGE),
+    (
+        safety.check_heads,
+        {"new": replace(STALE_HEAD, client="other", start_ms=WRITE.end_ms + 251)},
+        [],
+    ),
     (safety.check_abstentions, {}, build_fault("wiped_disk", [0], START_MS, START_MS)),
     (safety.check_abstentions, {}, build_fault("clock_skew", [0], START_MS, READ.end_ms)),
     (safety.check_invalid_requests, {"new": INVALID_REQUEST}, []),
@@ -103,6 +136,45 @@ VIOLATING_CASES: list[Case] = [
     (liveness.check_read_availability, {"new": LATE_READ}, []),
     (liveness.check_read_availability, {"new": replace(LATE_READ, operation="get_state")}, []),
     (liveness.check_replays, {"new": Call("replay", app_id=APP_ID, outcome="not_found")}, []),
+    (liveness.check_replays, build_replay("invalid_encoding", READ.end_ms, 0, 1, 2), []),
+    (liveness.check_replays, build_replay("ok", READ.end_ms), []),
+    (liveness.check_replays, build_replay("ok", FIRST_EXPIRY_MS, 1, 2), []),
+    (liveness.check_replays, build_replay("expired", READ.end_ms, 1, 2), []),
+    (liveness.check_replays, build_replay("expired", READ.end_ms, 0, 1, 2), []),
+    (liveness.check_replays, build_replay("expired", FIRST_EXPIRY_MS, 2), []),
+    (liveness.check_read_availability, {"new": replace(HEAD, outcome="pending")}, []),
+    (liveness.check_read_availability, build_audit("availability"), []),
+    (liveness.check_read_availability, build_audit("availability", DISHONEST_APP_ID, APP_ID), []),
+    (
+        liveness.check_read_availability,
+        build_audit("availability", DISHONEST_APP_ID, unavailable_count=1),
+        [],
+    ),
+    (
+        liveness.check_read_availability,
+        build_audit("availability", DISHONEST_APP_ID, is_listing_complete=False),
+        [],
+    ),
+    (liveness.check_recovery, build_audit("final_availability", APP_ID), []),
+    (
+        liveness.check_recovery,
+        build_audit("final_availability", DISHONEST_APP_ID, min_holder_count=3),
+        [],
+    ),
+    (holders.check_holders, {"new": Call("get_fragment", blob_id=SUBJECT[73:105].hex())}, []),
+    (
+        holders.check_sampled_holders,
+        {
+            "new": Call(
+                "sample_fragment",
+                blob_id=SUBJECT[73:105].hex(),
+                validator_index=0,
+                start_ms=STATUS.end_ms,
+            )
+        },
+        [],
+    ),
+    (coverage.check_coverage, {}, []),
     (liveness.check_readiness, {"new": UNREADY}, build_fault("pause", [0], 0, UNREADY.end_ms)),
     (liveness.check_recovery, {"status": replace(STATUS, detail="RRrR")}, []),
     (liveness.check_recovery, {"new": BACKLOG}, []),
@@ -133,7 +205,13 @@ VIOLATING_CASES: list[Case] = [
     (safety.check_abstentions, {}, LOST_MACHINE),
 ]
 PERMITTED_CASES: list[Case] = [
-    *((check, {}, []) for check in CHECKS),
+    *((check, {}, []) for check in CHECKS if check is not coverage.check_coverage),
+    (safety.check_heads, {"new": replace(STALE_HEAD, start_ms=WRITE.end_ms)}, []),
+    (safety.check_heads, {"new": replace(STALE_HEAD, client="other")}, []),
+    (liveness.check_replays, build_replay("ok", READ.end_ms, 0, 1, 2), []),
+    (liveness.check_replays, build_replay("expired", FIRST_EXPIRY_MS, 1, 2), []),
+    (liveness.check_read_availability, build_audit("availability", DISHONEST_APP_ID), []),
+    (liveness.check_recovery, build_audit("final_availability", DISHONEST_APP_ID), []),
     (safety.check_one_state, {"new": replace(READ, artifact=sign(SUBJECT, 1, 0b1111))}, []),
     (safety.check_denials, {"new": replace(FAILED_READ, outcome="expired", end_ms=EXPIRY_MS)}, []),
     (safety.check_abstentions, {}, build_fault("wiped_disk", [3], START_MS, START_MS)),
@@ -172,4 +250,9 @@ def test_accepts_record(check: Check, changes: dict[str, Call], faults: list[Fau
 
 
 def test_every_check_has_a_violating_case() -> None:
-    assert {check for check, _, _ in VIOLATING_CASES} == set(CHECKS)
+    assert {case[0] for case in (*VIOLATING_CASES, *test_app_faults.VIOLATING_CASES)} == set(CHECKS)
+
+
+def test_clients_on_one_clock_permit_no_stale_head() -> None:
+    calls = [*CALLS.values(), replace(STALE_HEAD, client="other")]
+    assert len(list(safety.check_heads(History(NETWORK, calls, [], clock_error_ms=0)))) == 1

@@ -9,11 +9,11 @@ from blake3 import blake3
 from promise_check.codec import NODE_KEY, Codec
 from promise_check.faults import Fault
 from promise_check.history import History
-from promise_check.holders import check_holders, count_holders
+from promise_check.holders import check_holders, check_sampled_holders, count_holders
 from promise_check.records import Call
 from promise_check.wire import FRAGMENT_PREFIX, INVALID_ENCODING_PREFIX, MESSAGE_PREFIX
 
-from .builders import APP_ID, NETWORK, RETENTION_MS, START_MS, sign_subject
+from .builders import APP_ID, NETWORK, RETENTION_MS, START_MS, build_fault, sign_subject
 
 CODEC = Codec(4)
 FINAL_AUDIT = Call("final_availability", end_ms=START_MS + 60_000)
@@ -110,3 +110,42 @@ def test_accepts_record(history: History) -> None:
 
 def test_byzantine_holder_does_not_replace_an_honest_one() -> None:
     assert len(list(check_holders(build_history(SIGNED, 0)))) == 1
+
+
+WIPE_MS = START_MS + 100_000
+WIPE = build_fault("wiped_disk", [3], WIPE_MS, WIPE_MS)
+UNREPAIRED = [*SIGNED, replace_payload(BLOB[3], DENIAL)]
+NEVER_MS = START_MS + RETENTION_MS
+
+
+@pytest.mark.parametrize(
+    ("responses", "sample_ms", "faults", "ready_ms", "expected_indexes"),
+    [
+        pytest.param(BLOB, START_MS + 60_000, [], NEVER_MS, [], id="held"),
+        pytest.param([*SIGNED, PROOF_RESPONSE, *PROOF], WIPE_MS, [], NEVER_MS, [], id="proof"),
+        pytest.param(UNREPAIRED, START_MS + 59_999, [], NEVER_MS, [], id="before the limit"),
+        pytest.param(UNREPAIRED, START_MS + 60_000, [], NEVER_MS, [3], id="at the limit"),
+        pytest.param(UNREPAIRED, WIPE_MS + 2, WIPE, WIPE_MS + 1, [3], id="falsely ready"),
+        pytest.param(UNREPAIRED, WIPE_MS + 239_999, WIPE, NEVER_MS, [], id="recovering"),
+        pytest.param(UNREPAIRED, WIPE_MS + 240_000, WIPE, NEVER_MS, [3], id="never ready"),
+        pytest.param(UNREPAIRED, NEVER_MS, [], NEVER_MS, [], id="expired"),
+        pytest.param(
+            UNREPAIRED, WIPE_MS, build_fault("byzantine", [3], 0, 0), NEVER_MS, [], id="Byzantine"
+        ),
+    ],
+)
+def test_sampled_holders(
+    responses: list[Call],
+    sample_ms: int,
+    faults: list[Fault],
+    ready_ms: int,
+    expected_indexes: list[int],
+) -> None:
+    samples = [
+        replace(call, operation="sample_fragment", start_ms=sample_ms, end_ms=sample_ms)
+        for call in responses
+    ]
+    status = Call("status", start_ms=ready_ms, end_ms=ready_ms, detail="RRRR")
+    history = History(NETWORK, [replace(POST, end_ms=START_MS), status, *samples], faults)
+    calls = [violation.call for violation in check_sampled_holders(history)]
+    assert [call.validator_index for call in calls if call] == expected_indexes

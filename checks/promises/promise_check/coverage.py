@@ -1,0 +1,40 @@
+"""Counts what the record's workloads did, so that a check without input cannot pass."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .history import History, Violation
+from .holders import find_required_samples
+from .records import ABANDONING_BEHAVIORS, HIDDEN_STATE_BEHAVIORS
+
+
+def count_workloads(history: History) -> dict[str, int]:
+    window_sizes = Counter((write.app_id, write.scheduled_ms) for write in history.writes)
+    posts = history.get_calls("dishonest_post")
+    return {
+        **{
+            f"{behavior} uploads": sum(
+                call.size for call in history.get_calls(f"dishonest_app:{behavior}")
+            )
+            for behavior in ABANDONING_BEHAVIORS
+        },
+        **{
+            f"{behavior} certificates": sum(call.detail == behavior for call in posts)
+            for behavior in sorted(HIDDEN_STATE_BEHAVIORS)
+        },
+        "pipelined writes": sum(size for size in window_sizes.values() if size > 1),
+        "directory losses": len(history.get_calls("directory_loss")),
+        "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
+        "replayed blocks": len(history.get_calls("replay_block")),
+        "writes refused by a quota": sum(
+            call.outcome == "overloaded" for call in history.get_calls("overload_blob")
+        ),
+        "required fragments": sum(1 for _ in find_required_samples(history)),
+    }
+
+
+def check_coverage(history: History) -> Iterator[Violation]:
+    """A report here is an error of the run, not of the product."""
+    for name, count in count_workloads(history).items():
+        if count == 0:
+            yield Violation(f"the record has no {name}")

@@ -1,0 +1,18 @@
+"""The relay in front of servers on loopback that the test owns."""
+
+import socket
+
+from promise_check.relay import Relay
+
+
+def test_forwards_only_to_reachable_validators() -> None:
+    servers = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+    relay = Relay([f"127.0.0.1:{server.getsockname()[1]}" for server in servers])
+    relay.reachable_indexes = [1]
+    received = []
+    for server, address in zip(servers, relay.addresses, strict=True):
+        with socket.create_connection(("127.0.0.1", int(address.rpartition(":")[2]))) as client:
+            client.sendall(b"request")
+        with server, server.accept()[0] as connection, connection.makefile("rb") as stream:
+            received.append(stream.read())
+    assert received == [b"", b"request"]
