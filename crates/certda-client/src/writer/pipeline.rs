@@ -185,6 +185,9 @@ impl Chain {
         let has_gap =
             self.find_next_call().is_none() && !self.is_recovery_due() && !has_locked_successor;
         let is_after_gap = move |call: &Call| has_gap && call.sequence > Some(next_sequence);
+        // Beyond this, more than a window of calls is missing, so an append does not extend the wait.
+        let max_sequence = (next_sequence.saturating_add(WINDOW_LENGTH))
+            .saturating_add(u64::try_from(self.calls.len()).unwrap_or(u64::MAX));
         let get_expiry = |call: &Call| {
             if preparation.is_some_and(|running| running.call_id.ptr_eq(&call.id)) {
                 return None;
@@ -192,20 +195,23 @@ impl Chain {
             if !is_after_gap(call) {
                 return Some(call.deadline);
             }
+            let appended_at = appended_at.filter(|_| call.sequence <= Some(max_sequence));
             let waiting_since = call.arrived_at.max(appended_at.unwrap_or(call.arrived_at));
             let timeout = GAP_TIMEOUT.min((call.deadline - call.arrived_at) / 2);
             Some(call.deadline.min(waiting_since + timeout))
         };
         let is_expired = |call: &Call| get_expiry(call).is_some_and(|expiry| expiry <= now);
+        // A call that reaches its deadline has timed out, and has no time left to read the head.
+        let is_gap_expired = |call: &Call| is_after_gap(call) && call.deadline > now;
         // Another copy of the app may have filled the gap.
-        let needs_view = |call: &Call| is_after_gap(call) && !call.has_current_view;
+        let needs_view = |call: &Call| is_gap_expired(call) && !call.has_current_view;
         let mut calls = self.calls.iter();
         if self.window.is_empty() && calls.any(|call| is_expired(call) && needs_view(call)) {
             self.confirmed_at = None;
             return None;
         }
         for call in self.take_calls(is_expired) {
-            let error = match call.sequence.filter(|_| is_after_gap(&call)) {
+            let error = match call.sequence.filter(|_| is_gap_expired(&call)) {
                 Some(sequence) => WriteError::SequenceGap {
                     sequence,
                     next_sequence,

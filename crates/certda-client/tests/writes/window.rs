@@ -84,6 +84,32 @@ async fn explicit_sequences_succeed_in_any_order_of_arrival_and_return_in_order(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wrong_sequence_fails_with_its_own_cause_while_the_app_keeps_posting() {
+    for (sequence, is_gap) in [(1_000_000, true), (60, false)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let post_blocks = async {
+            for block_number in 1..40 {
+                post_block(&writer, block_number).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let post_wrong_sequence = async {
+            let started_at = Instant::now();
+            let result = writer.post_block(create_block(99), ROOT, Some(sequence));
+            (result.await, started_at.elapsed())
+        };
+        let ((), (result, elapsed)) = tokio::join!(post_blocks, post_wrong_sequence);
+        if is_gap {
+            assert_matches!(result, Err(WriteError::SequenceGap { .. }));
+            assert!(elapsed < Duration::from_secs(3), "{elapsed:?}");
+        } else {
+            assert_matches!(result, Err(WriteError::Timeout { .. }));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lone_wrong_sequence_is_a_gap_after_two_seconds_unless_another_copy_filled_it() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
