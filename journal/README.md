@@ -79,6 +79,8 @@ at its own time. [docs/](../docs) describes the present.
 | [fuzzing.md](fuzzing.md) | Fuzzing |
 | [fault-tests.md](fault-tests.md) | Fault tests at 100 validators |
 | [promise-check.md](promise-check.md) | An independent check of the promises |
+| [promise-check-results.md](promise-check-results.md) | Results of the promise check on wire version 1 |
+| [promise-check-completion.md](promise-check-completion.md) | The promise check for chained votes and completion |
 | [promise-check-one-machine.md](promise-check-one-machine.md) | The promise check on one machine |
 | [load-generator.md](load-generator.md) | The load generator |
 | [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |

@@ -4,7 +4,7 @@
 
 The check on 100 machines failed, and its fixes had only been tried on small networks. `run-local` has 7 validators and no partitions.
 `checks/promises/run-namespaces` runs the same schedule and limits on one machine: 100 validators with little load, or 10 with the nominal load of each.
-[docs/promise-check.md](../docs/promise-check.md#checks-on-one-machine) lists what it omits. Like the checker, it was written without reading the implementation.
+[promise-check-results.md](promise-check-results.md#checks-on-one-machine) lists what it omits. Like the checker, it was written without reading the implementation.
 
 ## Design
 

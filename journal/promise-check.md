@@ -173,7 +173,7 @@ failed restart, was 0.6 s.
 
 ## The fourth run, on `2436f1f`
 
-The checker, unchanged since before the run, exited with 1. docs/promise-check.md has the results. There was no budget for another run.
+The checker, unchanged since before the run, exited with 1. [promise-check-results.md](promise-check-results.md) has the results. There was no budget for another run.
 
 | | Third run | Fourth run |
 |---|--:|--:|
@@ -253,7 +253,7 @@ The auditor's record of the rehearsal exceeded the platform's download limit and
 ## The fifth run, reduced, on `19363fb`
 
 It ran once, and the checker exited with 0. The platform listed no lost machine and no broken link; I polled it every 30 to 70 s.
-The run and its rehearsal cost 19.7 core-hours. docs/promise-check.md has the counts.
+The run and its rehearsal cost 19.7 core-hours. [promise-check-results.md](promise-check-results.md) has the counts.
 
 | | Fourth run | Fifth run |
 |---|--:|--:|

@@ -109,9 +109,13 @@ class AuditorHost:
         return sorted(schedule)
 
     def _sample_availability(self) -> None:
-        while (due_ms := get_time_ms() + AVAILABILITY_PERIOD_MS) < self._settings.end_ms:
-            sleep_until(due_ms)
-            self._auditor.audit_availability("availability", 20)
+        """The audits overlap, since each waits its whole timeout while any app has rival locks."""
+        settings, tasks = self._settings, []
+        with ThreadPoolExecutor() as pool:
+            for due_ms in range(settings.start_ms, settings.end_ms, AVAILABILITY_PERIOD_MS)[1:]:
+                sleep_until(due_ms)
+                tasks.append(pool.submit(self._auditor.audit_availability, "availability", 20))
+        wait_for_tasks(tasks)
 
     def _sample_holders(self) -> None:
         """Asks for each hidden blob once, after the publication limit, and for honest blocks."""

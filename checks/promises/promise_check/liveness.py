@@ -8,6 +8,7 @@ from itertools import pairwise
 from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
 from .history import BLOB_READS, CLOCK_ERROR_MS, POSTS, History, Violation
 from .records import REPLAY_BLOCK_COUNT, RETRYABLE_OUTCOMES, Call
+from .safety import PROBE_OUTCOMES
 
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
@@ -23,6 +24,13 @@ def get_app_outages(history: History, client: str) -> list[Interval]:
     """Returns the intervals without a quorum, and those in which the client's gateway was down."""
     restarts = [call for call in history.get_calls("gateway_restart") if call.client == client]
     return history.write_outages + [Interval(call.start_ms, call.end_ms) for call in restarts]
+
+
+def is_during_outage(history: History, call: Call) -> bool:
+    # The recorder notices a gateway's exit slightly after its requests do.
+    end_ms = call.end_ms + 1000
+    outages = get_app_outages(history, call.client)
+    return any(outage.overlaps_range(call.start_ms, end_ms) for outage in outages)
 
 
 def group_writes(history: History) -> dict[str, list[Call]]:
@@ -61,12 +69,13 @@ def check_progress(history: History) -> Iterator[Violation]:
         if (call.app_id, call.sequence) not in certified:
             certified.add((call.app_id, call.sequence))
             yield Violation("never certified", call)
-        elif call.outcome in RETRYABLE_OUTCOMES:
-            # The recorder notices a gateway's exit slightly after its requests do.
-            end_ms = call.end_ms + 1000
-            outages = get_app_outages(history, call.client)
-            if not any(outage.overlaps_range(call.start_ms, end_ms) for outage in outages):
-                yield Violation("failed with at most f faulty validators", call)
+        elif call.outcome in RETRYABLE_OUTCOMES and not is_during_outage(history, call):
+            yield Violation("failed with at most f faulty validators", call)
+    for call in history.get_calls(*PROBE_OUTCOMES):
+        is_excused = is_during_outage(history, call)
+        is_excused |= is_restoring(history, call.app_id, call.start_ms, call.end_ms)
+        if call.outcome in RETRYABLE_OUTCOMES and not is_excused:
+            yield Violation("no verdict with at most f faulty validators", call)
     for call in history.get_calls("gateway_restart"):
         if call.outcome != "exit_-9":
             yield Violation("the gateway exited without SIGKILL", call)

@@ -123,6 +123,7 @@ VIOLATING_CASES: list[Case] = [
     (safety.check_invalid_requests, {"new": INVALID_REQUEST}, []),
     (liveness.check_progress, {"write_2": replace(WRITE, end_ms=WRITE.start_ms + 10_001)}, []),
     (liveness.check_progress, {"write_2": FAILED_WRITE}, OUTAGE),
+    (liveness.check_progress, {"new": replace(FAILED_WRITE, operation="gap_post")}, []),
     (liveness.check_progress, {"new": FAILED_WRITE}, [replace(OUTAGE[0], validators=[0])]),
     (liveness.check_progress, {"new": Call("gateway_restart", outcome="exit_101")}, []),
     (
@@ -224,6 +225,7 @@ PERMITTED_CASES: list[Case] = [
     (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("full_disk", [0], 0, FREED_MS)),
     (liveness.check_disk_space, {"new": FULL_DISK}, build_fault("byzantine", [0], 0, 0)),
     (liveness.check_progress, {"new": FAILED_WRITE}, OUTAGE),
+    (liveness.check_progress, {"new": replace(FAILED_WRITE, operation="gap_post")}, OUTAGE),
     (liveness.check_readiness, {"new": UNREADY}, build_fault("crash", [0], 0, UNREADY.end_ms)),
     (
         liveness.check_recovery,

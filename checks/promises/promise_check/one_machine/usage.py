@@ -48,7 +48,7 @@ class Snapshot:
         self._kernel_threads = read_kernel_threads(host_proc)
 
     def compute_core_usage(self, earlier: "Snapshot") -> dict[str, float]:
-        """Returns mean numbers of cores since `earlier`. docs/promise-check.md lists the fields."""
+        """Returns mean numbers of cores since `earlier`. RUNNING.md lists the fields."""
         elapsed_seconds = self._seconds - earlier._seconds
         states = {
             state: (self._ticks[state] - earlier._ticks[state]) / TICKS_PER_SECOND
