@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes src/ifma/constants.rs. The isogeny's coefficients are read from the pinned blst sources."""
+"""Writes src/ifma/constants.rs, with the isogeny's coefficients from the pinned blst sources."""
 
 import json
 import re
