@@ -21,7 +21,7 @@ docs/operations.md has the terms, and a test compares its pools with the code. T
 |---|---|---|
 | Before | 1,655 | 581 to 669 |
 | The changes above, except the completion's lock | 1,105 | 512 to 638 |
-| With that, and readers' large fragments in the budget of 32 MiB | 938, 946 | 527 to 636 |
+| With that, and readers' large fragments in the budget of 32 MiB | 938, 946, 897 | 527 to 668 |
 
 The changes were not measured one by one, and 100 validators were not measured.
 
