@@ -9,6 +9,10 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [design-changes.md](design-changes.md) | Where the product differs from the starting design |
 | [baseline.md](baseline.md) | The baseline |
+| [chained-votes.md](chained-votes.md) | Chained votes (S14) |
+| [completion.md](completion.md) | Completing what an app left unfinished (S11, S15) |
+| [replacement.md](replacement.md) | Replacing a header that cannot be finished (S16) |
+| [current-heads.md](current-heads.md) | Current heads (S17) |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
 | [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
 | [lanes-review.md](lanes-review.md) | An independent review of signing in the lanes |
@@ -33,6 +37,7 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [reads.md](reads.md) | Reads: whom to ask, when to hedge, and what a replay costs |
 | [reads-during-repair.md](reads-during-repair.md) | Reads that repair starved |
+| [expiry-clock.md](expiry-clock.md) | Whose clock judges expiry |
 | [audit-export.md](audit-export.md) | The audit export, and replays that miss blocks |
 | [availability-audit.md](availability-audit.md) | The availability audit |
 
@@ -42,6 +47,8 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [storage.md](storage.md) | The store's index and recovery |
 | [disk-write-method.md](disk-write-method.md) | How segments are written |
+| [store-migration.md](store-migration.md) | Migrating the store to format version 2 |
+| [usage-counters.md](usage-counters.md) | Counting each app's blobs and bytes |
 | [restore-detection.md](restore-detection.md) | Telling a restore from a change of metadata |
 | [relocation.md](relocation.md) | Disk space after a refill |
 | [repair.md](repair.md) | Repair: what is compared, and who decodes |
@@ -54,6 +61,7 @@ at its own time. [docs/](../docs) describes the present.
 | [transport.md](transport.md) | The transport's cost for a block |
 | [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
 | [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
+| [fair-scheduler.md](fair-scheduler.md) | One scheduler for reads, fixed memory pools, and connection shares |
 | [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 
@@ -63,10 +71,12 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [gateway.md](gateway.md) | The gateway: bounded memory, verdicts, and what it costs |
 | [gateway-memory.md](gateway-memory.md) | One memory total for the gateway |
+| [gateway-write-budget.md](gateway-write-budget.md) | The gateway's write budget |
 | [alt-da-network-id.md](alt-da-network-id.md) | Alt-DA verdicts on another network |
 | [gateway-pacing.md](gateway-pacing.md) | One gateway, many quotas |
 | [command-line-safeguards.md](command-line-safeguards.md) | Keeping the command line from destroying or leaking files |
 | [process-control.md](process-control.md) | Controlling and ending processes |
+| [health-reporting.md](health-reporting.md) | Reporting whether writes succeed |
 | [containers.md](containers.md) | Containers and the release binary |
 
 ## Testing
