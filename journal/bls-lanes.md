@@ -5,7 +5,7 @@
 BLS field arithmetic took 45% of all busy time. For each block a validator spent 148 to 163 us on its vote and 65 to 110 us on the
 certificate, and a writer 2 ms on two aggregates. No maintained library signs in vector lanes in constant time.
 
-All figures come from a 32-core AMD EPYC (Zen 5) virtual machine with a load average of 70 to 500. They are CPU times, with the variants
+All figures come from a 32-core AMD EPYC (Zen 5) virtual machine with a load average of 70 to 580. They are CPU times, with the variants
 alternated. Latencies were noise, and are not reported. Single operations are the minimum of 31 interleaved rounds of
 `experiments/bls-lanes`, in us for each item; the medians were 5 to 40% higher, more so for blst than for the lanes.
 
@@ -20,7 +20,7 @@ alternated. Latencies were noise, and are not reported. Single operations are th
 | Two layouts: the product | 91 | 44 | 45 | 36 | 39 | 24 | 23 |
 
 **Batches are rare where it matters.** A validator with cores of its own, at 300 votes a second, signed 1.01 to 1.04 votes a batch. One of
-100 on a shared machine signed 6.2 to 6.6, and one at 6,000 votes a second 6.8 to 7.9. The prototype broke even at two votes, so it would have
+100 on a shared machine signed 4.6 to 7.0, and one at 6,000 votes a second 6.8 to 7.9. The prototype broke even at two votes, so it would have
 gained nothing at nominal load.
 
 Hence the second layout. It puts a point's three coordinates into three lanes, and the independent products of one formula share a vector
@@ -71,6 +71,12 @@ build had a switch for each variant.
 
 Keeping the key inside blst loses 50 to 110 us a block at nominal load and 130 to 170 us under load. It stays in
 `experiments/bls-lanes/src/signers.rs`. At nominal load, most of what remains is not cryptography.
+
+With 100 validators and 150 blocks of 32 KiB a second, a validator took 701, 612 and 704 us before, and 349, 356 and 359 us with the lanes. The writer
+took 11.5, 10.8 and 12.3 ms, against 8.9, 9.1 and 9.9. Five of these six runs had a backlog or a p99 near a second, since other jobs occupied the cores.
+An earlier single run of the old code, at a load average of 130, took 501 us and 9.8 ms, so the backlog inflates the gain.
+
+A profile at 3,000 votes a second had 150 to 195 samples in the lanes on each of a validator's eight workers. The highest rate was not measured.
 
 ## Ed25519 stays in aws-lc
 
