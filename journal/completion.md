@@ -28,8 +28,8 @@ A validator resolves its *own* votes, and nobody reads anybody's list. Repair ha
 
 ## Where this departs from the first design, and why
 
-**A blob is completed at the app's own timestamp, not a fresh one.** A blob vote locks nothing, so S4 does not need the
-vote window for it. The completed certificate then has the key of the hidden one, concurrent completers produce one
+**A blob is completed at the app's own timestamp, not a fresh one.** A blob vote locks nothing, so the first version applied no
+vote window to it. That was wrong; see the receipts below. The completed certificate then has the key of the hidden one, concurrent completers produce one
 inventory entry, and no liar can extend a retention. Only states take a fresh timestamp, at most one retention after the app's.
 
 **The app's signature is not always enough.** The first design let debt never delay a completion. Then an app signs any
@@ -76,6 +76,38 @@ it stored 843 blobs where the quota allowed 369; the factor is `k`. With `f - 1`
 |---|---|
 | No completion in deep debt, or a fixed share for each completer | A liar could then delay the completion of a hidden certificate until its holders give up |
 | The voter reports the blob to all validators, which charge it | A new message, and a permanent set of charged blobs, without which a liar could charge an honest app's failed uploads again and again |
+
+## What the adversarial review found
+
+The tests are in `repair_tests/late_completions.rs`. All attacks use one liar's `Complete` requests.
+
+**Late blob votes added to erased ones.** Validator 0 voted for an abandoned upload, was wiped later, and became `ready`. The liar then had
+validators 1 and 2 vote at the old timestamp. With two liars of seven that is a valid certificate for a blob with two holders: it cannot be
+read, and once published it stays in every missing list, so that no restarted validator is `ready`. S4 protects P1 too, not only the locks.
+After its window a blob vote now needs `q` *receipts*. They have a current timestamp and are resolved like votes, so they are as good as a hidden certificate.
+A completion within the window, which is the usual one, still takes one round.
+
+| Option | Why not |
+|---|---|
+| A fresh timestamp, as for states | An unsigned promise of format version 1 could then be renewed for ever, and each hidden certificate could outlast the completed one |
+| Each late voter polls for `q` holders | 10,000 messages a blob at n = 100, and a holder whose vote is settled, or was refused, delays no recovering peer |
+
+**A repeated vote for a header stayed settled.** The lock keeps the app's timestamp, so a vote at a fresh one changed nothing in the schedule. A wiped
+signer of that hidden certificate was `ready` without its fragment. Such a vote now reopens the goal of the header's blob, and a start assumes one for each goal.
+It does not reopen the goal of the header itself, since the holders of a header with rivals would then reset each other's backoff for ever.
+
+**Some completions were free.** A refused header kept its fragment and cost no request: 284 of 300 were stored at a quota of one a second. A new signature
+for a stored blob renewed it at no charge, so an app could keep any amount past its retention. Now a refused completion stores nothing, and a renewal costs what the app's own does.
+
+**Completions passed the limit of overdue votes.** A liar could add blob votes, and ancestors, at the app's whole request quota, which is faster than
+either is resolved. Past the limit a blob now needs `k` claims, and 128 ancestors stop new locks until they are certified.
+
+Found by reading, and not fixed:
+
+- A liar can reopen all of an app's old abandoned uploads on their holders, at 400 a second. They do not count as overdue, and each is polled for
+  until it is given up again. That delays `ready` after a loss, but no repair. A cap on them would let a liar keep a hidden certificate from being completed.
+- `Authorization::Unsigned` lets a liar choose any earlier timestamp for a blob that has no certificate yet. The app's own vote stays unresolved, so no retention gets shorter.
+- While a header is pending, a liar can collect votes for it at many timestamps and submit each certificate. Its peer budget bounds that at 80 a second, and no app pays.
 
 ## What still waits
 

@@ -113,6 +113,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             grant: FIXTURE.grant.clone(),
             proposal: create_proposal(ProposalBody::Blob(FIXTURE.replacement.clone().into())),
             timestamp,
+            receipts: None,
         })),
         Request::Deny {
             denial: Denial {

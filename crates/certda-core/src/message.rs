@@ -133,6 +133,7 @@ pub enum Response {
         attempted_count: u16,
     },
     Usage(List<AppUsage>),
+    Receipt(Vote),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

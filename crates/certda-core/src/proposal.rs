@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, BlobId, Denials, Ed25519SecretKey, Ed25519Signature, Fragment, Network,
-    NetworkId, Refusal, StateHeader, Subject, Timestamp, Verified,
+    NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -239,6 +239,9 @@ pub struct Completion {
     /// For a voter to which the app has never connected.
     pub grant: AppGrant,
     pub proposal: Proposal,
-    /// The timestamp of the votes: the app's own for a blob, and a current one for a state.
+    /// The timestamp of the votes: the app's own for a blob, and a current one for a state. With a
+    /// blob, a current one asks for a [`Receipt`](crate::Receipt) instead.
     pub timestamp: Timestamp,
+    /// Required for a blob's vote after its vote window.
+    pub receipts: Option<Receipts>,
 }

@@ -72,6 +72,15 @@ pub fn list_requests() -> Vec<Request> {
                 fragment: None,
             },
             timestamp: LATER_TIMESTAMP,
+            receipts: Some(Receipts {
+                subject: Receipt {
+                    blob_id: BLOB_ID,
+                    signed_at: TIMESTAMP,
+                },
+                timestamp: LATER_TIMESTAMP,
+                signers: SignerBitmap(vec![0xfb, 0x01]),
+                signature: BlsSignature([0xf5; 48]),
+            }),
         })),
         Request::Deny {
             denial: DENIAL,
@@ -118,6 +127,7 @@ pub fn list_responses() -> Vec<Response> {
             blob_count: 3,
             blob_bytes: 4,
         }])),
+        Response::Receipt(Vote([0xf6; 96])),
     ]
 }
 

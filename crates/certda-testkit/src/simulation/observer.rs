@@ -25,7 +25,10 @@ impl World {
                 }
             }
             // A validator sends each of these to itself too, so this counts rounds.
-            Request::Complete(_) if is_own_request => self.count_event("completion/round"),
+            Request::Complete(completion) if is_own_request => match completion.receipts {
+                None => self.count_event("completion/round"),
+                Some(_) => self.count_event("completion/votes_after_receipts"),
+            },
             Request::GetPromises { .. } if is_own_request => self.count_event("completion/poll"),
             _ => {}
         }

@@ -80,6 +80,7 @@ async fn create_completion(adversary: &ByzantineValidator) -> Option<Completion>
             fragment: None,
         },
         timestamp,
+        receipts: None,
     })
 }
 
@@ -92,7 +93,8 @@ fn falsify_blob_proposal(
     let recent = adversary.client.environment.now() - Duration::from_secs(3);
     let timestamp = match adversary.select_variant(5) {
         0 => blob.timestamp,
-        1 => recent,
+        // A receipt.
+        1 => adversary.client.environment.now(),
         2 => {
             blob.authorization = Authorization::Unsigned;
             blob.timestamp

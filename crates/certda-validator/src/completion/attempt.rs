@@ -5,8 +5,8 @@ use super::voter::Position;
 use crate::tuning::{COMPLETION_CALL_TIMEOUT, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES};
 use crate::validator::Validator;
 use certda_core::{
-    BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Reconstruction, Refusal,
-    Request, Response, ValidatorIndex, Verified, VoteAggregator,
+    BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
+    Refusal, Request, Response, Statement, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -134,48 +134,84 @@ impl Validator {
         self.run_decoding_job(size, reconstruct).await
     }
 
-    /// Sends each validator outside `holders` its fragment of `blob`.
+    /// Sends each validator outside `holders` its fragment of `blob`. A blob whose vote window could
+    /// close meanwhile first needs a quorum's receipts.
     async fn collect_votes(
         &self,
         body: &ProposalBody,
         blob: Option<&EncodedBlob>,
         holders: &[ValidatorIndex],
     ) -> Result<Result<Verified<Certificate>, Shortfall>, Refusal> {
-        let (thresholds, subject) = (self.network.thresholds(), body.subject());
+        let (parameters, subject) = (self.network.parameters(), body.subject());
         let app_id = subject.app_id();
         let grant = self.log.lock_apps().get_state(app_id).grant.clone();
         let grant = grant.ok_or(Refusal::UnknownApp { app_id })?;
-        let mut timestamp = body.timestamp();
-        if let Some(header) = subject.state_header() {
-            timestamp = timestamp.max(self.environment.now());
-            if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
-                self.locate_header(header).await?
-            {
-                self.broadcast_certificate(neighbor);
+        let (now, mut holders) = (self.environment.now(), holders.to_vec());
+        let mut completion = Completion {
+            grant,
+            proposal: Proposal {
+                body: body.clone(),
+                fragment: None,
+            },
+            timestamp: body.timestamp().max(now),
+            receipts: None,
+        };
+        match body {
+            ProposalBody::State(state) => {
+                if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
+                    self.locate_header(state.header()).await?
+                {
+                    self.broadcast_certificate(neighbor);
+                }
+            }
+            ProposalBody::Blob(proposal) => {
+                let timeout = compute_timeout(blob.map_or(0, |blob| blob.header().size));
+                let ended_at = now + parameters.clock_allowance + timeout;
+                if proposal.timestamp + parameters.vote_window < ended_at {
+                    let receipt = Receipt::from(proposal);
+                    let receipts = match self.run_round(receipt, &completion, blob, &holders).await
+                    {
+                        Ok(receipts) => receipts.into_inner(),
+                        Err(shortfall) => return Ok(Err(shortfall)),
+                    };
+                    let validators = self.network.thresholds().validator_indexes();
+                    holders.extend(validators.filter(|index| receipts.signers.contains(*index)));
+                    completion.receipts = Some(receipts);
+                }
+                completion.timestamp = proposal.timestamp;
             }
         }
+        Ok(self.run_round(subject, &completion, blob, &holders).await)
+    }
+
+    async fn run_round<S: Statement + Send + 'static>(
+        &self,
+        statement: S,
+        completion: &Completion,
+        blob: Option<&EncodedBlob>,
+        holders: &[ValidatorIndex],
+    ) -> Result<Verified<Certificate<S>>, Shortfall> {
+        let thresholds = self.network.thresholds();
         let ask_voter = |voter| {
             let blob = blob.filter(|_| !holders.contains(&voter));
-            let request = Request::Complete(Box::new(Completion {
-                grant: grant.clone(),
-                proposal: Proposal {
-                    body: body.clone(),
-                    fragment: blob.map(|blob| blob.get_fragment(voter)),
-                },
-                timestamp,
-            }));
+            let mut completion = Box::new(completion.clone());
+            completion.proposal.fragment = blob.map(|blob| blob.get_fragment(voter));
+            let request = Request::Complete(completion);
             let response = self.transport.call(voter, &request);
             async move { (voter, response.await) }
         };
         let mut responses: FuturesUnordered<_> =
             thresholds.validator_indexes().map(ask_voter).collect();
         let deadline = Instant::now() + compute_timeout(blob.map_or(0, |blob| blob.header().size));
-        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        let mut aggregator =
+            VoteAggregator::new(self.network.clone(), statement, completion.timestamp);
         let (mut available_count, mut missing_count) = (0, 0);
         while let Ok(Some((voter, response))) = timeout_at(deadline, responses.next()).await {
             available_count += usize::from(!is_unavailable(&response));
             match response {
-                Ok(Response::Vote(vote)) => aggregator.add_vote(voter, &vote),
+                Ok(Response::Vote(vote) | Response::Receipt(vote)) => {
+                    aggregator.add_vote(voter, &vote)
+                }
                 Err(CallError::Refused(Refusal::MissingFragment { .. })) => missing_count += 1,
                 _ => {}
             }
@@ -185,17 +221,17 @@ impl Validator {
                 (certificate, aggregator) =
                     self.environment.run_job(JobClass::Background, build).await;
                 if let Some(certificate) = certificate {
-                    return Ok(Ok(certificate));
+                    return Ok(certificate);
                 }
             }
         }
-        Ok(Err(if available_count < thresholds.quorum() {
+        Err(if available_count < thresholds.quorum() {
             Shortfall::Outage
         } else if aggregator.vote_count() + missing_count >= thresholds.quorum() {
             Shortfall::Fragments
         } else {
             Shortfall::Refusals
-        }))
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use super::goals::Goal;
 use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
 use crate::validator::Validator;
-use certda_core::{AppId, Record, Refusal, ValidatorIndex};
+use certda_core::{AppId, Record, Refusal, Subject, ValidatorIndex};
 use certda_net::sleep_unless_zero;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -123,14 +123,14 @@ impl Validator {
     /// Returns the tasks that are due.
     fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
-        schedule.scan_apps(&self.log);
+        schedule.scan_apps(&self.log, &self.completion.repeated_votes, now);
         schedule.update_phases(
             self.admission.write_lag.compute_grace_extension(),
             now,
             can_start,
         );
         let settlements = schedule.summarize_votes(&mut self.completion.summary.lock(), now);
-        self.append_settlements(&settlements);
+        self.append_settlements(settlements);
         match can_start {
             true => schedule.take_due_tasks(&self.log, now),
             false => Vec::new(),
@@ -139,14 +139,24 @@ impl Validator {
 
     fn record_outcome(&self, schedule: &mut Schedule, task: &Task, outcome: Outcome) {
         let settlement = schedule.record_outcome(task, outcome, self.environment.now());
-        self.append_settlements(settlement.as_slice());
+        self.append_settlements(Vec::from_iter(settlement));
     }
 
     /// A settlement that is lost costs one more examination after the next start.
-    fn append_settlements(&self, records: &[Record]) {
-        if !records.is_empty() {
-            drop(self.log.append_unawaited(records));
+    fn append_settlements(&self, mut records: Vec<Record>) {
+        if records.is_empty() {
+            return;
         }
+        let mut apps = self.log.lock_apps();
+        let repeated_votes = self.completion.repeated_votes.lock();
+        records.retain(|record| {
+            !matches!(record, Record::Settlement { subject: Subject::Blob { blob_id, .. }, .. }
+                if repeated_votes.contains_key(blob_id))
+        });
+        drop(repeated_votes);
+        let position = self.log.append(&mut apps, &records);
+        drop(apps);
+        drop(position.map(|position| self.log.sync(position)));
     }
 
     /// Finds the unresolved votes whose fragments are damaged. They delay `ready` and denials.

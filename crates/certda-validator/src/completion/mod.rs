@@ -24,6 +24,9 @@ use tokio::time::Instant;
 
 pub(crate) struct CompletionState {
     summary: Mutex<Summary>,
+    /// The blobs of the receipts and state votes that completers have obtained since the last scan,
+    /// with the latest timestamp. Accessed under the guard of the apps' states.
+    repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
     suspects: Suspects,
     /// By validator index.
     completers: Vec<Completer>,
@@ -66,6 +69,7 @@ impl CompletionState {
         };
         Self {
             summary: Mutex::default(),
+            repeated_votes: Mutex::default(),
             suspects: Suspects::default(),
             completers: thresholds
                 .validator_indexes()
@@ -77,6 +81,14 @@ impl CompletionState {
 
     pub fn get_completer(&self, peer: ValidatorIndex) -> Result<&Completer, Refusal> {
         (self.completers.get(peer.to_usize())).ok_or(Refusal::NotAValidator)
+    }
+
+    /// A vote at a later timestamp than the app's may join other signers than the earlier ones did,
+    /// so what polls have shown so far does not resolve it.
+    fn record_repeated_vote(&self, blob_id: BlobId, timestamp: Timestamp) {
+        let mut votes = self.repeated_votes.lock();
+        let latest = votes.entry(blob_id).or_default();
+        *latest = timestamp.max(*latest);
     }
 
     /// The app's overdue votes, if they are too many.

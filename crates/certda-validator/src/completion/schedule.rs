@@ -13,6 +13,7 @@ use certda_core::{
     AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Subject, Timestamp,
     ValidatorIndex, hash_with_domain,
 };
+use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(super) struct Task {
     pub goal: Goal,
     pub body: ProposalBody,
     started_at: Instant,
+    voted_at: Timestamp,
     /// No correct validator could add a vote to the proposal after the task began.
     is_window_closed: bool,
 }
@@ -52,6 +54,8 @@ enum Phase {
 
 struct Entry {
     vote: UnresolvedVote,
+    /// No vote or receipt for this goal has a later timestamp.
+    voted_at: Timestamp,
     seen_at: Instant,
     /// Earlier votes for this goal are resolved. `None` is before the start of the process.
     resolved_until: Option<Instant>,
@@ -93,8 +97,23 @@ impl Schedule {
     }
 
     /// Holds the lock of the apps only to copy a few apps' goals at a time.
-    pub fn scan_apps(&mut self, log: &Log) {
+    pub fn scan_apps(
+        &mut self,
+        log: &Log,
+        repeated_votes: &Mutex<BTreeMap<BlobId, Timestamp>>,
+        wall_time: Timestamp,
+    ) {
         let (now, mut start) = (Instant::now(), Bound::Unbounded);
+        let apps = log.lock_apps();
+        let repeated_votes = std::mem::take(&mut *repeated_votes.lock());
+        drop(apps);
+        // The log has the app's timestamps only, so any vote may have been repeated before the start.
+        let latest_before_start = (self.scanned_at.is_none())
+            .then_some(wall_time + self.network.parameters().clock_allowance);
+        let find_repetition = |goal: &Goal| match goal {
+            Goal::State(_) => None,
+            _ => latest_before_start.or(repeated_votes.get(&goal.blob_id()).copied()),
+        };
         loop {
             let apps = log.lock_apps();
             let page = apps
@@ -107,22 +126,30 @@ impl Schedule {
             };
             start = Bound::Excluded(*last_app_id);
             for (app_id, goals) in page {
-                self.update_app(app_id, goals, now);
+                self.update_app(app_id, goals, now, find_repetition);
             }
         }
         self.scanned_at = Some(now);
     }
 
-    fn update_app(&mut self, app_id: AppId, goals: Vec<(Goal, UnresolvedVote)>, now: Instant) {
+    fn update_app(
+        &mut self,
+        app_id: AppId,
+        goals: Vec<(Goal, UnresolvedVote)>,
+        now: Instant,
+        find_repetition: impl Fn(&Goal) -> Option<Timestamp>,
+    ) {
         let mut previous = self.apps.remove(&app_id).unwrap_or_default();
         let update_entry = |(goal, vote): (Goal, UnresolvedVote)| {
+            let repeated_at = find_repetition(&goal);
             // A later vote for a closed goal starts again. One for an open goal must not postpone it.
             let is_current = |entry: &Entry| {
-                entry.vote.timestamp >= vote.timestamp
+                (entry.vote.timestamp >= vote.timestamp && repeated_at.is_none())
                     || !(entry.is_given_up || entry.phase == Phase::Finished)
             };
             let entry = previous.remove(&goal).filter(is_current).unwrap_or(Entry {
                 vote,
+                voted_at: vote.timestamp,
                 seen_at: now,
                 resolved_until: self.scanned_at,
                 phase: Phase::Recent,
@@ -130,7 +157,16 @@ impl Schedule {
                 first_failed_at: None,
                 is_given_up: false,
             });
-            (goal, Entry { vote, ..entry })
+            let voted_at =
+                (entry.voted_at.max(vote.timestamp)).max(repeated_at.unwrap_or_default());
+            (
+                goal,
+                Entry {
+                    vote,
+                    voted_at,
+                    ..entry
+                },
+            )
         };
         let entries = BTreeMap::from_iter(goals.into_iter().map(update_entry));
         if !entries.is_empty() {
@@ -246,7 +282,7 @@ impl Schedule {
         wall_time: Timestamp,
     ) -> Option<Task> {
         let app_id = certified.app_id;
-        self.update_app(app_id, list_goals(state), Instant::now());
+        self.update_app(app_id, list_goals(state), Instant::now(), |_| None);
         let entries = self.apps.get(&app_id)?;
         let goal = entries.iter().find_map(|(goal, entry)| {
             let Goal::State(header) = goal else {
@@ -268,13 +304,14 @@ impl Schedule {
         wall_time: Timestamp,
     ) -> Option<Task> {
         let body = goal.find_body(state)?;
-        self.apps.get_mut(&app_id)?.get_mut(&goal)?.phase = Phase::Running;
+        let entry = self.apps.get_mut(&app_id)?.get_mut(&goal)?;
+        entry.phase = Phase::Running;
+        let voted_at = entry.voted_at.max(body.timestamp());
         Some(Task {
             goal,
             started_at: Instant::now(),
-            is_window_closed: self
-                .compute_open_duration(body.timestamp(), wall_time)
-                .is_zero(),
+            voted_at,
+            is_window_closed: self.compute_open_duration(voted_at, wall_time).is_zero(),
             body,
         })
     }
@@ -296,10 +333,11 @@ impl Schedule {
         let entry = self.apps.get(&app_id)?.get(&task.goal)?;
         let stagger = self.compute_stagger(entry.rank);
         let turn_delay = self.compute_turn_delay(&task.goal, entry.rank);
-        let open_duration = self.compute_open_duration(entry.vote.timestamp, wall_time);
+        let open_duration = self.compute_open_duration(entry.voted_at, wall_time);
         let closed_until = task.started_at.checked_sub(self.compute_closing_duration());
         let entry = self.apps.get_mut(&app_id)?.get_mut(&task.goal)?;
-        let is_latest = entry.vote.timestamp <= task.body.timestamp();
+        let is_latest =
+            entry.vote.timestamp <= task.body.timestamp() && entry.voted_at <= task.voted_at;
         let is_state = matches!(task.goal, Goal::State(_));
         // A pending header's blob can be posted again, which completes a header on few validators.
         let can_rule_out = !is_state || entry.vote.is_ancestor;

@@ -5,16 +5,17 @@
 
 use super::{Completer, is_covered, is_kept_from};
 use crate::admission::AppAccount;
+use crate::promises::Promise;
 use crate::tuning::{
-    BYTES_PER_COST_UNIT, CERTIFICATE_TIMEOUT, MAX_RETRY_DELAY, MAX_UNCHECKED_DEBT, PAIRING_COST,
-    POLL_COST,
+    BYTES_PER_COST_UNIT, CERTIFICATE_TIMEOUT, MAX_OVERDUE_COUNT, MAX_RETRY_DELAY,
+    MAX_UNCHECKED_DEBT, PAIRING_COST, POLL_COST,
 };
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
     AppId, Authorization, BlobId, Certificate, Completion, Fragment, Proposal, ProposalBody,
-    Record, Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex, Verified,
-    check_vote_window, to_milliseconds,
+    Receipt, Receipts, Record, Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex,
+    Verified, check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
@@ -44,8 +45,13 @@ impl Validator {
         self.check_can_vote()?;
         let (Proposal { body, fragment }, timestamp) = (completion.proposal, completion.timestamp);
         let (subject, signed_at) = (body.subject(), body.timestamp());
-        completer.reserve_cost(1 + PAIRING_COST * u64::from(body.has_denials()))?;
-        self.check_completion_timestamp(&subject, signed_at, timestamp)?;
+        let is_blob = subject.state_header().is_none();
+        let receipts = completion.receipts.filter(|_| is_blob);
+        let (has_receipts, is_receipt) = (receipts.is_some(), is_blob && timestamp > signed_at);
+        let kept_from = if is_blob { signed_at } else { timestamp };
+        let pairing_count = u64::from(body.has_denials()) + u64::from(has_receipts);
+        completer.reserve_cost(1 + PAIRING_COST * pairing_count)?;
+        self.check_completion_timestamp(signed_at, timestamp, has_receipts)?;
         if completion.grant.app_id != subject.app_id() {
             let app_id = subject.app_id();
             return Err(Refusal::InvalidGrant { app_id });
@@ -54,7 +60,7 @@ impl Validator {
 
         let status = self.read_blob_status(subject.blob_id()).await?;
         let is_ancestor = match subject.state_header() {
-            None if is_covered(self.network.parameters(), &status, timestamp) => {
+            None if is_covered(self.network.parameters(), &status, signed_at) => {
                 return Ok(Response::Done);
             }
             None => false,
@@ -65,6 +71,13 @@ impl Validator {
                 Position::Unknown => return Err(Refusal::CatchingUp),
             },
         };
+        let receipt = Receipt {
+            blob_id: subject.blob_id(),
+            signed_at,
+        };
+        if let Some(receipts) = receipts {
+            self.verify_receipts(receipts, receipt).await?;
+        }
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
         if let Some(fragment) = &fragment
@@ -74,45 +87,67 @@ impl Validator {
             let (blob_id, size) = (subject.blob_id(), self.check_blob_size(Some(fragment))?);
             (self.admit_blob_in_debt(completer, &account, blob_id, size)).await?;
         }
-        let promise = self.prepare_completion_promise(&subject, timestamp, fragment, &status);
-        let (promise, size) = promise.await?.unzip();
-        completer.charge_cost(size.unwrap_or(0) / BYTES_PER_COST_UNIT);
-        let has_fragment = matches!(promise, Some(Record::Fragment { .. }));
-        let position = self.record_decision(&account, promise, |state, records| {
+        let promise = self.prepare_completion_promise(&subject, kept_from, fragment, &status);
+        let promise = promise.await?;
+        let size = promise.as_ref().map_or(0, |promise| promise.header.size);
+        completer.charge_cost(size / BYTES_PER_COST_UNIT);
+        let (parameters, blob_id) = (self.network.parameters(), subject.blob_id());
+        let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.
-            let is_new_blob = status.promised.is_none()
-                && self.store.get_recent_fragment(subject.blob_id()).is_none();
-            if is_new_blob && has_fragment {
-                account.charge_bytes(size.unwrap_or(0));
+            let is_recent = self.store.get_recent_fragment(blob_id).is_some();
+            let mut is_new_vote = false;
+            if !is_ancestor {
+                let now = self.environment.now();
+                let refusal = check_vote_window(parameters, timestamp, now).err();
+                let refusal = refusal.filter(|_| !has_receipts);
+                let earlier_count = records.len();
+                self.apply_voting_rule(state, records, &body, timestamp, refusal)?;
+                is_new_vote = records.len() > earlier_count;
             }
-            if is_ancestor {
+            if timestamp > signed_at && !is_ancestor {
+                self.completion.record_repeated_vote(blob_id, timestamp);
+            }
+            let Some(promise) = promise else {
                 return Ok(());
-            }
-            let is_first_vote = match subject.state_header() {
-                Some(header) => state.locks.find_lock(header).is_none(),
-                None => is_new_blob,
             };
-            self.apply_voting_rule(state, records, &body, timestamp, None)?;
+            let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
+            let is_new_promise =
+                is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
+            if is_new_fragment || (is_new_promise && promise.is_renewal) {
+                account.charge_bytes(promise.header.size);
+            }
+            let is_new_lock = |header| state.locks.find_lock(header).is_none();
+            let is_first_vote = match subject.state_header() {
+                Some(header) => !is_ancestor && is_new_lock(header),
+                None => is_new_fragment || (is_new_promise && promise.is_renewal),
+            };
             account.charge_requests(is_first_vote.into());
+            // Nobody pays for a refused completion, so it stores no fragment.
+            records.insert(0, promise.record);
             Ok(())
         })?;
+        if is_receipt {
+            let signed = self.sign_after_sync(position, &receipt, timestamp).await?;
+            return Ok(Response::Receipt(signed.vote));
+        }
         let signed = self.sign_after_sync(position, &subject, timestamp).await?;
         Ok(Response::Vote(signed.vote))
     }
 
     /// A proposal that its app is still finishing is not completed, nor one whose retention has ended.
+    /// Without receipts, late votes would add to those that wipes have erased since (S4).
     fn check_completion_timestamp(
         &self,
-        subject: &Subject,
         signed_at: Timestamp,
         timestamp: Timestamp,
+        has_receipts: bool,
     ) -> Result<(), Refusal> {
         let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let is_valid = match subject {
-            Subject::State(_) => {
+        let is_valid = match has_receipts {
+            true => signed_at == timestamp,
+            false => {
                 signed_at <= timestamp && check_vote_window(parameters, timestamp, now).is_ok()
             }
-            _ => signed_at == timestamp,
         };
         let is_overdue = signed_at + CERTIFICATE_TIMEOUT / 2 <= now;
         (is_valid && is_overdue && !parameters.is_expired(signed_at, now.max(timestamp)))
@@ -122,8 +157,19 @@ impl Validator {
             })
     }
 
-    /// An app can sign any number of proposals and hand them to one liar. So in deep debt its
-    /// signature is not enough: a correct validator must have admitted the blob under the quota.
+    async fn verify_receipts(&self, receipts: Receipts, expected: Receipt) -> Result<(), Refusal> {
+        let network = self.network.clone();
+        let verify = move || receipts.subject == expected && receipts.verify(&network).is_ok();
+        let is_valid = self.environment.run_job(JobClass::Compute, verify).await;
+        is_valid
+            .then_some(())
+            .ok_or_else(|| Refusal::InvalidCertificate {
+                cause: format!("the receipts are not a quorum's for {expected:?}"),
+            })
+    }
+
+    /// An app can sign any number of proposals and hand them to one liar. So in deep debt, or with
+    /// too many overdue votes, its signature is not enough: a correct validator must have admitted the blob.
     async fn authorize_completion(
         &self,
         completer: &Completer,
@@ -140,12 +186,23 @@ impl Validator {
             }
             body => (self.verify_body(body).await?, false),
         };
+        let (is_new_lock, ancestor_count) = {
+            let apps = self.log.lock_apps();
+            let state = apps.get_state(account.app_id);
+            let is_unlocked = |header| !is_ancestor && state.locks.find_lock(header).is_none();
+            (
+                subject.state_header().is_some_and(is_unlocked),
+                state.unresolved.ancestors.len(),
+            )
+        };
+        if is_new_lock && ancestor_count >= MAX_OVERDUE_COUNT {
+            let count = u32::try_from(ancestor_count).unwrap_or(u32::MAX);
+            return Err(Refusal::TooManyUnresolved { count });
+        }
+        let has_excess = self.completion.find_excess_count(account.app_id).is_some();
+        needs_claims |= has_excess && subject.state_header().is_none();
         if debt > MAX_UNCHECKED_DEBT && !is_ancestor {
-            let is_unlocked = |header| {
-                let apps = self.log.lock_apps();
-                (apps.get_state(account.app_id).locks.find_lock(header)).is_none()
-            };
-            if subject.state_header().is_some_and(is_unlocked) {
+            if is_new_lock {
                 let retry_after_ms = to_milliseconds(debt - MAX_UNCHECKED_DEBT);
                 return Err(Refusal::QuotaExceeded { retry_after_ms });
             }
@@ -191,7 +248,7 @@ impl Validator {
         Ok(())
     }
 
-    /// The record, if the vote needs one, and the blob's size. No fragment of an invalid encoding
+    /// The promise, if the vote needs one. No fragment of an invalid encoding
     /// can be rebuilt, so its certified proof stands for it (S12).
     async fn prepare_completion_promise(
         &self,
@@ -199,15 +256,14 @@ impl Validator {
         timestamp: Timestamp,
         fragment: Option<Fragment>,
         status: &BlobStatus,
-    ) -> Result<Option<(Record, u64)>, Refusal> {
+    ) -> Result<Option<Promise>, Refusal> {
         let is_proven_invalid = status.invalid_encoding.is_some() && status.promised.is_none();
         if is_proven_invalid && subject.state_header().is_some() {
             return Ok(None);
         }
         let fragment = fragment.filter(|_| status.promised.is_none());
         self.check_blob_size(fragment.as_ref())?;
-        let promise = self.create_promise(subject, timestamp, fragment).await?;
-        Ok(Some((promise.record, promise.header.size)))
+        (self.create_promise(subject, timestamp, fragment).await).map(Some)
     }
 
     pub(super) async fn locate_header(&self, header: &StateHeader) -> Result<Position, Refusal> {

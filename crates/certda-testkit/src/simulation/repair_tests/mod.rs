@@ -3,6 +3,7 @@
 mod abandoned_uploads;
 mod chains;
 mod completion_load;
+mod late_completions;
 mod proofs;
 mod quotas;
 mod recovery;

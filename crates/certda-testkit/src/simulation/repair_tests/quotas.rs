@@ -3,6 +3,7 @@
 use super::*;
 use certda_core::{
     Authorization, Completion, Credential, Principal, Proposal, ProposalBody, Quota,
+    check_vote_window,
 };
 use certda_net::SharedTransport;
 
@@ -22,7 +23,7 @@ async fn start_with_accomplices(behavior: ValidatorBehavior) -> (Arc<World>, Scr
     (world, app)
 }
 
-fn connect_liar(world: &Arc<World>) -> SharedTransport {
+pub(super) fn connect_liar(world: &Arc<World>) -> SharedTransport {
     let accomplice = *world.scenario.byzantine.keys().next_back().unwrap();
     let process = Process::start(world, accomplice.to_usize());
     let transport = world.create_client(&process, None).transport;
@@ -40,13 +41,17 @@ fn create_completion(
     draft: &Draft,
     voter: ValidatorIndex,
 ) -> Request {
+    let (parameters, now) = (app.world.network.parameters(), app.world.read_true_time());
+    let signed_at = body.timestamp();
     Request::Complete(Box::new(Completion {
         grant: app.grant.clone(),
         proposal: Proposal {
             body: body.clone(),
             fragment: Some(app.get_fragment(draft, voter)),
         },
-        timestamp: body.timestamp(),
+        // After the vote window, this asks for a receipt.
+        timestamp: check_vote_window(parameters, signed_at, now).map_or(now, |()| signed_at),
+        receipts: None,
     }))
 }
 
@@ -244,7 +249,12 @@ async fn complete_selectively(
 #[tokio::test(start_paused = true)]
 async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
     let liars = [9, 10, 11, 12].map(|index| (index, ValidatorBehavior::FalseInventories));
-    let world = start_custom_network(13, &liars, None).await;
+    // Within the vote window, the liar needs no receipts.
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(5),
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(13, &liars, parameters).await;
     let count = complete_selectively(&world, &[0, 1, 2, 3, 4], &[5, 6, 7, 8], 300).await;
     assert!((MEASURED_DURATION_S..=3 * MEASURED_DURATION_S).contains(&count));
 }

@@ -1,0 +1,29 @@
+//! The votes that allow a blob's completion after its vote window has closed (S15).
+
+use crate::{BlobId, BlobProposal, Certificate, NetworkId, Statement, Timestamp, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// "I keep my fragment of this blob from `signed_at`, and resolve that as I would a vote cast at the timestamp."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub blob_id: BlobId,
+    pub signed_at: Timestamp,
+}
+
+/// A quorum's receipts. They date from one vote window, so the blob had `k` correct holders at once.
+pub type Receipts = Certificate<Receipt>;
+
+impl From<&BlobProposal> for Receipt {
+    fn from(proposal: &BlobProposal) -> Self {
+        Self {
+            blob_id: proposal.blob_id,
+            signed_at: proposal.timestamp,
+        }
+    }
+}
+
+impl Statement for Receipt {
+    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8> {
+        encode(&("certda/v1/receipt", network_id, self, timestamp))
+    }
+}

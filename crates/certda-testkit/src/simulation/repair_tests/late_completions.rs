@@ -1,0 +1,207 @@
+//! A liar's completions long after the app's own proposals. `n = 7`, so `k = 3`.
+
+use super::quotas::connect_liar;
+use super::*;
+use certda_core::{Completion, Proposal, ProposalBody, Quota};
+use certda_net::SharedTransport;
+
+const LIAR: ValidatorBehavior = ValidatorBehavior::FalseDenials;
+const SLOW_QUOTA: Quota = Quota {
+    bytes_per_second: 1 << 20,
+    requests_per_second: 1,
+};
+
+/// Returns whether `voter` accepted it.
+async fn send_completion(
+    liar: &SharedTransport,
+    app: &ScriptedApp,
+    (body, draft): (&ProposalBody, &Draft),
+    timestamp: Timestamp,
+    voter: ValidatorIndex,
+) -> bool {
+    let request = Request::Complete(Box::new(Completion {
+        grant: app.grant.clone(),
+        proposal: Proposal {
+            body: body.clone(),
+            fragment: Some(app.get_fragment(draft, voter)),
+        },
+        timestamp,
+        receipts: None,
+    }));
+    liar.call(voter, &request).await.is_ok()
+}
+
+fn read_overdue_time(world: &World) -> Timestamp {
+    world.read_true_time() - Duration::from_secs(3)
+}
+
+/// With the liars' votes, the three would be a certificate for a blob that has two holders.
+#[tokio::test(start_paused = true)]
+async fn late_votes_for_a_blob_do_not_add_to_one_that_a_wipe_erased() {
+    let world = start_custom_network(7, &[(5, LIAR), (6, LIAR)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let draft = app.create_draft(None, true);
+    let body = app.sign_blob(&draft, world.read_true_time());
+    app.propose_body(&body, &draft, &[TARGET]).await;
+    sleep(Duration::from_secs(30)).await;
+    wipe_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    wait_until_ready(&world).await;
+    for voter in to_indexes(&[1, 2]) {
+        send_completion(&liar, &app, (&body, &draft), body.timestamp(), voter).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+    check_convergence(&world).await.unwrap();
+    finish_test(&world);
+}
+
+/// Validators 1 and 2 have found too few holders before. Validator 3 is the only other correct signer.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_vote_for_a_header_delays_ready_again() {
+    let world = start_custom_network(7, &[(6, LIAR)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let draft = app.create_draft(None, true);
+    let body = app.sign_header(&draft, world.read_true_time(), None);
+    app.propose_body(&body, &draft, &to_indexes(&[1, 2])).await;
+    sleep(Duration::from_secs(600)).await;
+    let now = world.read_true_time();
+    for voter in to_indexes(&[0, 1, 2, 3]) {
+        assert!(send_completion(&liar, &app, (&body, &draft), now, voter).await);
+    }
+    assert_eq!(world.ledger.lock().list_signed_by(TARGET).len(), 1);
+    let hosts = Vec::from_iter(0..world.count_hosts());
+    world.block_links(&[3], &hosts, Duration::from_secs(40));
+    wipe_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    wait_until_ready(&world).await;
+    let holders = list_holders(&world, draft.header.blob_id).await;
+    assert!(holders.contains(&TARGET), "{holders:?}");
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_completions_store_no_more_than_the_quota() {
+    let world = start_custom_network(7, &[(6, LIAR)], None).await;
+    let admitted = world.admit_app_with_quota("greedy", SLOW_QUOTA);
+    let app = ScriptedApp::new(&world, world.add_host(), admitted);
+    let (liar, mut stored_ids) = (connect_liar(&world), BTreeSet::new());
+    let unknown = app.create_draft(None, true).header;
+    let started_at = Instant::now();
+    for _ in 0..300 {
+        let draft = app.create_draft(Some(&unknown), true);
+        let body = app.sign_header(&draft, read_overdue_time(&world), None);
+        let now = world.read_true_time();
+        assert!(!send_completion(&liar, &app, (&body, &draft), now, TARGET).await);
+        sleep(Duration::from_millis(20)).await;
+        let holders = list_holders(&world, draft.header.blob_id).await;
+        stored_ids.extend((!holders.is_empty()).then_some(draft.header.blob_id));
+    }
+    let max_count = started_at.elapsed().as_secs() + 4 + 60;
+    let stored_count = stored_ids.len() as u64;
+    assert!(stored_count <= max_count, "{stored_count} blobs");
+    finish_test(&world);
+}
+
+/// Each renewal keeps a blob for another retention, so free ones would let an app store any amount.
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_renews_a_blob_is_charged_to_its_app() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(10),
+        retention: RETENTION,
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(7, &[(6, LIAR)], parameters).await;
+    let admitted = world.admit_app_with_quota("greedy", SLOW_QUOTA);
+    let app = ScriptedApp::new(&world, world.add_host(), admitted);
+    let (liar, drafts) = (connect_liar(&world), app.create_chain(None, 30, 1.0));
+    for draft in &drafts {
+        (app.propose_blob(draft, &world.scenario.list_honest()).await).unwrap();
+        sleep(Duration::from_secs(2)).await;
+    }
+    sleep(Duration::from_secs(200)).await;
+    for draft in &drafts {
+        let body = app.sign_blob(draft, read_overdue_time(&world));
+        assert!(send_completion(&liar, &app, (&body, draft), body.timestamp(), TARGET).await);
+    }
+    let body = app.sign_blob(&drafts[0], world.read_true_time());
+    let result = app.send_proposal(body, &drafts[0], TARGET).await.unwrap();
+    let is_in_debt = matches!(
+        result,
+        Err(certda_net::CallError::Refused(
+            certda_core::Refusal::QuotaExceeded { .. }
+        ))
+    );
+    assert!(is_in_debt, "{result:?}");
+    finish_test(&world);
+}
+
+fn count_overdue_votes(world: &World) -> f64 {
+    let running = world.cluster.lock().get_node(TARGET).running.clone();
+    let metrics = running.unwrap().validator.encode_metrics();
+    let mut lines = metrics.lines();
+    let count = lines.find_map(|line| line.strip_prefix("certda_validator_overdue_votes "));
+    count.unwrap().parse().unwrap()
+}
+
+/// Each open vote costs memory, scans and polls, and delays a recovering peer.
+#[tokio::test(start_paused = true)]
+async fn a_liar_cannot_add_blob_votes_past_the_limit_of_overdue_ones() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(30),
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(7, &[(6, LIAR)], parameters).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    for _ in 0..600 {
+        let draft = app.create_draft(None, true);
+        let body = app.sign_blob(&draft, read_overdue_time(&world));
+        send_completion(&liar, &app, (&body, &draft), body.timestamp(), TARGET).await;
+        sleep(Duration::from_millis(25)).await;
+    }
+    let count = count_overdue_votes(&world);
+    assert!((128.0..=320.0).contains(&count), "{count} overdue votes");
+    finish_test(&world);
+}
+
+/// The liar publishes one certificate for each hundred headers, faster than the others are completed.
+#[tokio::test(start_paused = true)]
+async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(30),
+        ..PARAMETERS
+    };
+    let silent = ValidatorBehavior::Silent;
+    let world = start_network_with_parameters(7, &[(5, silent), (6, silent)], parameters).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (signers, mut previous) = (to_indexes(&[0, 1, 2]), None);
+    'attack: for _ in 0..8 {
+        let mut top = None;
+        for draft in app.create_chain(previous.as_ref(), 100, 1.0) {
+            let body = app.sign_header(&draft, read_overdue_time(&world), None);
+            let now = world.read_true_time();
+            let send = |voter: &_| send_completion(&liar, &app, (&body, &draft), now, *voter);
+            if join_all(signers.iter().map(send)).await.contains(&false) {
+                break 'attack;
+            }
+            (previous, top) = (Some(draft.header), Some((body, now)));
+            sleep(Duration::from_millis(15)).await;
+        }
+        let (body, timestamp) = top.unwrap();
+        let mut aggregator =
+            certda_core::VoteAggregator::new(world.network.clone(), body.subject(), timestamp);
+        // The three correct validators have sent the liar these same votes.
+        let message = certda_core::VoteMessage::new(world.network.id(), &body.subject(), timestamp);
+        for signer in to_indexes(&[0, 1, 2, 5, 6]) {
+            let key = &world.validator_keys[signer.to_usize()].vote_key;
+            aggregator.add_vote(signer, &message.sign(key));
+        }
+        let request =
+            Request::from_certificate(aggregator.build_certificate().unwrap().into_inner());
+        join_all(signers.iter().map(|signer| liar.call(*signer, &request))).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    let count = count_overdue_votes(&world);
+    assert!((100.0..=256.0).contains(&count), "{count} overdue votes");
+    wait_for_success(120, async || check_convergence(&world).await).await;
+    finish_test(&world);
+}
