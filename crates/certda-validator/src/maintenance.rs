@@ -47,7 +47,7 @@ impl Validator {
         let mut pause = self.compute_phase_offset(CHECKPOINT_INTERVAL);
         let mut previous = (started_at, 0);
         loop {
-            sleep(pause).await;
+            sleep_until(previous.0 + pause).await;
             let current = (Instant::now(), self.log.get_record_count());
             let (previous_at, previous_count) = std::mem::replace(&mut previous, current);
             pause = compute_maintenance_pause(current.0 - previous_at, current.1 - previous_count);
