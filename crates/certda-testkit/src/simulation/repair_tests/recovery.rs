@@ -58,26 +58,23 @@ async fn a_validator_stays_ready_while_it_repairs_writes_that_it_missed() {
     finish_test(&world);
 }
 
-/// The validator's load signal is its vote delay, so the backlog comes with slow commits.
 #[tokio::test(start_paused = true)]
-async fn writes_that_keep_arriving_late_behind_a_backlog_are_not_repaired() {
+async fn writes_that_keep_arriving_late_are_not_repaired() {
     const LAG: Duration = Duration::from_secs(5);
-    let parameters = Parameters {
-        vote_window: 2 * LAG,
-        ..PARAMETERS
+    let world = start_network(None).await;
+    let app_host = world.count_hosts();
+    // The app's messages reach `TARGET` in bursts, as they do behind a backlog.
+    let count_repairs_during_delay = async || {
+        let initial_count = get_status(&world).unwrap().repaired_fragment_count;
+        world.block_links(&[app_host], &[TARGET.to_usize()], LAG);
+        sleep(LAG + Duration::from_millis(100)).await;
+        get_status(&world).unwrap().repaired_fragment_count - initial_count
     };
-    let world = start_network_with_parameters(VALIDATOR_COUNT, &[], parameters).await;
-    world.set_added_latency(world.count_hosts(), [TARGET], LAG);
-    world.set_added_commit_delay(TARGET.to_usize(), Duration::from_millis(100));
-    let count_repairs = || get_status(&world).unwrap().repaired_fragment_count;
-    let count_later_repairs = async {
-        // The first votes have raised the load signal by then.
-        sleep(LAG + Duration::from_secs(2)).await;
-        let initial_count = count_repairs();
-        sleep(2 * LAG).await;
-        count_repairs() - initial_count
+    let delay_twice = async {
+        count_repairs_during_delay().await;
+        count_repairs_during_delay().await
     };
-    let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), count_later_repairs);
+    let ((), repair_count) = futures::join!(post_blobs(&world, 400, None), delay_twice);
     assert_eq!(repair_count, 0);
     finish_test(&world);
 }
