@@ -5,8 +5,8 @@ use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
 use crate::mark::{Mark, Owner};
 use crate::phase::Phase;
-use crate::recovery::recover_index;
 use crate::relocation::Relocation;
+use crate::replay::recover_index;
 use crate::retention::Retention;
 use crate::{
     Disk, FragmentInfo, LogPosition, OpenedStore, StoreError, StoreStatistics, index::Index,

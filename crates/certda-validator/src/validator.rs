@@ -188,7 +188,7 @@ impl Validator {
         environment.spawn(validator.clone().run_disk_probes());
         environment.spawn(validator.clone().run_health_log());
         environment.spawn(validator.clone().run_anti_entropy());
-        environment.spawn(validator.clone().run_recovery());
+        environment.spawn(validator.clone().run_repair_requests());
         let scheduled = validator.clone();
         environment.spawn(async move { scheduled.admission.run_scheduler_timer().await });
         Ok(validator)

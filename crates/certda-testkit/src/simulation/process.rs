@@ -139,7 +139,6 @@ impl Environment for Process {
             random.draw_duration(0..=world.scenario.max_job_stall_ms)
         } else if class == JobClass::Commit {
             random.draw_duration(1..=world.scenario.max_commit_delay_ms)
-                + world.get_added_commit_delay(self.host)
         } else {
             random.draw_duration(0..=2)
         };

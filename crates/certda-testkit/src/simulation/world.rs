@@ -49,7 +49,6 @@ struct Conditions {
     clock_offsets: BTreeMap<Host, Duration>,
     /// Added to each message between two hosts, the lower of which comes first.
     added_latencies: BTreeMap<(Host, Host), Duration>,
-    added_commit_delays: BTreeMap<Host, Duration>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -169,16 +168,6 @@ impl World {
         let link = (source.min(destination), source.max(destination));
         let latencies = &self.conditions.lock().added_latencies;
         latencies.get(&link).copied().unwrap_or_default()
-    }
-
-    #[cfg(test)]
-    pub fn set_added_commit_delay(&self, host: Host, delay: Duration) {
-        (self.conditions.lock().added_commit_delays).insert(host, delay);
-    }
-
-    pub fn get_added_commit_delay(&self, host: Host) -> Duration {
-        let delays = &self.conditions.lock().added_commit_delays;
-        delays.get(&host).copied().unwrap_or_default()
     }
 
     pub fn draw_connection_reset(&self) -> bool {

@@ -23,13 +23,13 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A newer certificate is probably on its way from its app.
 const SUBMISSION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// One peer gets this long at a time, so that a slow one cannot hold a comparison up.
-pub(super) const TURN_DURATION: Duration = Duration::from_secs(5);
+pub(super) const EXCHANGE_DURATION: Duration = Duration::from_secs(5);
 /// Enough to keep the imports busy if the peers answer at once.
-const CONCURRENT_TURN_COUNT: usize = 6;
-/// One more turn starts this often while the imports have capacity, so slow peers occupy no slot.
-const EXTRA_TURN_INTERVAL: Duration = Duration::from_millis(50);
-/// Periodic turns that may be waiting for slow peers.
-const CONCURRENT_PERIODIC_TURN_COUNT: usize = 4;
+const CONCURRENT_EXCHANGE_COUNT: usize = 6;
+/// One more exchange starts this often while the imports have capacity, so slow peers occupy no slot.
+const EXTRA_EXCHANGE_INTERVAL: Duration = Duration::from_millis(50);
+/// Periodic exchanges that may be waiting for slow peers.
+const CONCURRENT_PERIODIC_EXCHANGE_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 impl Validator {
@@ -141,18 +141,18 @@ impl Validator {
             .into_iter()
             .map(|peer| (peer, Instant::now()))
             .collect();
-        let mut turns = FuturesUnordered::new();
-        let mut next_extra_at = Instant::now() + EXTRA_TURN_INTERVAL;
+        let mut exchanges = FuturesUnordered::new();
+        let mut next_extra_at = Instant::now() + EXTRA_EXCHANGE_INTERVAL;
         while remaining_count > 0 && (is_final || !self.can_vote()) {
             let now = Instant::now();
-            let mut free_count = CONCURRENT_TURN_COUNT.saturating_sub(turns.len());
+            let mut free_count = CONCURRENT_EXCHANGE_COUNT.saturating_sub(exchanges.len());
             if next_extra_at <= now {
-                next_extra_at = now + EXTRA_TURN_INTERVAL;
+                next_extra_at = now + EXTRA_EXCHANGE_INTERVAL;
                 free_count += usize::from(self.repair.imports.available_permits() > 0);
             }
             let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
             for (peer, _) in waiting.drain(..due.count().min(free_count)) {
-                turns.push(async move {
+                exchanges.push(async move {
                     let is_resolved = self.has_resolved_votes(peer, resolved_until).await;
                     (
                         peer,
@@ -162,7 +162,7 @@ impl Validator {
             }
             tokio::select! {
                 biased;
-                Some((peer, is_complete)) = turns.next() => match is_complete {
+                Some((peer, is_complete)) = exchanges.next() => match is_complete {
                     true => remaining_count -= 1,
                     false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
                 },
@@ -188,28 +188,28 @@ impl Validator {
 
     /// Returns when the last full comparison is no longer current.
     async fn compare_periodically(&self, is_current: impl Fn() -> bool) {
-        let mut turns = FuturesUnordered::new();
+        let mut exchanges = FuturesUnordered::new();
         let mut peers = Vec::new();
-        let mut next_turn_at = Instant::now();
+        let mut next_exchange_at = Instant::now();
         while is_current() {
             tokio::select! {
                 biased;
-                Some(_) = turns.next() => {}
-                () = sleep_until(next_turn_at) => {
+                Some(_) = exchanges.next() => {}
+                () = sleep_until(next_exchange_at) => {
                     let extension = self.admission.write_lag.compute_grace_extension();
-                    next_turn_at = Instant::now() + COMPARISON_INTERVAL + extension / 8;
+                    next_exchange_at = Instant::now() + COMPARISON_INTERVAL + extension / 8;
                     if peers.is_empty() {
                         peers = self.shuffle_peers();
                     }
-                    if let Some(peer) = peers.pop_if(|_| turns.len() < CONCURRENT_PERIODIC_TURN_COUNT) {
-                        turns.push(self.compare_with_peer(peer, false));
+                    if let Some(peer) = peers.pop_if(|_| exchanges.len() < CONCURRENT_PERIODIC_EXCHANGE_COUNT) {
+                        exchanges.push(self.compare_with_peer(peer, false));
                     }
                 }
             }
         }
     }
 
-    /// Returns whether this validator has all of `peer`'s certificates. A periodic turn leaves out the latest writes.
+    /// Returns whether this validator has all of `peer`'s certificates. A periodic exchange leaves out the latest writes.
     async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
         let now = self.environment.now();
         let until = match is_full {

@@ -2,9 +2,9 @@
 //!
 //! It descends the tree of time buckets only where the summaries differ, so the cost follows the
 //! difference and not the history. Every claim of the peer must lead to a real certificate; the
-//! first one that does not ends its turn.
+//! first one that does not ends its exchange.
 
-use super::anti_entropy::TURN_DURATION;
+use super::anti_entropy::EXCHANGE_DURATION;
 use super::leases::Lease;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -17,9 +17,9 @@ use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// A turn skips this many keys that other turns have leased before it waits for them.
+/// An exchange skips this many keys that other exchanges have leased before it waits for them.
 const MAX_DEFERRED_COUNT: usize = 16 * MAX_LIST_LENGTH;
-/// After this wait a turn fetches the keys regardless of leases.
+/// After this wait an exchange fetches the keys regardless of leases.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An import this long is part of a history, and the next one follows within the interval.
@@ -32,13 +32,13 @@ impl Validator {
         imported_at.is_some_and(|instant| instant.elapsed() < MAX_HISTORY_IMPORT_INTERVAL)
     }
 
-    /// Returns whether it reached the end, rather than leaving buckets to a later turn.
+    /// Returns whether it reached the end, rather than leaving buckets to a later exchange.
     pub(super) async fn fetch_missing_certificates(
         &self,
         peer: ValidatorIndex,
         until: Timestamp,
     ) -> Result<bool, PeerError> {
-        let deadline = Instant::now() + TURN_DURATION;
+        let deadline = Instant::now() + EXCHANGE_DURATION;
         let retention = self.network.parameters().retention;
         let oldest = retention.map_or(Timestamp(0), |retention| self.environment.now() - retention);
         let mut deferred = Vec::new();
@@ -96,7 +96,7 @@ impl Validator {
         Ok(children)
     }
 
-    /// Adds the missing keys that other turns have leased to `deferred`.
+    /// Adds the missing keys that other exchanges have leased to `deferred`.
     async fn fetch_range(
         &self,
         peer: ValidatorIndex,
@@ -138,7 +138,7 @@ impl Validator {
         }
     }
 
-    /// Empties `deferred`: waits for the turns that leased the keys, and fetches what they did not.
+    /// Empties `deferred`: waits for the exchanges that leased the keys, and fetches what they did not.
     async fn fetch_deferred(
         &self,
         peer: ValidatorIndex,
@@ -188,7 +188,7 @@ impl Validator {
         }
         lease.extend_for_import();
         let permit = self.repair.imports.acquire().await;
-        // Their apps, or a turn that took the lease over, may have brought some meanwhile.
+        // Their apps, or an exchange that took the lease over, may have brought some meanwhile.
         let missing_keys = self.select_missing_keys(received_keys.clone()).await?;
         let missing = (certificates.into_iter().zip(&received_keys))
             .filter(|(_, key)| missing_keys.binary_search(key).is_ok())

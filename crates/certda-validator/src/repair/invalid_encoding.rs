@@ -39,7 +39,7 @@ pub(super) struct ProofQueue {
     /// By invalid blob. Includes the proof that is being proposed.
     entries: Mutex<BTreeMap<BlobId, QueuedProof>>,
     /// One proof is proposed at a time, because voters remember one for each proposer.
-    turn: tokio::sync::Mutex<()>,
+    proposal_lock: tokio::sync::Mutex<()>,
     /// The blob id and the fragments of that proof.
     served: Mutex<Option<(BlobId, Vec<Fragment>)>>,
 }
@@ -113,11 +113,11 @@ impl Validator {
         let (validator, (sender, receiver)) = (self.clone(), oneshot::channel());
         self.environment.spawn(async move {
             let queue = &validator.repair.proof_queue;
-            let turn = validator.acquire_proposal_turn(blob_id, header.size).await;
+            let guard = validator.lock_proposals(blob_id, header.size).await;
             let result = validator.certify_proof(blob_id, header, proof).await;
             *queue.served.lock() = None;
             queue.entries.lock().remove(&blob_id);
-            drop(turn);
+            drop(guard);
             match result {
                 Ok(certificate) => validator.deliver_certificate(requester, certificate).await,
                 Err(refusal) => tracing::debug!(%refusal, "invalid encoding not certified"),
@@ -168,16 +168,16 @@ impl Validator {
     }
 
     /// Defers once to another validator's proposal about `blob_id`, and lets other proofs go first
-    /// meanwhile. That is decided with the turn held, because the wait for it may be long.
-    async fn acquire_proposal_turn(&self, blob_id: BlobId, size: u64) -> MutexGuard<'_, ()> {
-        let turn = &self.repair.proof_queue.turn;
-        let guard = turn.lock().await;
+    /// meanwhile. That is decided with the lock held, because the wait for it may be long.
+    async fn lock_proposals(&self, blob_id: BlobId, size: u64) -> MutexGuard<'_, ()> {
+        let proposal_lock = &self.repair.proof_queue.proposal_lock;
+        let guard = proposal_lock.lock().await;
         if !self.repair.proof_voting.is_proposed(blob_id) {
             return guard;
         }
         drop(guard);
         self.wait_for_other_proposer(blob_id, size).await;
-        turn.lock().await
+        proposal_lock.lock().await
     }
 
     /// Requesters move on to further repairers within seconds, and each may have another proof. The

@@ -1,6 +1,6 @@
-//! Keeps concurrent turns of a comparison from downloading and verifying the same certificates.
+//! Keeps concurrent exchanges of a comparison from downloading and verifying the same certificates.
 //!
-//! A lease covers single keys, so a peer that invents keys holds up nothing. It is advisory: a turn
+//! A lease covers single keys, so a peer that invents keys holds up nothing. It is advisory: an exchange
 //! respects others' leases for a bounded time, so peers that take them in turn gain nothing either.
 
 use certda_core::CertificateKey;
@@ -51,7 +51,7 @@ impl Drop for Lease<'_> {
     fn drop(&mut self) {
         let mut ends = self.leases.0.lock();
         for key in &self.keys {
-            // Another end means that another turn has taken the key over.
+            // Another end means that another exchange has taken the key over.
             if ends.get(key) == Some(&self.end) {
                 ends.remove(key);
             }

@@ -1,7 +1,7 @@
 //! Repair: every certified blob returns to all validators, with no client involved.
 //!
 //! `anti_entropy` finds what is missing, through `certificate_sync`.
-//! `recovery` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
+//! `requester` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
 //! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
 //! which the others check in `proof_voting`.
 
@@ -13,9 +13,9 @@ mod leases;
 mod progress;
 mod proof_voting;
 mod receiver;
-mod recovery;
 mod repairer;
 mod repairer_selection;
+mod requester;
 mod window;
 
 use crate::config::Limits;

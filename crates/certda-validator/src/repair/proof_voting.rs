@@ -27,7 +27,7 @@ pub(super) struct ProofVoting {
 #[derive(Default)]
 struct Proposer {
     /// Held while one of its proposals is handled.
-    turn: tokio::sync::Mutex<()>,
+    proposal_lock: tokio::sync::Mutex<()>,
     /// The blob of its latest proposal.
     proposed: Mutex<Option<BlobId>>,
     /// The subject of its latest valid proof. An honest validator proposes one at a time.
@@ -73,7 +73,10 @@ impl Validator {
         self.check_can_vote()?;
         let voting = &self.repair.proof_voting;
         let state = voting.get_proposer(proposer)?;
-        let _turn = state.turn.try_lock().map_err(|_| Refusal::Overloaded)?;
+        let _guard = state
+            .proposal_lock
+            .try_lock()
+            .map_err(|_| Refusal::Overloaded)?;
         let blob_id = self.network.codec().compute_blob_id(&header);
         *state.proposed.lock() = Some(blob_id);
         match self.find_obligation(blob_id).await? {

@@ -4,8 +4,8 @@
 //! what it lost. A repairer decodes a blob once, and sends each recovering validator its fragment.
 
 use super::deliveries::{Deliveries, Delivery};
-use super::recovery::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
 use super::repairer_selection::list_candidates;
+use super::requester::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
 use crate::config::Limits;
 use crate::validator::Validator;
 use bytes::Bytes;

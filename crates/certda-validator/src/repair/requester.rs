@@ -106,7 +106,7 @@ enum BatchOutcome<'a> {
 }
 
 impl Validator {
-    pub(crate) async fn run_recovery(self: Arc<Self>) {
+    pub(crate) async fn run_repair_requests(self: Arc<Self>) {
         let thresholds = self.network.thresholds();
         let mut schedule = Schedule {
             selection: RepairerSelection::new(thresholds, self.index),
