@@ -5,7 +5,7 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::client_connection::{ClientConnection, PendingCalls, get_principal_key};
-use crate::{CallError, encode_frame, open_raw_stream};
+use crate::{CallError, MAX_NOTIFICATION_DELAY, encode_frame, open_raw_stream};
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
     ValidatorInfo, compute_max_response_bytes, decode_response,
@@ -76,6 +76,8 @@ struct LinkState {
     queue: SendQueue,
     /// One-way frames that follow `queue`, and enter it with the next request or flush.
     deferred_frames: SendQueue,
+    /// When the first of `deferred_frames` is due.
+    flush_deadline: Option<Instant>,
     calls: PendingCalls,
     credentials: BTreeMap<Option<AppId>, Arc<Credential>>,
     backoff: Duration,
@@ -138,7 +140,7 @@ impl Link {
         let _ = self.send_request(request, None);
     }
 
-    /// The caller must call [`Self::flush_deferred_frames`] later.
+    /// The caller must call [`Self::flush_due_frames`] later.
     pub fn send_deferred(self: &Arc<Self>, request: &Request) {
         let mut state = self.state.lock();
         // Behind queued frames it shares a write anyway, and the limits of the queue apply.
@@ -151,14 +153,17 @@ impl Link {
         }
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         (state.deferred_frames).push_frame(encode_frame(request_id, true, request), None);
+        (state.flush_deadline).get_or_insert_with(|| Instant::now() + MAX_NOTIFICATION_DELAY);
     }
 
-    pub fn flush_deferred_frames(&self) {
+    /// Writes the deferred frames if they are due, and returns their deadline otherwise.
+    pub fn flush_due_frames(&self) -> Option<Instant> {
         let mut state = self.state.lock();
-        if state.deferred_frames.frame_count() > 0 {
+        if state.flush_deadline? <= Instant::now() {
             state.queue_deferred_frames();
             state.write_directly();
         }
+        state.flush_deadline
     }
 
     pub fn close(&self) {
@@ -306,6 +311,7 @@ impl LinkState {
     }
 
     fn queue_deferred_frames(&mut self) {
+        self.flush_deadline = None;
         self.queue
             .append_queue(std::mem::take(&mut self.deferred_frames));
     }
@@ -372,7 +378,7 @@ impl Drop for LinkTask {
             until: now + add_jitter(state.backoff),
             error: self.error.clone(),
         };
-        (state.queue, state.deferred_frames) = Default::default();
+        (state.queue, state.deferred_frames, state.flush_deadline) = Default::default();
         state.task_waker = None;
         let calls = std::mem::take(&mut state.calls);
         drop(state);

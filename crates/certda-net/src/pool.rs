@@ -5,8 +5,10 @@ use crate::{CallError, MAX_NOTIFICATION_DELAY, SharedTransport, Transport};
 use certda_core::{Credential, Network, Request, Response, ValidatorIndex};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
+use tokio::time::{Instant, sleep_until};
 
 /// Connects over TCP and TLS, on the current tokio runtime. Dropping the last handle closes the
 /// connections, after a bounded attempt to deliver the queued requests.
@@ -32,7 +34,7 @@ struct ConnectionPool {
     context: Arc<PoolContext>,
     links: Arc<[Arc<Link>]>,
     /// One timer serves the deferred notifications of all links.
-    is_flush_scheduled: Arc<AtomicBool>,
+    is_flush_scheduled: Arc<Mutex<bool>>,
 }
 
 impl ConnectionPool {
@@ -44,15 +46,24 @@ impl ConnectionPool {
         })
     }
 
+    /// Starts the task that flushes each link at its deadline. It ends once no frame is deferred.
     fn schedule_flush(&self) {
-        if self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
+        if std::mem::replace(&mut *self.is_flush_scheduled.lock(), true) {
             return;
         }
         let (links, is_scheduled) = (self.links.clone(), self.is_flush_scheduled.clone());
+        let mut next_deadline = Some(Instant::now() + MAX_NOTIFICATION_DELAY);
         self.context.runtime.spawn(async move {
-            tokio::time::sleep(MAX_NOTIFICATION_DELAY).await;
-            is_scheduled.store(false, Ordering::SeqCst);
-            links.iter().for_each(|link| link.flush_deferred_frames());
+            while let Some(deadline) = next_deadline {
+                sleep_until(deadline).await;
+                // Held during the pass, so that a frame which the pass misses starts a new task.
+                let mut is_scheduled = is_scheduled.lock();
+                next_deadline = links
+                    .iter()
+                    .filter_map(|link| link.flush_due_frames())
+                    .min();
+                *is_scheduled = next_deadline.is_some();
+            }
         });
     }
 }
