@@ -31,6 +31,7 @@ use crate::output::{replace_control_characters, write_standard_output};
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use std::io::Write;
+use tokio::runtime::{Builder, Runtime};
 
 const EXIT_CODE_HELP: &str = "Exit codes: 0 success; 1 other error; 2 usage; 3 unavailable, \
     pending or outcome unknown; 4 not found or expired; 5 invalid certificate, proof or encoding; \
@@ -137,10 +138,12 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::Network(command) => network::run_network(options, command),
         Command::App(command) => app::run_app(options, command),
         Command::Validator(arguments) => validator::run_validator(options, arguments),
-        Command::Post(arguments) => block_on(post::run_post(options, arguments)),
-        Command::PostState(arguments) => block_on(post::run_post_state(options, arguments)),
+        Command::Post(arguments) => block_on_small_runtime(post::run_post(options, arguments)),
+        Command::PostState(arguments) => {
+            block_on_small_runtime(post::run_post_state(options, arguments))
+        }
         Command::Get(arguments) => block_on(get::run_get(options, arguments)),
-        Command::Head(arguments) => block_on(head::run_head(options, arguments)),
+        Command::Head(arguments) => block_on_small_runtime(head::run_head(options, arguments)),
         Command::Verify(arguments) => verify::run_verify(options, arguments),
         Command::Gateway(arguments) => block_on(gateway::run_gateway(options, arguments)),
         Command::Audit(command) => block_on(audit::run_audit(options, command)),
@@ -152,7 +155,19 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
 
 /// Runs `command` on a new multi-threaded runtime.
 pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on_runtime(Runtime::new()?, command)
+}
+
+/// For a command that makes one call, which takes less time than starting a thread for each core.
+fn block_on_small_runtime(command: impl Future<Output = Result<()>>) -> Result<()> {
+    const MAX_THREAD_COUNT: usize = 4;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(core_count.min(MAX_THREAD_COUNT));
+    run_on_runtime(builder.enable_all().build()?, command)
+}
+
+fn run_on_runtime(runtime: Runtime, command: impl Future<Output = Result<()>>) -> Result<()> {
     let result = runtime.block_on(command);
     // A pending DNS lookup must not delay the exit, and `exit_process` tolerates running threads.
     runtime.shutdown_background();
