@@ -104,3 +104,26 @@ so validators could disagree. The gain of 6 to 20 us does not pay for that. This
   after two keys, and fails if only 1 KiB is zeroed. Vector registers are not cleared.
 
 The independent review for constant time is in [lanes-review.md](lanes-review.md). Its verdict: signing may use the lanes.
+
+## Cost of each operation
+
+Measured for 100 validators on one core of an AMD EPYC (Zen 5) virtual machine that was running other jobs, with
+`cargo run --release` in `experiments/signatures` and `experiments/bls-lanes`. Each figure is the range of the
+minimum times of two or three runs. Batches have cached message hashes, and their times are for one certificate.
+
+| Operation | With IFMA | Without |
+|---|---|---|
+| Hash and sign a vote: alone; as one of 8 | 91 to 94 us; 24 us | 134 to 138 us; 132 us |
+| Verify one certificate with 67 signers | 0.39 to 0.40 ms | 0.83 to 1.08 ms |
+| Aggregate 67 valid votes | 0.49 to 0.62 ms | 0.87 to 0.99 ms |
+| Aggregate with 33 invalid votes: unexpected, on several cores; from known suspects | 8 to 11 ms; 0.5 to 0.7 ms | 21 to 32 ms; 0.9 to 1.0 ms |
+| Load the network file, on several cores | 9 to 27 ms | 14 to 32 ms |
+
+| Batch, in us | 4 | 16 | 64 | 256 | 2,048 |
+|---|---|---|---|---|---|
+| All validators signed | 87 to 101 | 34 to 42 | 23 to 29 | 21 to 31 | 21 to 29 |
+| Without IFMA | 255 to 326 | 137 to 178 | 83 to 132 | 64 to 98 | 45 to 70 |
+| Each lacks 16 of the same 33 | 192 to 209 | 157 to 183 | 54 to 64 | 37 to 44 | 30 to 37 |
+| Without IFMA | 409 to 438 | 343 to 379 | 179 to 197 | 124 to 132 | 93 to 109 |
+| Each lacks 33 random validators | 207 to 221 | 171 to 184 | 102 to 131 | 53 to 60 | 38 to 53 |
+| Without IFMA | 427 to 533 | 374 to 752 | 322 to 512 | 172 to 330 | 103 to 111 |

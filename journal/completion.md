@@ -117,3 +117,22 @@ Found by reading, and not fixed:
   store up to `k` quotas for T, and the app's debt is about `k T / 2`. This is by calculation.
 - A validator whose promised fragment is damaged stays `repairing` for as long as liars or silent validators may be the blob's other holders.
 - Debt is in memory, so a restart of a validator clears that validator's share.
+
+## Parameters of the implementation
+
+An app may crash with its certificate, or show it to its users only. So each validator resolves its own votes (S15). The code is in
+`crates/certda-validator/src/completion/`, and its timers and limits are in `tuning.rs`.
+
+1. A vote with no certificate after 4 s is *overdue*. Its holders act 500 ms apart, in an order drawn from the blob id, or from the app id for a state.
+   All but the first 16 wait until the vote window has closed. Nothing starts without a quorum.
+2. The holder polls all validators with `GetPromises`, for up to 256 votes at once, taking the apps in turn.
+3. If `k` claim the blob, it retrieves it (unless `q` hold it), sends `Complete` to all with the missing fragments, and submits the certificate.
+   A blob whose vote window has closed takes two rounds: a quorum signs *receipts* for its fragments, and then votes on seeing them.
+   Pending headers are completed upward from the head, and final ones downward from their certified successor.
+
+A receipt, or another vote for a header, reopens a vote that was settled or given up.
+
+A validator that stores or renews a fragment for a completion charges the blob to the app's quota. Debt delays the app's new writes. Past 60 s of
+debt, a voter first checks that `k` validators claim the blob, and locks no new header. It then takes a peer's next blob only once the last one is certified, or after `k` times its cost.
+A `ready` validator charges repair too, at twice the quota with a burst of 120 s. An app with 128 recent overdue votes gets `too_many_unresolved`,
+and its blobs are completed only if `k` validators claim them. With 128 uncertified ancestors, a completion locks no new header.

@@ -79,3 +79,29 @@ fail honest repairers on slow links, and a budget for each peer would take 2.1 G
   5)
 - **The proof's promise (S2, S12).** Each vote still waits for the sync of a renewal at its own timestamp, which is a new copy if the backdated one
   cannot be extended. Without a retention, a promise at timestamp 0 is harmless: the certificate causes a renewal. (Review 6)
+
+## Parameters of the implementation
+
+1. The repairer that finds one sends `ProposeInvalidEncoding` to all validators. It names the proof and a timestamp.
+2. A validator that knows of the blob, or finds `k` that claim it, downloads the proof with `GetProofFragments`.
+   It checks the proof, encodes it as an ordinary blob, stores its own fragment and charges the traffic to the app.
+3. It votes once its promise at that timestamp is synced. If the download outlasted the vote window, it votes for a later proposal.
+   Its first promise dates from the certificate if it has one, and otherwise from the proposal, so that the certificate covers it.
+   A proposal backdates it by at most half of the retention.
+4. The repairer repeats the proposal with a new timestamp until a quorum votes. No validator downloads the proof again,
+   unless it has restarted.
+
+The certificate links the invalid blob to the proof's blob, which is read and repaired like any other.
+
+| Fault | Response |
+|---|---|
+| A voter is silent, slow or lying | Each voter downloads at its own pace. A round ends at the quorum, or after 10 s |
+| The requester moves on | The proposal continues in the background, and holds none of the repairer's batches |
+| Several repairers find proofs of one blob | One that has seen another's proposal first waits 1 to 8 times the duration of its uploads at 128 MiB a second, and proposes its other proofs meanwhile |
+| A proposer names a valid blob, or serves other fragments | Nothing is stored, and the app is not charged. The download counts against the proposer's [limit](../docs/repair.md#limits) |
+
+- Proofs above 4 MiB share two budgets of 64 MiB on each voter, in order of arrival. A download has 60 s in the first, and
+  then starts again in the second, which has no time limit. By calculation, 33 validators that send theirs as slowly as allowed
+  delay a download that takes under 60 s by up to 33 minutes, and a slower one by up to 19 hours. Until a proof is certified, readers build it from the fragments.
+- Voters may never learn of a blob without a certificate. Its proof is given up after 30 s plus the duration of the uploads
+  at 1 MiB a second, until the next request. If a certified blob's proof is waiting, it gets one round only.

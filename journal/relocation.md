@@ -85,3 +85,11 @@ With that change, the same check passed on the same disks, whose use peaked at 2
   committed late or never, clock jumps, failed writes, power losses and a full disk. An index rebuild follows. After the fixes, seeds 0 to 11,999
   pass, with 2.9 million records returned for copying. The test has one thread and flips no bits; fixed tests cover damage and a read during a move.
   (Review 7)
+
+## Parameters of the implementation
+
+Repair appends old records between new ones, which would keep them for a further retention. So once a quarter of a
+segment has expired and the rest will outlast that closing age, its live fragments and certificates are *relocated*:
+appended again, after which the segment is deleted. That reads at most 40 MiB or 10,000 records a second, and starts only with free space for twice the
+segment's copies. It pauses while 30,000 records wait for a checkpoint.
+At most three bytes are copied for each that is freed. A validator that repairs nothing copies nothing.

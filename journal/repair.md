@@ -382,3 +382,69 @@ The cost: if holders of a later, but still old, promise return after the 60 s, t
 - **Denials (S7)** do not read `ready`, the backlog or the blobs that were given up. (Review 7)
 - **Wipes gated on `ready`.** Within the f, `k` correct holders of a hidden certified blob are reachable during each wipe, whether or not non-signers
   have it. With 3 liars among 13 simulated validators and 6 correct holders, 13 wipes in turn each had the fragment at the first `ready`. (Review 7)
+
+## Parameters of the implementation
+
+Certificates are a set keyed by timestamp and subject hash, summarized by a tree of time buckets. A leaf
+spans 1,024 ms, and a parent has 32 children. The validator descends only where the hashes differ, and
+fetches the certificates that it lacks, so the cost follows the difference and not the history. A
+certificate without a fragment puts its blob in the store's missing list, which survives a restart.
+
+| Comparison | When | With whom |
+|---|---|---|
+| Full | After every start, a loss of locks, or damage found by a read or the scrubber | `2f` peers, or `2f + 1` after a loss of locks. 6 at a time, and one more every 50 ms while verification has capacity |
+| Periodic | Every second otherwise. It leaves out the last 3 s of writes | One peer, in random order |
+
+Concurrent turns lease the keys that they are downloading, so that each certificate is verified once. A lease
+covers single keys, ends after 1 s without an answer, and delays another turn by at most 3 s at a time.
+
+After a loss of locks, damage or the first start, a full comparison has a second round. It counts a peer only once that peer
+has [resolved](../docs/repair.md#completion) every vote from before the round, since a hidden certificate may hold a vote that this validator forgot.
+
+### Restoring a fragment
+
+Rebuilding one fragment takes `k`, so a validator that did it alone would download `k` times what it
+lost. Instead:
+
+1. The validator takes missing blobs that are at least 2 s old, those with the fewest signers first.
+2. It sends `RepairBlobs` to the blob's repairer: the holder of fragment 0, or else the next of up to 16 validators
+   drawn from the blob id. Validators that lack the same blob thus ask the same repairer, and the blobs of a batch
+   have their systematic fragments on the same `k` validators.
+3. The repairer sends `GetNeeds` to every validator that asked for or accepted fragments in the last 30 s, reads
+   `k` fragments, decodes once, and sends `StoreFragments` to each that needs the blob.
+4. The receiver verifies its fragment against the blob id, and syncs it.
+
+While four or more peers are recovering too, a validator that is still importing certificates keeps only one batch in flight.
+A decoded blob serves only the validators that already have its certificate.
+
+| Fault | Response |
+|---|---|
+| A batch takes 5 times the median over all repairers, and at least 1 s | It leaves the window, and its blobs go to other repairers |
+| A repairer fails or stalls | It is suspended for 2 to 60 s, and gets nothing while a batch of its is stalled |
+| A repairer has 64 blobs queued | Further ones go to their next candidate |
+| A blob fails | It backs off from 250 ms to 30 s and gets another repairer. Every fourth attempt is the validator's own, which no lying repairer can make fail |
+| A recipient answers slowly or never | Only its own requests wait. It gets no offers while 8 are unfinished |
+| A peer requests blobs that it does not need | A repairer refuses blobs that it is no candidate for, and skips those that it does not know or delivered in the last 4 s. The rest counts against the peer's [allowance](../docs/repair.md#limits) |
+
+### Yielding to writes
+
+| Who | Signal | Response |
+|---|---|---|
+| Requester | Most batches come back late | Keeps fewer in flight |
+| Repairer, completer | Signing and syncing a vote takes over 6 ms beyond `commit_interval` | Pauses 50 times the excess before each batch, at most 1 s |
+| Holder | The same | Delays repairers' reads by a quarter of that pause, so they ask others |
+| Repairer | It has lost its locks, or lacks more than 256 certified blobs itself | Declines peers |
+| Every validator | The median app's submitted certificates are over 400 ms old on average | Adds 16 times the excess, at most 30 s, to the times after which a fragment, a certificate or a vote is overdue, and compares less often |
+
+### Limits
+
+| Limit | Value |
+|---|---|
+| One peer's turn in a comparison | Starts no further request sequence after 5 s |
+| Blobs in a batch | 8, and about 5 MiB |
+| Fragment lists that a holder reads for repairers at a time | 4 for one peer and 8 for all, which leaves half of the read threads to clients |
+| Batches | 2 from one requester to one repairer; a repairer decodes 2 at a time |
+| Decoding rate of a repairer | `repair_bytes_per_second`, see [operations.md](../docs/operations.md) |
+| Decoding for one requester, each hour | 4 times its share of the stored history, and at least 64 MiB |
+| Proofs of invalid encodings from one peer | One at a time, 256 KiB a second, and at least one a minute. 60 s for each list of fragments |
+| Proofs that a repairer holds | It proposes one at a time. It queues at most 16, or 64 MiB, for certified and again for uncertified blobs |

@@ -46,3 +46,25 @@ The mark's payload gained one trailing byte. A payload without it decodes as "no
 an upgrade cannot tell case 1 from `chgrp`, and assumes case 1.
 
 `tests/store/restores.rs` passes with `TMPDIR` on ext4, XFS, btrfs and tmpfs. The reservation survives a remount of the first three.
+
+## Every event, and whether it is a lock loss
+
+| Event | Lock loss (S10) | Effect |
+|---|---|---|
+| Torn last group after a power loss | no | Its intact records are kept |
+| A group that did not fit on the disk, repeated in the next segment | no | |
+| Damaged fragment, or any damaged record before the checkpoint | no | Repaired |
+| Segment deleted or truncated while running | no | Repaired |
+| Segment found deleted or truncated at start | yes | Repaired |
+| Damaged lock, state certificate, grant or equivocation proof after the checkpoint | yes | |
+| Index missing or corrupt at start | yes | Rebuilt from the segments, which reads all of them |
+| Index found corrupt while running | yes | Writes stop; a restart rebuilds it |
+| No intact `format`, or no anchor | yes | |
+| Power loss while a disk too full for a rename replaces a segment with its `expired-` file | yes | |
+| Directory restored by `cp`, `tar` or `rsync`, or moved to another file system | yes | |
+| A change of owner, mode or label, or the loss of `statx` | no | Except a change or a new hard link without `fallocate` (ZFS), or before the first start after an upgrade from 0.1.0: there it cannot be told from an overwrite |
+| Directory moved within its file system | no | |
+| Another network's or validator's files, or another format version | | The start fails |
+
+A lock loss stays in `format` until the validator has completed a full catch-up pass. The checkpoint records
+that loss, or any damage, until the validator is `ready` again.

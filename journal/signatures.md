@@ -180,3 +180,23 @@ with a changed timestamp.
 - **Bisection (`ceae917`).** The threads compute a pure function, take no lock, and are joined in the order of their indexes, so a seed still replays.
   The aggregator's lock is held as before. A search has at most a quarter as many threads as votes, a failed spawn runs inline, and a panic reaches
   the caller. (Review 7)
+
+## The batch check as implemented
+
+This section describes the implementation; a batch gives each certificate the same result as a single check.
+
+A validator makes steps 1 to 4 for each certificate, multiplies each signature and hashed message by a fresh,
+secret 128-bit weight, and checks the sums. Certificates with equal bitmaps share one Miller loop, which is
+why apps submit the fullest certificate. When many bitmaps differ, the batch is regrouped to need at most
+one loop for each distinct non-signer, plus one. A failed batch is bisected.
+
+A weight is `a + b * lambda` for two 64-bit halves, where `lambda` is the eigenvalue of the curve's endomorphism.
+All 2^128 values differ modulo the group order. Without AVX-512 IFMA, from 144 certificates up, step 4 checks 81 sums of the signatures
+with fresh, secret coefficients from {-1, 0, 1}, and each signature only if a sum fails. A point outside the
+subgroup passes with probability at most 3^-81, which is below 2^-128.
+
+A submitted certificate waits up to 750 ms for a batch. One starts earlier, at most every 40 ms, if a reader or a lagging
+proposal needs it, or an app has 32 waiting.
+
+An app sums its unchecked votes and verifies once. On failure it bisects, on several threads, and marks the validators whose
+votes were invalid as suspects, whose later votes it uses only when it has no quorum without them.

@@ -146,7 +146,7 @@ in the buffer. Keeping every segment for a fixed slack, and refusing promises be
   regression test commits from a hook of the in-memory disk, and fails on the old code.
 - **Review 6, finding 3** (certain). The checkpoint gained a byte under the same format version. By the code, an older data directory reads as a
   damaged checkpoint: a rebuilt index and lost locks, not the refusal that [formats.md](../docs/formats.md) promises. No golden test pins the store's
-  formats. *Remedy:* Committed fixtures now [pin the stored formats](../docs/formats.md#tests-that-pin-the-formats). Their tests fail without that
+  formats. *Remedy:* Committed fixtures now [pin the stored formats](../tests/vectors/README.md#tests-that-pin-the-formats). Their tests fail without that
   byte, after each of 7 other changes to the store's formats, and with changed key, log and export formats. The version stays 1, since nothing is
   released: a directory from before that byte still rebuilds its index and loses its locks.
 
@@ -160,3 +160,46 @@ in the buffer. Keeping every segment for a fixed slack, and refusing promises be
 - **lsm-tree 3.1.14.** An ingestion syncs its table, the version file, `current` and their directories before it returns. `write_batch` is atomic and
   durable. The library's comment says that `PullDown` serves only its own tests, so review it at each upgrade. (Review 2)
 - **Full disk.** The sign of a loss is durable before any tombstone. Only the same group in another segment resets the replay's counts. (Review 4)
+
+## Parameters of the implementation
+
+`append` copies records into a buffer. `commit` writes the buffer as one group and syncs it once; a
+vote leaves only after that (S2). A failed sync stops all later commits.
+
+`maintain_storage` runs once a second on another thread. It folds committed records into an in-memory overlay.
+Every 10 s, 12,000 records or 64 MiB of log it writes the overlay to the index as one atomic
+checkpoint. It also extends the active segment by a few seconds of writes, and starts a new segment at
+1 GiB, or at a 32nd of a disk under 32 GiB. Each validator offsets these periods by its index, so that they do not all sync and delete at once.
+A restart loads the checkpoint, replays the log after it, and starts a new segment.
+
+A full disk still opens and serves reads, and accepts writes again within a second of having free space.
+Expiry goes on without free space, after a lock loss too. Only the rebuild of a lost index needs free space first.
+
+A 512 KiB block among 100 validators takes 16,246 bytes of log and about 125 bytes of index, or up to
+225 with a retention of seconds, whose frequent checkpoints repeat the apps' states. A merge
+of index levels needs space for a second copy of them while it runs, and a clean shutdown waits for it.
+
+Deleting the anchor records a lock loss when the disk has no space for a new mark.
+
+Expiry does not trust the wall clock alone (S13). Its time never passes the wall clock, advances with
+the monotonic clock, and jumps only as far as a stored certificate proves. So after downtime a validator
+keeps expired data until it sees a newer certificate. A store that holds no certificate at all trusts the
+timestamp of its first fragment, but only after a whole retention period, and only provisionally: the first
+certificate, or an earlier fragment, takes that time back.
+
+### Testing and measuring
+
+`MemoryDisk` runs the same store logic with seeded power loss, restores, bit flips, a capacity and I/O
+errors. Its `set_file_content` and `set_index_entry` feed arbitrary bytes to every decoder above.
+
+```sh
+cargo build --release -p certda-store --example store_benchmark
+benchmark=target/release/examples/store_benchmark
+$benchmark fill /tmp/history --blob-count 10000000   # about 9 GB
+$benchmark read /tmp/history --blob-count 10000000
+$benchmark load /tmp --seconds 30 --retention 15s    # 100 stores at nominal load
+$benchmark checkpoint /tmp                           # 300 apps with up to 128 locks and 300 votes
+```
+
+With `--network FILE --validator INDEX`, `fill` writes an empty data directory that the real validator can
+start on. Its certificates have filler signatures, so peers refuse them.

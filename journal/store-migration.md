@@ -53,3 +53,15 @@ checkpoints (one run, on the same loaded machine):
 
 The cost is linear in the state, and the last row needs every app at its limits. Commits do not wait for the index. An entry for each lock and
 vote would make this row cheap, but needs a comparison with the previous state and a tombstone for each, so it was not built.
+
+## What each part of version 1 becomes
+
+The first start converts a version 1 directory in memory, and its first checkpoint stores the result. A crash at any point only repeats
+that work. The upgrade is no lock loss, unless the files' owner, mode or label changed since the last start of 0.1.0, and it rewrites no segment. It cannot be undone: afterwards, release 0.1.0 stops with
+`format has format version 2, and this build reads version 1`.
+
+| In version 1 | Becomes | Cost |
+|---|---|---|
+| A lock | A `Loss` lock, since it may or may not be a vote | |
+| A promise that no certificate covers | An unresolved vote without the app's signature, so that a hidden certificate's blob is still completed | One small read for each, at the start |
+| A blob entry, which lacks the size | Part of the usage counters | One small read for each, 1,024 a second in the background. The validator reports no usage until the last |

@@ -86,3 +86,14 @@ in one run for each column, on a machine shared with builds:
 - **Padding in stages** was adopted. With one fragment a second BBR's window settles near 45 segments, but it keeps a larger one that it has
   once used. Each stage fits in the window that the earlier ones left. It costs 132 KiB once on each distant connection, and a request that
   arrives during a stage waits for up to a third of a round trip. A loss takes the gain away until the next connection.
+
+## Parameters of the implementation
+
+A fragment of a 512 KiB block is a little larger than TCP's initial window, which would cost a second
+round trip after every idle second. Each socket therefore switches to BBR, which paces a fragment by
+the size of its window. From a round-trip time of 10 ms, an app enlarges the window with 132 KiB of
+padding in its first 3 s on a connection. Where the kernel does not
+permit BBR and the round-trip time is 10 ms or more, the client sends an empty one-way frame a few times
+a second while it is posting. Neither needs a system setting. BBR does better on a link that loses
+packets; an administrator permits it by listing it in `net.ipv4.tcp_allowed_congestion_control`. The
+measurements are in [the journal](tcp-idle-restart.md).
