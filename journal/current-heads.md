@@ -56,3 +56,20 @@ dates an ancestor after its successor, so that now takes `q` answers without the
   either, the app's head and audits are `Pending` until the validators return or the app certifies that sequence.
 - `audit availability` waits for the states above each head. It does not look for a state below the head whose own certificate is
   still being completed; `audit replay` waits for that.
+
+## The rule for a locked header
+
+`get_head` never returns a state older than a write that was acknowledged before the call began, and `get_state` never
+reports such a write as `NotFound`. Validators lock a header before they see its certificate, so a read also considers their locks:
+
+| A header that is locked in the first q answers | The read |
+|---|---|
+| gets a certificate, or a later or rival header does | returns that state |
+| is absent from the answers of q validators that have caught up | ignores it: it had no certificate |
+| neither, within the timeout | is `Pending` |
+
+Proposals that follow those answers do not prolong the wait, so an app that posts continuously has a readable head. If an app stops
+or hides a certificate, validators complete the state about 4 to 6 s after their votes: use a timeout well above that. For the
+same few seconds a state below the head may lack its own certificate, and `get_state` waits for it.
+
+A header on too few validators to be completed stays `Pending` while its holders and the unreachable validators together exceed f.

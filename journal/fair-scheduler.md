@@ -78,3 +78,10 @@ Authenticated connections were never evicted, so enough apps locked out everyone
 the readers' part is idle. So classes borrow, and at the limit the one furthest above its share loses a connection. Taking it from the owner
 with the most also replaces the limit of 8 protected connections for each app and peer. Only the loss of an app's or peer's last connection
 fails `/health`, because anyone can cause the other evictions.
+
+## Parameters of the implementation
+
+| Cause | What the validator does | What the sender sees |
+|---|---|---|
+| Readers are over `limits.read_*` | Gives equal shares of the rate to heads, other metadata, single blobs, lists of blobs and excess reads. Each share is divided equally among apps and source addresses (IPv6: a /64), and then among their connections. What one leaves goes to the others. Lists are about 32 KiB | Slower reads; `overloaded` after 2 s in a queue |
+| A connection has more than 64 fragment reads in progress | Serves them as excess reads, and charges lists three times their size. An anonymous connection is not read while it has about 250 requests in progress | Its sends block; `overloaded` after 2 s, or 30 s if it is anonymous and readers are over their rate |

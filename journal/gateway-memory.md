@@ -52,3 +52,40 @@ With `--max-memory 1GiB`, 7 validators, 40 apps, 2,000 connections stalled in 60
 
 The first version of the regression test passed on the old code too, since the old budget let only three apps reach their
 windows. Restarting during an outage with 28 large logs takes the old code to 478 MiB, against the test's total of 300 MiB.
+
+## Parameters of the implementation
+
+| Resource | Limit | Beyond it |
+|---|---|---|
+| Bodies of up to 1 MiB in flight | Three quarters of `--max-buffered`, in units of 64 KiB. With several apps, each may use a quarter of that | Waits unread, in arrival order, for up to 3 × `--timeout`; then 429 |
+| Larger bodies in flight | The other quarter, or two largest bodies if `--max-buffered` holds them. With several apps, each may use half of that. Every budget and share holds at least one largest body | The same. A small body never waits for a large one |
+
+A read reserves 256 KiB, and the blob's size from its first fragment until it is sent. Writes get their memory in sequence order.
+
+`--max-buffered` must be at least the blob limit. A state post that may have to retrieve its blob counts as that blob, or as
+a largest one if this process has not posted it among the app's last 256. A read whose blob does not fit drops its fragments, waits for the whole size,
+and starts again.
+
+### Memory
+
+The gateway derives `--max-buffered` from `--max-memory`, and prints both at its start. The total is the sum of:
+
+| Part | Size |
+|---|---|
+| Base | 128 MiB |
+| HTTP connections | 96 KiB for each of `--max-connections` |
+| Send queues | For each validator, 16 MiB or four fragments of a largest blob |
+| Writes and blob reads | Four times their budgets, for the encoding or the re-encoding that verifies a read |
+| Lookups | 256 KiB each |
+
+With the defaults, `--max-buffered` is 352 MiB for 4 validators and 203 MiB for 100. A total that cannot hold one largest blob in each
+budget is refused, and the message names the minimum. If that minimum is above 4 GiB, it is the default. The kernel's socket
+buffers and page cache are outside the total.
+
+A body occupies the write budget for as long as the writer holds it:
+
+- until the remaining validators have their fragments, at most 1 s after the quorum;
+- for a blob, until its state is posted, at most 3 s, or 0.25 s while the budget is half full;
+- for a state without a quorum, until the gateway has finished it. A blocked sequence keeps it until the app is removed.
+
+After a start, each app's write-ahead log counts as one body until the app is synchronized.

@@ -107,3 +107,22 @@ to a Rust crate for the units of sizes and durations, which enter the network id
 - **The gateway's reservation.** A read that holds bytes never waits for more, and each restart asks for strictly more, up to the blob limit. (Review
   5)
 - **Empty variables.** The gateway's token is not an option's variable, so an empty one does not turn authentication off. (Review 7)
+
+## Latency of each interface
+
+`cargo bench -p certda --bench gateway` starts 100 validators and a gateway that holds 300 apps, and takes about
+70 seconds. It first posts and reads one block at a time through each interface in turn. The figures are p50
+in milliseconds, the median of three runs of commit `2436f1f` on [machine B](../docs/performance-one-machine.md).
+
+| Block | Post: SDK | Gateway | CLI | Read: SDK | Gateway | CLI |
+|---|---|---|---|---|---|---|
+| 1 KiB | 11.2 | 11.6 | 130 | 7.9 | 8.9 | 105 |
+| 512 KiB | 13.6 | 15.2 | 149 | 9.9 | 10.7 | 109 |
+| 64 MiB | 323 | 465 | 719 | 185 | 260 | 462 |
+
+At 512 KiB the gateway added 0.9 to 2.0 ms to a post, and 0.4 to 1.3 ms to a read. The CLI's time includes
+starting a process, checking the network file and opening 100 connections.
+
+The benchmark then has all 300 apps post 512 KiB a second through the gateway, open loop, for 20 s. Every run
+certified all 6,000 blocks, with a p50 of 55, 58 and 57 ms and a p99 of 111, 126 and 111 ms. One gateway with 300 apps
+has not been measured against 100 validators on other machines.

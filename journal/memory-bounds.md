@@ -49,3 +49,45 @@ a fragment has 32 MiB, and decoding a blob takes 192.
 | Unfinished large frames | Stricter in memory (128 MiB for 552) and in the wait's limit (1.5 s for an hour), with senders that reconnect. The honest frame now waits for an eviction |
 | The log's buffer: 160 appends for 16 | The same exact assertion for a changed limit. The 144 MiB are in the sum |
 | `slow_clients.rs` | As strict: only helpers moved |
+
+## Every bound, and their sum
+
+A buffer lives until its client has sent or taken it. A full pool closes the connections that hold it up,
+and counts them in `certda_validator_evicted_connections_total`. A connection **lags** while it moves less
+than a quarter of its buffered bytes a second.
+
+Sizes are in MiB, for the default `max_blob_bytes` of 64 MiB.
+
+| Pool | 4 validators | 100 validators | When it is full |
+|---|---|---|---|
+| Connections | 368 | 368 | Each of `limits.max_connections` holds up to 56 KiB. Past 512 receive buffers of 64 KiB, sockets are read 4 KiB at a time |
+| Apps' small frames | 128 | 128 | For frames of up to 64 KiB. Connections are closed, by their owner's bytes times their own bytes times their lag. Proposals beyond two for each app and connection share 8 MiB, and wait for that |
+| Apps' larger frames | 128 | 128 | Frames wait. Connections that lag by 1 s are closed, except those with the oldest quarter of the pool. One app may have 16 MiB of frames, or one larger frame |
+| Anonymous requests and small responses | 48 | 48 | For responses of up to 96 KiB. As for small frames |
+| Larger responses | 138 | 48 | Fragment lists become short, so only a larger fragment or metadata page waits. Otherwise as for larger frames |
+| Stored fragments being loaded | 64 | 64 | Fragments above 1 MiB wait in order |
+| **Pools of apps and readers** | 874 | 784 | |
+| Proof downloads | 128 | 128 | Proofs above 4 MiB [wait in order](../docs/repair.md#invalid-encodings) |
+| Each peer's frames and responses | 69 | 9 | Only that peer waits |
+
+The pools of larger frames and responses hold at least four of the largest size. Each connection may also have 128 KiB of
+unsent responses in the kernel. These parts are in no pool, and their sizes are calculated:
+
+| Part | 4 validators | 100 validators | Bound |
+|---|---|---|---|
+| Code, index and caches | 100 | 100 | An estimate |
+| The log's buffer | 192 | 162 | Fills only while the disk is slower than the uploads |
+| Copies of larger frames and responses | 266 | 176 | Each exists only while it is decoded or encoded |
+| Repair | 384 | 504 | Two batches. One large blob or proof is decoded or encoded at a time |
+| Proofs to propose | 128 | 128 | Two queues |
+| Completions | 304 | 447 | One large blob and three of 4 MiB |
+| The connection to each peer | 169 | 24 | Its send queue, one response and one small proof |
+| **Everything, with `f` peers that hold all they can** | 2,614 | 3,518 | |
+
+So the bounds alone do not keep a validator under 1 GiB. Most terms grow with `max_blob_bytes`: lower it on hosts with little memory.
+With 4 validators under 64 MiB posts, slow readers, 16,000 stalled connections, a wiped peer and invalid encodings at once, the
+flooded validator's peak was 897 to 946 MiB, and the others' 527 to 668 MiB (three runs on one busy 32-core machine):
+
+```sh
+cargo test --release -p certda-testkit --test processes uploads_floods -- --ignored --nocapture
+```

@@ -206,3 +206,12 @@ kernel zeroing fresh pages. Neither was changed.
   caller sees, or when `read_app` has not counted the answer. That holds for all seven callers. (Review 5)
 - **No validator counts twice (S7).** `read_states` repeats only a request whose answer was not current, and keeps one answer for each validator. The
   audit repeats only one that it did not count. (Review 6)
+
+## Retries of a read, and expired blob ids
+
+While a read of a head or a state waits for a silent validator, it asks those that failed again, at most 500 ms apart.
+It also asks again those that are catching up, as does a writer's read of its head. A replay's request for more than 16 states does neither.
+
+A blob id carries no timestamp, so `get_blob` of an expired blob needs a quorum's denials like any unknown id.
+While a third of the validators catch up and one other has yet to drop its fragment, there is no such quorum,
+and the call is `Unavailable` after the whole timeout. `get_certified_blob` and `get_block` return `Expired` without such denials.
