@@ -100,7 +100,7 @@ It does not reopen the goal of the header itself, since the holders of a header 
 for a stored blob renewed it at no charge, so an app could keep any amount past its retention. Now a refused completion stores nothing, and a renewal costs what the app's own does.
 
 **Completions passed the limit of overdue votes.** A liar could add blob votes, and ancestors, at the app's whole request quota, which is faster than
-either is resolved. Past the limit a blob now needs `k` claims, and 128 ancestors stop new locks until they are certified.
+either is resolved: the tests reach 446 and 473. Past the limit a blob now needs `k` claims, and 128 ancestors stop new locks until they are certified.
 
 Found by reading, and not fixed:
 

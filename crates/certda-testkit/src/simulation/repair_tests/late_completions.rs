@@ -2,7 +2,9 @@
 
 use super::quotas::connect_liar;
 use super::*;
-use certda_core::{Completion, Proposal, ProposalBody, Quota};
+use certda_core::{
+    Completion, Proposal, ProposalBody, Quota, Receipt, VoteAggregator, VoteMessage,
+};
 use certda_net::SharedTransport;
 
 const LIAR: ValidatorBehavior = ValidatorBehavior::FalseDenials;
@@ -187,10 +189,9 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
             sleep(Duration::from_millis(15)).await;
         }
         let (body, timestamp) = top.unwrap();
-        let mut aggregator =
-            certda_core::VoteAggregator::new(world.network.clone(), body.subject(), timestamp);
+        let mut aggregator = VoteAggregator::new(world.network.clone(), body.subject(), timestamp);
         // The three correct validators have sent the liar these same votes.
-        let message = certda_core::VoteMessage::new(world.network.id(), &body.subject(), timestamp);
+        let message = VoteMessage::new(world.network.id(), &body.subject(), timestamp);
         for signer in to_indexes(&[0, 1, 2, 5, 6]) {
             let key = &world.validator_keys[signer.to_usize()].vote_key;
             aggregator.add_vote(signer, &message.sign(key));
@@ -203,5 +204,44 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
     let count = count_overdue_votes(&world);
     assert!((100.0..=256.0).contains(&count), "{count} overdue votes");
     wait_for_success(120, async || check_convergence(&world).await).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_vote_needs_valid_receipts_for_its_blob_and_timestamp() {
+    let world = start_custom_network(7, &[(6, LIAR)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (draft, now) = (app.create_draft(None, true), world.read_true_time());
+    let (blob_id, signed_at) = (draft.header.blob_id, now - Duration::from_secs(10));
+    let sign_receipts = |blob_id, signed_at| {
+        let receipt = Receipt { blob_id, signed_at };
+        let mut aggregator = VoteAggregator::new(world.network.clone(), receipt, now);
+        let message = VoteMessage::new(world.network.id(), &receipt, now);
+        for signer in to_indexes(&[1, 2, 3, 4, 6]) {
+            let key = &world.validator_keys[signer.to_usize()].vote_key;
+            aggregator.add_vote(signer, &message.sign(key));
+        }
+        aggregator.build_certificate().unwrap().into_inner()
+    };
+    let mut forged = sign_receipts(BlobId::ZERO, signed_at);
+    forged.subject.blob_id = blob_id;
+    for (receipts, expects_vote) in [
+        (forged, false),
+        (sign_receipts(BlobId::ZERO, signed_at), false),
+        (sign_receipts(blob_id, now), false),
+        (sign_receipts(blob_id, signed_at), true),
+    ] {
+        let request = Request::Complete(Box::new(Completion {
+            grant: app.grant.clone(),
+            proposal: Proposal {
+                body: app.sign_blob(&draft, signed_at),
+                fragment: Some(app.get_fragment(&draft, TARGET)),
+            },
+            timestamp: signed_at,
+            receipts: Some(receipts),
+        }));
+        let response = liar.call(TARGET, &request).await;
+        assert_eq!(matches!(response, Ok(Response::Vote(_))), expects_vote);
+    }
     finish_test(&world);
 }
