@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .history import OVERLOAD_POSTS, History, Violation
-from .liveness import WRITE_LIMIT_MS
+from .liveness import WRITE_LIMIT_MS, is_replacement_promised
 from .records import HIDDEN_STATE_BEHAVIORS, RETRYABLE_OUTCOMES, Call, get_publication_limit_ms
 
 MIN_GOODPUT_FRACTION = 0.9
@@ -34,7 +34,7 @@ def check_publication(history: History) -> Iterator[Violation]:
             missing_sequences = sequences - history.get_replayed_sequences(replay)
             if replay.outcome == "ok" and missing_sequences:
                 yield Violation(f"the replay passed without {sorted(missing_sequences)}", replay)
-            is_published |= not missing_sequences and replay.start_ms < post.end_ms + limit_ms
+            is_published |= not missing_sequences and replay.end_ms <= post.end_ms + limit_ms
         if not is_published and not history.has_outage(post.end_ms, post.end_ms + limit_ms):
             yield Violation(f"not published within {limit_ms} ms", post)
 
@@ -55,16 +55,6 @@ def check_sequence_gaps(history: History) -> Iterator[Violation]:
             for failure in failures[call.app_id]
         ):
             yield Violation("a gap although no earlier write had failed", call)
-
-
-def is_replacement_promised(history: History, loss: Call, end_ms: int) -> bool:
-    """With c faulty validators, an unretrievable header on over f - c needs its own bytes.
-
-    Validators that lost their disks count as holders too, and `loss.size` bounds the others.
-    """
-    faulty_count = history.count_faulty_validators(loss.start_ms, end_ms)
-    holder_count = loss.size + history.count_disk_losses(loss.start_ms, end_ms)
-    return faulty_count == 0 or holder_count <= history.network.fault_bound - faulty_count
 
 
 def check_directory_losses(history: History) -> Iterator[Violation]:

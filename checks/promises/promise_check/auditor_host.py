@@ -80,7 +80,9 @@ class AuditorHost:
         settings, post_times_ms = self._settings, self._dishonest.post_times_ms
         sleep_until(max(post_times_ms.values(), default=0) + settings.settle_seconds * 1000)
         start_ms = get_time_ms() - settings.retention_ms
-        blob_ids = [blob_id for blob_id, time_ms in post_times_ms.items() if time_ms > start_ms]
+        # A completed state's timestamp is up to one retention later than its app's.
+        earliest_ms = start_ms - settings.retention_ms
+        blob_ids = [blob_id for blob_id, time_ms in post_times_ms.items() if time_ms > earliest_ms]
         for observer in self._auditor, self._small_block_auditor:
             times_ms = observer.head_times_ms
             blob_ids += sample_blob_ids(

@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
 from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
@@ -133,14 +134,39 @@ def check_retrieval(history: History) -> Iterator[Violation]:
             yield Violation("not read back after the last fault", write)
 
 
+def is_replacement_promised(history: History, loss: Call, end_ms: int) -> bool:
+    """With c faulty validators, an unretrievable header on over f - c needs its own bytes.
+
+    Validators that lost their disks count as holders too, and `loss.size` bounds the others.
+    """
+    faulty_count = history.count_faulty_validators(loss.start_ms, end_ms)
+    holder_count = loss.size + history.count_disk_losses(loss.start_ms, end_ms)
+    return faulty_count == 0 or holder_count <= history.network.fault_bound - faulty_count
+
+
+def may_stay_pending(history: History, read: Call) -> bool:
+    """A lost header is pending for as long as it cannot be replaced."""
+    pairs = zip(*map(history.get_calls, ("directory_loss", "directory_recovery")), strict=False)
+    return any(
+        loss.app_id == read.app_id
+        and Interval(loss.start_ms, recovery.end_ms).overlaps_range(read.start_ms, read.end_ms)
+        and not is_replacement_promised(history, loss, read.end_ms)
+        for loss, recovery in pairs
+    )
+
+
 def is_audit_complete(history: History, audit: Call) -> bool:
     """Rival locks keep a header pending, so an audit may list dishonest apps and exit with 3."""
     if audit.outcome != "unavailable" or not audit.detail.startswith("{"):
         return audit.outcome == "ok"
     summary = json.loads(audit.detail)
     pending_apps = {state["app_id"] for state in summary["pending_states"]}
+    has_unexpected_app = any(
+        not may_stay_pending(history, replace(audit, app_id=app_id))
+        for app_id in pending_apps & history.honest_apps
+    )
     is_available = summary["is_listing_complete"] and not summary["unavailable_count"]
-    return bool(is_available and pending_apps and not pending_apps & history.honest_apps)
+    return bool(is_available and pending_apps and not has_unexpected_app)
 
 
 def check_read_availability(history: History) -> Iterator[Violation]:
@@ -150,6 +176,9 @@ def check_read_availability(history: History) -> Iterator[Violation]:
         if any(
             outage.overlaps_range(read.start_ms, read.end_ms) for outage in history.read_outages
         ):
+            continue
+        is_pending = read.outcome == "pending" or ": pending: " in read.detail
+        if is_pending and may_stay_pending(history, read):
             continue
         if read.operation == "get_blob":
             # An id has no timestamp, so after expiry it needs a quorum's denials.

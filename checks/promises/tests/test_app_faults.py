@@ -20,6 +20,7 @@ LIAR = build_fault("byzantine", [0], 0, 0)
 
 def build_replay(delay_ms: int, outcome: str, *sequences: int) -> list[Call]:
     replay = Call("hidden_replay", app_id=APP_ID, start_ms=HIDDEN.end_ms + delay_ms)
+    replay.end_ms = replay.start_ms + 1
     blocks = [replace(replay, operation="replay_block", sequence=item) for item in sequences]
     return [replace(replay, outcome=outcome), *blocks]
 
@@ -50,6 +51,9 @@ REFUSED = [build_failure(REPLACEMENT, "unavailable"), RESTORED]
 CONFLICT = build_failure(REPLACEMENT, "conflict")
 LATE_WRITE = replace(WRITES[0], end_ms=OUTAGE[0].end_ms + 5001)
 RECOVERY = replace(LOSS, operation="directory_recovery", end_ms=LATE_WRITE.end_ms)
+PENDING_HEAD = Call(
+    "get_head", app_id=APP_ID, outcome="pending", start_ms=START_MS, end_ms=START_MS
+)
 
 Case = tuple[Check, list[Call], list[Fault]]
 VIOLATING_CASES: list[Case] = [
@@ -86,6 +90,12 @@ VIOLATING_CASES: list[Case] = [
     (app_faults.check_overload, build_overload()[:-1], OUTAGE),
     (app_faults.check_overload, [Call("overload_blob", outcome="internal")], []),
     (app_faults.check_overload, [Call("overload_state", outcome="connection_error")], []),
+    (liveness.check_read_availability, [*WRITES, LOSS, RECOVERY, PENDING_HEAD], []),
+    (
+        liveness.check_read_availability,
+        [*WRITES, LOSS, RECOVERY, replace(PENDING_HEAD, outcome="unavailable")],
+        LIAR,
+    ),
     (liveness.check_retrieval, [replace(WRITES[0], operation="overload_state")], []),
     (liveness.check_resumption, [LATE_WRITE, replace(RECOVERY, end_ms=START_MS)], OUTAGE),
 ]
@@ -104,6 +114,7 @@ PERMITTED_CASES: list[Case] = [
     (app_faults.check_overload, build_overload(drain_ms=30_000, latency_ms=1000), []),
     (app_faults.check_overload, [Call("overload_blob", outcome="overloaded")], []),
     (liveness.check_resumption, [LATE_WRITE, RECOVERY], OUTAGE),
+    (liveness.check_read_availability, [*WRITES, LOSS, RECOVERY, PENDING_HEAD], LIAR),
 ]
 
 
