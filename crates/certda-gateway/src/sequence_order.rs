@@ -11,6 +11,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long a write waits for an earlier one to arrive. Then the writer decides whether it is a gap.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most consecutive sequences in flight. A write waits for none that is further behind it.
+const MAX_WINDOW_LENGTH: u64 = 64;
 
 #[derive(Default)]
 pub struct SequenceOrder(watch::Sender<OrderState>);
@@ -33,7 +35,8 @@ impl OrderState {
     }
 
     fn has_earlier_write(&self, sequence: u64) -> bool {
-        let first_sequence = self.next_sequence.min(sequence);
+        let window_start = sequence.saturating_sub(MAX_WINDOW_LENGTH);
+        let first_sequence = self.next_sequence.clamp(window_start, sequence);
         let mut earlier_writes = self.writes.range((first_sequence, 0)..(sequence, 0));
         earlier_writes.next().is_some()
     }
@@ -121,5 +124,20 @@ impl Drop for OrderedWrite {
         self.order.0.send_modify(|state| {
             state.writes.remove(&self.key);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_far_ahead_does_not_wait_for_the_writes_in_progress() {
+        let (order, queue_timeout) = (Arc::new(SequenceOrder::default()), 10 * ARRIVAL_TIMEOUT);
+        let first_write = order.wait_for_predecessor(0, queue_timeout).await;
+        assert!(first_write.is_ok());
+        assert!(order.0.borrow().has_earlier_write(MAX_WINDOW_LENGTH));
+        let distant_write = order.wait_for_predecessor(MAX_WINDOW_LENGTH + 1, queue_timeout);
+        assert!(distant_write.await.is_ok());
     }
 }
