@@ -165,3 +165,69 @@ The scenarios, their loads and their limits are unchanged, and the test kit's By
 | `certda-testkit simulate`, seeds 0 to 19,999 | No failure |
 | `fuzz/run 30` | 15 targets clean |
 | `scripts/mutations/run` | Stopped for lack of time after 7 of the 17 mutations, which were all caught |
+
+## Completion, chained votes and replacements
+
+The checker became stricter first: heads may not lag, ancestors are final, an app with a missing log may sign a sibling only with
+valid denials, and holders are counted by asking for fragments. One 32-core machine ran everything, beside compilers, simulations and
+other networks that took most of it. Each run was made once.
+
+### 1,000 lost directories
+
+Product at `d298532`, test profile, load average 50 to 270. The trace has this line for each of the apps 0 to 19:
+`{"at_ms": 0, "op": "crash_app", "app": 0, "mode": "lost_directory", "count": 50, "size": 4096}`.
+
+`certda-testkit run --trace FILE --validators 7 --request-quota 400 --dir DIR --json`
+
+| Kills | With several headers in flight | Most in flight | Validator restarts | Posts certified, failed | States read back | Violations |
+|---|---|---|---|---|---|---|
+| 1,020 | 525 | 64 | 229 | 49,930, 0 | 67,735 | none |
+
+No chain was blocked, no reader found an equivocation, and no gateway signed two ordinary siblings. The 20 apps shared the restarts, one at a time.
+
+**The first state is the exception.** An empty log beside an empty chain looks like a new app, so the writer signs without denials. With 4 validators: header X at
+sequence 0 reaches only validator 0, the log is deleted, validator 0 is unreachable while the next gateway asks for the head, and Y reaches
+all. Y is certified, and `audit replay` reports an equivocation. That was done by hand; the random kills did not hit it. Signing every app's first
+header as a replacement should close it, at one more round trip and a blob certificate for each new app. It was not tried.
+
+### Wipes beside abandoned uploads
+
+Product at `b30a5ee`, release build.
+
+`certda-testkit run --scenario abandoned-uploads --validators 100 --apps 10 --abandoning-apps A --vote-window 3s --dir DIR --json`
+
+| A | Load average; the validators' cores | Result | Hidden blobs on all honest validators |
+|---|---|---|---|
+| 0 | Up to 550; 6.4 | Passed: 2,526 certified, 0 failed. Regained in 23.5 s at the median and 55.6 s at most. The first batch was ready after 10.8 s | 7, the slowest in 52.0 s |
+| 30 | 320 to 475; 6.7 | **Failed:** the first batch was not ready after 124 s. After 104 s one validator had regained every blob, and another 177 of 212 | Of those that had spread by then, the slowest in 29.5 s |
+| 30, again | 340 to 360; 5.8 | **Failed** likewise, with one validator at 208 of 209 blobs | Likewise, 22.6 s |
+| 30, with `--request-quota 4` | 380 to 560; 7.2 | **Failed** likewise | Likewise, 55.0 s |
+
+No honest post failed in these runs, and the checker found no violation. **The target of twice the time is missed at 100 validators**, by about ten times
+for the first batch. These runs do not show whether it is met with enough CPU. Two mechanisms add up:
+
+- *Repair yields to every vote.* `vote_delay_seconds` was 0.065 to 0.166, and above 0.026 a repairer pauses the full second before each batch.
+  Repair ran at about two blobs a second. Abandoned uploads raise that signal like any write, so on a saturated host certified repair does wait for
+  unproved work. Completions pause too: after two minutes `completions_total` was 0 to 6, and `overdue_votes` 1,250 to 2,044.
+- *`ready` waits for the holder timeout.* An upload on `k - 1` validators cannot be ruled out beside one liar that is silent or claims it. With 7
+  validators and 3 such apps, four wiped validators regained their blobs in at most 15 s, and were `ready` after 69 to 75 s.
+
+The same attack fits the machine with 31 validators: 6 liars, 4 wiped at a time, and waits for `repaired` and `voting` instead of `ready`, so that both
+histories have about the same length. The two runs were simultaneous, at a load average near 280. Both passed.
+
+| Abandoning apps | Seconds until each batch served every blob | Hidden blobs, and the slowest | Uploads offered, accepted |
+|---|---|---|---|
+| 0 | 4.9, 4.2, 3.7, 3.9, 3.6, 4.5, 3.5 | 7, in 6.2 s | |
+| 30 | 7.6, 6.0, 6.8, 6.1, 8.3, 16.9, 4.8 | 214, in 17.4 s | 108,074, 23,161 |
+
+That is 2.0 times in total, and above twice for two of the seven batches.
+
+### Other scenarios at 100 validators
+
+Product at `b30a5ee`, release build.
+
+| Scenario | Apps, window | Result |
+|---|---|---|
+| `hidden-chains` | 4, 3 s | Passed: 98 certified, 0 failed. No head or replay was pending, and 34 hidden blobs spread within 11.4 s |
+| `byzantine` | 10, 30 s | Passed: 257 certified, 0 failed. This is a tenth of the earlier runs' load |
+| `wipe-all-byzantine` | 10, 3 s | Passed: 1,530 certified, 0 failed. Batches were ready after 9 to 30 s |
