@@ -231,3 +231,7 @@ Product at `b30a5ee`, release build.
 | `hidden-chains` | 4, 3 s | Passed: 98 certified, 0 failed. No head or replay was pending, and 34 hidden blobs spread within 11.4 s |
 | `byzantine` | 10, 30 s | Passed: 257 certified, 0 failed. This is a tenth of the earlier runs' load |
 | `wipe-all-byzantine` | 10, 3 s | Passed: 1,530 certified, 0 failed. Batches were ready after 9 to 30 s |
+| `wipe-all` | 4, 3 s | Passed: 230 certified, 0 failed |
+| `app-crashes` | 2, 30 s | Passed: 75 certified, 0 failed |
+
+The load average was 290 to 394. Not run at 100 validators: `adversaries`, `lost-lock`, `bit-flips`, `full-disk`, `pipelining` and `lost-directories`.
