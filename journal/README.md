@@ -26,6 +26,7 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [write-path.md](write-path.md) | The write path on one machine |
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
+| [writer-cost.md](writer-cost.md) | The writer's CPU for a block, and the start of a command |
 | [backlog.md](backlog.md) | Draining a backlog beside slow validators |
 | [tail-latency.md](tail-latency.md) | The tail with a third of the validators out |
 | [writer-window.md](writer-window.md) | The writer's window, admission and log format 2 |
