@@ -37,3 +37,39 @@ The earlier apps, limits and fault schedule are unchanged. The new workloads are
   that run; the outcome counts showed it. The writer is fixed, and the check is the second one above.
 - **One equivocating app makes every `audit availability` wait for its timeout and exit with 3.** The fault model documents it. A monitor must
   read `pending_states` and `unavailable_count` instead of the exit code.
+- **The gateway's sequence order had the same fault**, added later: any earlier write in progress restarted its arrival timeout, so a gap write
+  got no answer in 60 s. `cc7aab0` counts only writes within 64 sequences.
+
+## Runs
+
+All ran on one 32-core machine whose load average from other jobs was 100 to 540, so a time limit says little. `run-namespaces` had 10 validators,
+20 apps with blocks of 61,696 bytes, and one third of the schedule each. Build A is `b30a5ee` with the test kit's new attacks. Build B is a later
+state with the writer's fix. Build C is `10398b3` with the gateway's fix. No run lost a write, gave a wrong answer or a stale head, or blocked a chain.
+
+| Run | Build | Blocks | Lost directories | Goodput, of 40 and 20 | Reports, other than of gap writes |
+|---|---|--:|--:|---|---|
+| `run-local` | A | 2,156 | 23 | 40.1, 20.1 | None |
+| Part 2 | A | 33,645 | 80 | 40.1, 20.7 | One late publication |
+| Part 3 | A | 32,895 | 84 | 37.5, 20.7 | 312 late writes |
+| `run-local` | B | 2,126 | 19 | 40.3, 19.8 | None |
+| Part 1 | B | 31,141 | 93 | 39.9, 20.3 | One slow refill: 3 reports of recovery and 31 of holders |
+| Part 3 | B | 32,961 | 93 | 40.1, **3.9** | Goodput, and a backlog of 83 s |
+| `run-local` | C | 2,135 | 20 | 40.0, 20.0 | None, and none of gap writes |
+
+| Open report | What the record shows |
+|---|---|
+| Two-call goodput | Beside three Byzantine validators, blobs took 36 of the 40 requests a second from the first 10 s on, and states got 1.5 to 10. The recorder had 64 states in flight. A guess: once a state is 3 s behind its blob, it must retrieve it, and meanwhile new blobs take the quota |
+| Slow refill | A replaced validator had a backlog of 10,461 after 92 s, and was still `repairing` after 263 s, with no other fault. It lacked 8 blobs of hidden chains. Repair yields to slow votes, so the machine's load may be the cause |
+| Late publication | A hidden chain of 16 states was complete after just over 60 s, with three validators faulty. Hidden chains, and ancestors without certificates, took 5 to 60 s in parts 2 and 3; the single hidden states whose time is known took 4 to 5 s |
+| Late writes | The two pipelining apps with two calls fell up to 13.4 s behind, during the overload phase. It did not recur on build B |
+
+The check itself was wrong in four ways. The table leaves out the first three, and includes the fourth.
+
+| Reports | Error | Remedy |
+|--:|---|---|
+| 12 | The recorder did not ask for blobs whose completion had extended their retention | It asks for two retentions |
+| 9 | A restored app's head was pending while the fault model lets its replacement wait | Accepted in that case only |
+| 47 | Part 2 ended before its replaced machine could vote | It must not be the last part |
+| 23 | A validator refused fragment reads as `overloaded`, probably because one connection had over 64 | 64 on each connection. Not yet run |
+
+Publication was first timed to the replay's start, which hid the late one. It is now timed to its end.

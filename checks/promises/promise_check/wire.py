@@ -21,6 +21,8 @@ INVALID_ENCODING_PREFIX = MESSAGE_PREFIX + b"\1"
 # In a certificate, after the subject's kind, the app id and the invalid blob's id.
 PROOF_BLOB_ID_RANGE = slice(65, 97)
 MAX_RESPONSE_BYTES = 2**24
+# A validator may refuse reads beyond 64 on one connection.
+MAX_REQUEST_COUNT = 64
 CONNECTION_TIMEOUT_SECONDS = 10
 RAW_PUBLIC_KEY_OPTION = "-enable_server_rpk"
 
@@ -60,7 +62,10 @@ class FragmentClient:
     def _query_validator(self, template: Call, blob_ids: list[str]) -> list[bytes]:
         """Logs a copy of `template` for each blob, with the response's payload as `detail`."""
         start_ms, address = get_time_ms(), self.addresses[template.validator_index]
-        payloads = self._send_requests(address, blob_ids) if blob_ids else {}
+        payloads: dict[int, bytes] = {}
+        for offset in range(0, len(blob_ids), MAX_REQUEST_COUNT):
+            responses = self._send_requests(address, blob_ids[offset : offset + MAX_REQUEST_COUNT])
+            payloads |= {offset + index: payload for index, payload in responses.items()}
         for request_id, blob_id in enumerate(blob_ids):
             call = replace(template, blob_id=blob_id, start_ms=start_ms)
             call.detail = payloads.get(request_id, b"").hex()
