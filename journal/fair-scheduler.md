@@ -46,6 +46,20 @@ load average of 117 gave 337 and 590 ms for reads, at the same CPU time. T9 and 
 
 A flood of lists that keeps within 64 reads a connection shares the lists' class with a replay by address, as before.
 
+### Late connections
+
+Four connections that joined a flood of 56 got the rate that the excess class left, so they never had 64 reads in progress. The flood
+took 134 MiB in 10 s, where the test allows 120.
+
+| Option | Outcome |
+|---|---|
+| A surcharge on all other lists beside a flood, as in `8c8d821` | Not built: a replay would lose its half of the rate |
+| A higher cost factor for excess lists | Not built: by calculation the late connections alone take 88 MiB, and the tests require 15% (36 MiB) for the others |
+| **While the rate binds, all anonymous lists from the address of a flood of lists are excess** | Chosen. An honest replay at that address shares the flood's part until the flood ends |
+
+Only lists that are past their own connection's limit mark an address, so a replay cannot keep the mark alive. Late connections from
+new addresses cannot be told from replays, and share the lists' class with them.
+
 ## Memory
 
 64 apps that posted 64 MiB each took a validator to 1.2 to 1.7 GB. There were four causes.

@@ -44,7 +44,7 @@ a fragment has 32 MiB, and decoding a blob takes 192.
 | Proof downloads: 2 at once for 8, and a wait of 14 slow downloads for 3 | **Was weakened; partly restored.** One of the two budgets now has a time limit, so a download under 60 s waits for 3 again. A slower one now waits for up to 28. Eight at once took 512 MiB |
 | The flood test waited 20 s for 4, and gave the reader 64 requests for 1 | **Was weakened; restored.** With the old workload the reader got 29 MiB (45 required), and the flood 99 (60 allowed), because eight of its lists started for each of the reader's. Charging them in advance gave 81 and 72. A cost factor of 3 for 2 then passes, and lowers a lone flood's share to under 34% |
 | A replay from the start of a flood | Was removed; restored, and passes |
-| Connections that join a flood late | **Was removed; restored, and fails** with 134 MiB (120 allowed), so it is marked as ignored. They keep up, so they count as ordinary readers. Classing by address would also slow an honest reader at a flood's address |
+| Connections that join a flood late | **Was removed; restored, and passes.** At first it failed with 134 MiB (120 allowed): they kept up, so they counted as ordinary readers. Lists are now [classed by address](fair-scheduler.md#late-connections) |
 | Hash lanes, and the throttle's recovery | Removed with their mechanisms |
 | Unfinished large frames | Stricter in memory (128 MiB for 552) and in the wait's limit (1.5 s for an hour), with senders that reconnect. The honest frame now waits for an eviction |
 | The log's buffer: 160 appends for 16 | The same exact assertion for a changed limit. The 144 MiB are in the sum |

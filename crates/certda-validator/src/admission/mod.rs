@@ -9,6 +9,7 @@ mod budget;
 mod buffer_pool;
 mod connection;
 mod connection_limit;
+mod excess_owners;
 mod fair_queue;
 mod load;
 mod memory;
@@ -65,6 +66,7 @@ pub(crate) struct Admission {
     pub connection_limit: ConnectionLimitMonitor,
     pub proof_downloads: proof_downloads::ProofDownloads,
     scheduler: Scheduler,
+    excess_owners: excess_owners::ExcessOwners,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
     accounts: Mutex<BTreeMap<AppId, Arc<AppAccount>>>,
@@ -131,6 +133,7 @@ impl Admission {
             backlog: backlog::Backlog::default(),
             connection_limit: ConnectionLimitMonitor::default(),
             scheduler: Scheduler::new(ReadRate::new(limits)),
+            excess_owners: excess_owners::ExcessOwners::default(),
             max_app_frame_bytes,
             max_peer_frame_bytes: max_response_bytes,
             accounts: Mutex::default(),

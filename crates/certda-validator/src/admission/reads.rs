@@ -82,7 +82,11 @@ impl Admission {
     ) -> Result<Response, Refusal> {
         let _tracked_read = (kind.has_fragments()).then(|| connection.track_fragment_read());
         let read_rate = self.update_read_rate();
-        let (class, queue_timeout) = self.classify_read(connection, kind);
+        let is_excess =
+            kind.has_fragments() && connection.count_fragment_reads() > MAX_FRAGMENT_READ_COUNT;
+        let _excess_list = (is_excess && kind == ReadKind::FragmentList)
+            .then(|| self.excess_owners.track_list(connection.get_owner()));
+        let (class, queue_timeout) = self.classify_read(connection, kind, is_excess);
         // A flood's lists are charged in advance. Otherwise all its slots would start at once
         // whenever the rate has no debt, against one read of a reader with one request in flight.
         let (cost_factor, prepaid_bytes) = match (class, kind) {
@@ -171,22 +175,28 @@ impl Admission {
         let _ = connection.wait_in_queue(LONG_QUEUE_TIMEOUT, job).await;
     }
 
-    /// Returns the class of a read of `kind`, and how long it may wait in a queue.
+    /// Returns the class of a read of `kind`, and how long it may wait in a queue. `is_excess` is
+    /// true if the read takes `connection` past `MAX_FRAGMENT_READ_COUNT`.
     fn classify_read(
         &self,
         connection: &ConnectionAccount,
         kind: ReadKind,
+        is_excess: bool,
     ) -> (WorkClass, Duration) {
-        let is_excess =
-            kind.has_fragments() && connection.count_fragment_reads() > MAX_FRAGMENT_READ_COUNT;
-        match connection.get_owner() {
+        let owner = connection.get_owner();
+        // A new connection of a flood would get the rate that the others leave, and so would
+        // never exceed `MAX_FRAGMENT_READ_COUNT` itself.
+        let is_flood_list =
+            || kind == ReadKind::FragmentList && self.excess_owners.contains_owner(owner);
+        match owner {
             ConnectionOwner::Peer(_) if kind.has_fragments() => (
                 WorkClass::PeerRead(ReadKind::FragmentList),
                 LONG_QUEUE_TIMEOUT,
             ),
             ConnectionOwner::Peer(_) => (WorkClass::PeerRead(kind), LONG_QUEUE_TIMEOUT),
             ConnectionOwner::Anonymous(_)
-                if is_excess && self.scheduler.was_rate_limited(QUEUE_TIMEOUT) =>
+                if (is_excess || is_flood_list())
+                    && self.scheduler.was_rate_limited(QUEUE_TIMEOUT) =>
             {
                 (WorkClass::Excess, EXCESS_QUEUE_TIMEOUT)
             }

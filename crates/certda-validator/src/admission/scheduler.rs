@@ -28,6 +28,7 @@ pub(crate) enum ReadKind {
 pub(super) enum WorkClass {
     Read(ReadKind),
     /// Reads of a connection that has too many in progress, and requests that it may not send.
+    /// While the read rate binds, also the other lists from the address of a flood of lists.
     Excess,
     PeerRead(ReadKind),
     /// The wait for memory for an app's large frame.

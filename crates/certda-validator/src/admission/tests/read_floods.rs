@@ -208,7 +208,6 @@ async fn a_replay_gets_a_share_from_the_start_of_a_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "fails with 134 MiB: a connection that keeps up is not in the excess class"]
 async fn connections_that_join_a_flood_late_do_not_inherit_the_whole_rate() {
     let admission = create_admission_with_writer();
     let (_first_tasks, first_counts) = spawn_read_flood(&admission, ReadKind::FragmentList, 56);
@@ -220,4 +219,30 @@ async fn connections_that_join_a_flood_late_do_not_inherit_the_whole_rate() {
     sleep(MEASURED_DURATION).await;
     let served_bytes = take_served_bytes();
     assert!(served_bytes < 120 << 20, "{served_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_at_the_address_of_a_flood_is_served_and_regains_the_rate_afterwards() {
+    let admission = create_admission_with_writer();
+    let (flood_tasks, _) = spawn_read_flood(&admission, ReadKind::FragmentList, 60);
+    sleep(Duration::from_secs(4)).await;
+    let (connection, served_bytes) = (open_connection(&admission, 1), AtomicUsize::new(0));
+    let read_repeatedly = async || loop {
+        let response = read_fragments(&admission, &connection, NOMINAL_FRAGMENT_BYTES).await;
+        served_bytes.fetch_add(response.unwrap().0, Ordering::Relaxed);
+    };
+    let check_served_bytes = async {
+        sleep(MEASURED_DURATION).await;
+        assert!(served_bytes.load(Ordering::Relaxed) > 0);
+        drop(flood_tasks);
+        // The flood's queued lists are served or time out meanwhile.
+        sleep(Duration::from_secs(31)).await;
+        served_bytes.store(0, Ordering::Relaxed);
+        sleep(MEASURED_DURATION).await;
+        assert_rate_percent(served_bytes.load(Ordering::Relaxed), 85..105);
+    };
+    tokio::select! {
+        _ = join_all((0..64).map(|_| read_repeatedly())) => unreachable!(),
+        () = check_served_bytes => {}
+    }
 }
