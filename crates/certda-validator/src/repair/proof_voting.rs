@@ -1,7 +1,7 @@
 //! Votes for the proof of an invalid encoding that another validator proposes (S12).
 //!
 //! A proof is as large as its blob, so it is not part of the proposal. The voter downloads it from
-//! the proposer once, however long that takes, and then votes at any timestamp in the vote window.
+//! the proposer, however long that takes, and then votes at any timestamp in the vote window.
 
 use crate::validator::Validator;
 use certda_core::{
