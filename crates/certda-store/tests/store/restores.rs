@@ -87,19 +87,24 @@ impl Directory {
 }
 
 #[test]
-fn a_change_of_owner_mode_or_name_is_no_loss() {
-    for script in [
-        "chgrp -R $(id -g) data",
-        "chown -R $(id -u):$(id -g) data",
-        "chmod -R g+rwX data",
-        "cp -al data backup",
-        "mv data moved; mv moved data",
+fn a_change_of_metadata_is_a_loss_only_without_a_reservation() {
+    for (script, has_new_change_time) in [
+        ("chgrp -R $(id -g) data", true),
+        ("chown -R $(id -u):$(id -g) data", true),
+        ("chmod -R g+rwX data", true),
+        ("cp -al data backup", true),
+        ("mv data moved; mv moved data", false),
     ] {
-        for edit in [WITH_STATX, WITHOUT_STATX] {
+        for (edit, is_loss_expected) in [
+            (WITH_STATX, false),
+            (WITHOUT_STATX, false),
+            (WITHOUT_RESERVATION, has_new_change_time),
+        ] {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
             directory.run_shell(script);
-            assert_eq!(directory.open_store(edit).lock_loss, None, "{script}");
+            let loss = directory.open_store(edit).lock_loss;
+            assert_eq!(loss.is_some(), is_loss_expected, "{script}: {loss:?}");
         }
     }
 }
@@ -136,15 +141,19 @@ fn losing_and_regaining_statx_is_no_loss() {
 #[test]
 fn a_backup_from_before_the_last_start_is_a_loss() {
     for (backup, restore) in RESTORES {
-        for edit in [WITH_STATX, WITHOUT_STATX, WITHOUT_RESERVATION] {
+        for (edit, is_loss_expected) in [
+            (WITH_STATX, false),
+            (WITHOUT_STATX, false),
+            // Without a reservation, a new hard link is itself a loss.
+            (WITHOUT_RESERVATION, backup.contains("-al")),
+        ] {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
             directory.run_shell(backup);
-            // Without a reservation, a new hard link is itself a loss.
             let OpenedStore {
                 store, lock_loss, ..
             } = directory.open_store(edit);
-            assert!(lock_loss.is_none() || backup.contains("-al"), "{backup}");
+            assert_eq!(lock_loss.is_some(), is_loss_expected, "{backup}");
             store.clear_lock_loss().unwrap();
             commit_blocks(&store, &directory.chain[1..]);
             drop(store);
