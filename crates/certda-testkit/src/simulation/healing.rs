@@ -43,7 +43,7 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     let app_ids = world.ledger.lock().count_final_states().into_keys();
     let read_head = async |app_id| {
         let availability = match has_undecided_header(world, app_id).await {
-            true => Availability::MayBeUnavailable,
+            true => Availability::MayBePending,
             false => Availability::Required,
         };
         check_head(world, &reader, app_id, availability).await;

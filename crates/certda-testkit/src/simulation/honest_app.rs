@@ -1,6 +1,6 @@
 //! An app that posts through the product's `Writer`, while its process and its log fail.
 
-use super::probe::list_app_states;
+use super::probe::{list_app_states, list_holders};
 use super::process::{Host, Process};
 use super::world::World;
 use bytes::Bytes;
@@ -170,6 +170,15 @@ impl HonestApp {
         deniers.count() >= self.world.scenario.thresholds.quorum()
     }
 
+    /// Whether `k` honest validators serve the unexpired blob of `header`.
+    async fn is_retrievable(&self, header: &StateHeader) -> bool {
+        let (world, blob_id) = (&self.world, header.blob_id);
+        let timestamp = world.proposals.lock().find_latest_timestamp(blob_id);
+        timestamp.is_some_and(|timestamp| !world.may_be_expired(timestamp))
+            && list_holders(world, blob_id).await.len()
+                >= world.scenario.thresholds.data_fragment_count()
+    }
+
     fn start_process(&self) -> (Arc<Process>, Writer) {
         let process = Process::start(&self.world, self.host);
         let client = self.world.create_client(&process, None);
@@ -239,9 +248,9 @@ impl HonestApp {
                     world.report_violation("P1_too_few_votes", detail);
                 }
             }
-            // The app keeps the block back while the writer can replace the header without it.
+            // The app withholds the block while the writer can replace the header or retrieve its blob.
             Err(WriteError::PendingUnrecoverable { header, .. }) => {
-                if !self.is_replaceable(header).await {
+                if !self.is_replaceable(header).await && !self.is_retrievable(header).await {
                     self.repeat_block(writer, header).await;
                 }
             }

@@ -12,6 +12,8 @@ use tokio::time::sleep;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Availability {
     MayBeUnavailable,
+    /// A quorum must answer, but a head may be `ReadError::Pending`.
+    MayBePending,
     Required,
 }
 
@@ -136,10 +138,13 @@ pub(super) async fn check_head(
             return world.count_event("read/head");
         }
         Err(ReadError::NotFound) if state_count.is_none() => return,
-        Err(ReadError::Pending | ReadError::Unavailable { .. }) => match availability {
-            Availability::MayBeUnavailable => return world.count_event("read/pending"),
-            Availability::Required => "P1_unavailable",
-        },
+        Err(ReadError::Pending) if availability != Availability::Required => {
+            return world.count_event("read/pending");
+        }
+        Err(ReadError::Unavailable { .. }) if availability == Availability::MayBeUnavailable => {
+            return world.count_event("read/unavailable");
+        }
+        Err(ReadError::Pending | ReadError::Unavailable { .. }) => "P1_unavailable",
         _ => "stale_head",
     };
     let detail = format!("app {app_id} had {state_count:?} final states; its head is {result:?}");

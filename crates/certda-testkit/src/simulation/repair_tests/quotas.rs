@@ -69,8 +69,8 @@ async fn check_stored_count(world: &World, blob_ids: &[BlobId]) {
         "of {} blobs, the validators store {counts:?}",
         blob_ids.len()
     );
-    // Each of the five validators admits one blob beyond its limit.
-    let expected = ATTACK_DURATION_S / 2..=ATTACK_DURATION_S + ALLOWANCE_S + 5;
+    // A validator admits one blob beyond its limit, and one more that its peers admitted.
+    let expected = ATTACK_DURATION_S / 2..=ATTACK_DURATION_S + ALLOWANCE_S + 2;
     assert!(
         counts.iter().all(|count| expected.contains(count)),
         "{counts:?}"
