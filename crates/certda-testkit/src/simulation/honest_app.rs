@@ -6,8 +6,7 @@ use super::world::World;
 use bytes::Bytes;
 use certda_client::{MemoryLog, WriteError, Writer};
 use certda_core::{
-    AppGrant, AppState, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified,
-    to_milliseconds,
+    AppGrant, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified, to_milliseconds,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -122,10 +121,8 @@ impl HonestApp {
                 break has_new_state;
             }
         };
-        let app_id = self.key.app_id();
-        if !has_progress && self.is_split_by_faults().await {
-            self.world.count_event("app/split_by_faults");
-        } else if !has_progress {
+        if !has_progress {
+            let app_id = self.key.app_id();
             let detail = format!(
                 "app {app_id} had no state certified in {PROGRESS_TIMEOUT:?}: {last_error:?}"
             );
@@ -133,32 +130,6 @@ impl HonestApp {
         }
         process.run_task(writer.flush()).await;
         process.kill();
-    }
-
-    /// Whether every header at the next sequence has rival locks on more than `f - c` honest
-    /// validators. That takes a lost directory, and a Byzantine validator or a validator's loss.
-    async fn is_split_by_faults(&self) -> bool {
-        let world = &self.world;
-        let states = list_app_states(world, self.key.app_id()).await;
-        let sequence = states.iter().map(AppState::next_sequence).max();
-        let locks = (states.iter()).flat_map(|state| state.locks.iter());
-        let mut headers = locks
-            .map(|lock| lock.header())
-            .filter(|header| Some(header.sequence) == sequence)
-            .peekable();
-        let has_quorum = |header| {
-            let is_free = |state: &&AppState| {
-                (state.locks.list_rivals(header)).all(|rival| !rival.is_binding())
-            };
-            states.iter().filter(is_free).count() >= world.scenario.thresholds.quorum()
-        };
-        let is_faulty = |index| {
-            !world.scenario.is_honest(index) || world.cluster.lock().has_ever_lost_data(index)
-        };
-        self.has_lost_directory
-            && (world.scenario.thresholds.validator_indexes()).any(is_faulty)
-            && headers.peek().is_some()
-            && !headers.any(has_quorum)
     }
 
     /// Whether the honest validators alone can deny the sequence of `header`.
