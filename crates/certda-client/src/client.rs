@@ -13,8 +13,11 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A network and the connections to its validators. Clones share the connections.
 #[derive(Clone)]
 pub struct Client {
+    /// The committee and its parameters.
     pub network: Arc<Network>,
+    /// The connections to the validators.
     pub transport: SharedTransport,
+    /// The source of time, randomness and threads, which a simulation replaces.
     pub environment: SharedEnvironment,
     /// Bounds each call of a writer or reader that is built on this client.
     pub timeout: Duration,
@@ -31,6 +34,7 @@ impl Client {
         }
     }
 
+    /// Replaces [`DEFAULT_TIMEOUT`].
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }

@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tempfile::NamedTempFile;
 
-/// An app directory holds these two files and the write-ahead log.
+/// The name of the key file in an app directory, which also holds the grant and the write-ahead log.
 pub const APP_KEY_FILE: &str = "app.key";
+/// The name of the grant file in an app directory.
 pub const APP_GRANT_FILE: &str = "grant.toml";
 
 /// The format version of key files and grant files.
@@ -22,14 +23,18 @@ const SECRET_FILE_MODE: u32 = 0o600;
 /// Before the umask.
 const PUBLIC_FILE_MODE: u32 = 0o666;
 
+/// A file that could not be read, parsed or written.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
 pub struct FileError {
+    /// The file or directory.
     pub path: PathBuf,
+    /// The reason, which quotes no secret.
     pub cause: String,
 }
 
 impl FileError {
+    /// Stores `cause` as text.
     pub fn new(path: &Path, cause: impl std::fmt::Display) -> Self {
         Self {
             path: path.to_owned(),
@@ -42,8 +47,11 @@ impl FileError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyRole {
+    /// Signs grants.
     Admin,
+    /// Signs an app's blobs and headers.
     App,
+    /// Signs votes, and identifies a validator on its connections.
     Validator,
 }
 
@@ -67,6 +75,7 @@ struct Versioned<T> {
     content: T,
 }
 
+/// Reads and validates a network file.
 pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
     Network::from_toml(&read_text_file(path)?)
         .map(Arc::new)
@@ -90,6 +99,7 @@ pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError
     Ok(seed)
 }
 
+/// Returns the secret seed, if the file has `role`.
 pub fn read_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let file: KeyFile = read_versioned_file(path, "key")?;
     if file.role != role {
@@ -109,6 +119,7 @@ pub fn is_key_file(path: &Path) -> bool {
         })
 }
 
+/// Replaces `path` atomically with `grant`.
 pub fn write_grant_file(path: &Path, grant: &AppGrant) -> Result<(), FileError> {
     write_file_atomically(path, format_grant_file(path, grant)?.as_bytes())
 }
@@ -118,6 +129,7 @@ pub fn format_grant_file(path: &Path, grant: &AppGrant) -> Result<String, FileEr
     format_versioned_file(path, grant)
 }
 
+/// Parses a grant file. [`AppGrant::verify`] checks its signature.
 pub fn read_grant_file(path: &Path) -> Result<AppGrant, FileError> {
     read_versioned_file(path, "grant")
 }

@@ -1,5 +1,7 @@
 //! The Rust SDK of certda: writer, reader and auditor.
 
+#![warn(missing_docs)]
+
 mod audit;
 mod client;
 mod failures;

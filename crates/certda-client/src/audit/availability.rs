@@ -22,6 +22,7 @@ const BLOBS_PER_REQUEST: usize = 64;
 /// The length of [`AvailabilityReport::least_held_blobs`].
 const MAX_LISTED_BLOBS: usize = 10;
 
+/// The parameters of an availability audit.
 #[derive(Clone, Copy, Debug)]
 pub struct AvailabilityOptions {
     /// The number of certificates to draw at random. `None` checks every unexpired one.
@@ -30,6 +31,7 @@ pub struct AvailabilityOptions {
     pub response_timeout: Duration,
 }
 
+/// How many validators served a verified fragment of each checked blob.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AvailabilityReport {
     /// Whether a quorum had caught up and compared its inventory within the client's timeout. Otherwise
@@ -51,10 +53,14 @@ pub struct AvailabilityReport {
     pub validators: Vec<ValidatorService>,
 }
 
+/// A blob and the number of its holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct BlobHolders {
+    /// The validators that served a verified fragment.
     pub holder_count: usize,
+    /// The app that posted the blob.
     pub app_id: AppId,
+    /// The commitment to the blob.
     pub blob_id: BlobId,
 }
 
@@ -71,12 +77,14 @@ pub struct ValidatorService {
     pub invalid: u64,
     /// Unreachable, refusing, or too slow.
     pub unanswered: u64,
+    /// The cause of the latest failed request.
     pub last_error: Option<String>,
     #[serde(skip)]
     has_timed_out: bool,
 }
 
 impl AvailabilityReport {
+    /// The fewest holders of any blob, or `None` if no blob was checked.
     pub fn min_holder_count(&self) -> Option<usize> {
         self.holder_counts.keys().next().copied()
     }

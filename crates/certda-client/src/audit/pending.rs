@@ -11,6 +11,7 @@ const MAX_CONCURRENT_WAITS: usize = 32;
 /// A header that may be certified, and whose certificate did not arrive within the timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct PendingState {
+    /// The app that signed the header.
     pub app_id: AppId,
     /// The sequence after the app's head.
     pub sequence: u64,

@@ -24,8 +24,10 @@ const MAX_QUEUED_BATCHES: usize = 64;
 const BLOB_OVERHEAD_BYTES: usize = 16 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The range of a replay. The default is from sequence 0 to the head.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReplayOptions {
+    /// The first sequence.
     pub from: u64,
     /// The last sequence. Without it, the replay covers every state that was certified when it
     /// started, or fails with `Pending` at the first one that may be and has no certificate.
@@ -38,20 +40,28 @@ pub struct ReplayOptions {
     pub previous: Option<StateHeader>,
 }
 
+/// One element of a replay's stream.
 #[derive(Clone, Debug)]
 pub enum ReplayItem {
+    /// A certified state with its verified blob.
     Block {
+        /// The state's certificate.
         certificate: Verified<Certificate>,
+        /// The blob.
         bytes: Bytes,
     },
     /// The state is certified, but its blob is not the encoding of any bytes.
     InvalidEncoding {
+        /// The state's certificate.
         certificate: Verified<Certificate>,
+        /// The fragments that show the inconsistency.
         proof: Verified<InvalidEncodingProof>,
     },
     /// The blobs from `first_sequence` up to and including that of `certificate` are past their retention.
     Expired {
+        /// The first expired sequence.
         first_sequence: u64,
+        /// The certificate of the last expired sequence.
         certificate: Verified<Certificate>,
     },
     /// The app signed two headers with one predecessor. Reported once, whatever the range.
@@ -66,8 +76,15 @@ pub enum ReplayItem {
 /// Ends a replay. Every item before `sequence` has been delivered.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReplayError {
+    /// A certificate or blob could not be read.
     #[error("sequence {sequence}: {cause}")]
-    Read { sequence: u64, cause: ReadError },
+    Read {
+        /// The first sequence that was not delivered.
+        sequence: u64,
+        /// The error of the read.
+        cause: ReadError,
+    },
+    /// A certified header does not link to its predecessor.
     #[error(transparent)]
     BrokenLink(#[from] BrokenLink),
 }

@@ -16,6 +16,7 @@ const MAX_PENDING_PER_SEQUENCE: usize = 5;
 /// The verified union of a quorum's answers about one app.
 #[derive(Clone, Debug, Default)]
 pub struct AppView {
+    /// The app's latest grant, or `None` if no answer has one.
     pub grant: Option<AppGrant>,
     /// The highest certificate in the answers. A header of `pending` may have one too.
     pub head: Option<Verified<Certificate>>,
@@ -29,6 +30,7 @@ pub struct AppView {
 }
 
 impl AppView {
+    /// The header that `head` certifies.
     pub fn head_header(&self) -> Option<&StateHeader> {
         self.head.as_ref()?.subject.state_header()
     }

@@ -4,6 +4,7 @@ use certda_core::{
     BlobId, Certificate, Network, Thresholds, ValidatorIndex, Verified, VerifiedFragment,
 };
 
+/// The result of fetching one blob's fragments.
 #[derive(Debug)]
 pub enum FetchOutcome {
     /// Not decoded yet: pass them to `Codec::reconstruct_blob`.
@@ -12,7 +13,9 @@ pub enum FetchOutcome {
     InvalidEncoding(Verified<Certificate>),
     /// A quorum denied the blob.
     NotFound,
+    /// Too few fragments arrived, and no quorum denied the blob.
     Unavailable {
+        /// The verified fragments that arrived.
         fragment_count: usize,
     },
 }

@@ -52,21 +52,35 @@ use ranking::Ranking;
 use std::sync::Arc;
 use validator_clock::ClockSample;
 
+/// Why a read returned no data.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
+    /// The blob's fragments are not the encoding of any bytes.
     #[error("blob {blob_id} is an invalid encoding")]
     InvalidEncoding {
+        /// The commitment to those fragments.
         blob_id: BlobId,
+        /// The fragments that show the inconsistency.
         proof: Box<Verified<InvalidEncodingProof>>,
     },
+    /// The retention period has ended on the clocks of a quorum.
     #[error("expired: the retention period from {timestamp} has ended")]
-    Expired { timestamp: Timestamp },
+    Expired {
+        /// The start of the retention period.
+        timestamp: Timestamp,
+    },
+    /// A locked header may be certified, and its certificate did not arrive within the timeout.
     #[error(
         "pending: a locked header may be certified, but no certificate has reached the validators"
     )]
     Pending,
+    /// Too few validators answered within the timeout. A retry may succeed.
     #[error("unavailable, retry later: {cause}")]
-    Unavailable { cause: String },
+    Unavailable {
+        /// What was missing.
+        cause: String,
+    },
+    /// A quorum denied that the item exists.
     #[error("not found")]
     NotFound,
 }
@@ -86,6 +100,7 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// Contacts no validator until the first read.
     pub fn new(client: Client) -> Self {
         let thresholds = client.network.thresholds();
         Self {
@@ -108,6 +123,7 @@ impl Reader {
         }
     }
 
+    /// The client that this reader was built on.
     pub fn client(&self) -> &Client {
         &self.client
     }

@@ -5,17 +5,26 @@ use crate::{FileError, ReadError};
 use certda_core::{AppId, StateHeader, Subject, ValidatorIndex};
 use std::path::PathBuf;
 
+/// Why a write did not return a certificate.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WriteError {
+    /// The blob exceeds the network's limit.
     #[error("blob of {size} bytes exceeds the network's limit of {max_size} bytes")]
-    BlobTooLarge { size: u64, max_size: u64 },
+    BlobTooLarge {
+        /// The blob's size in bytes.
+        size: u64,
+        /// The limit in bytes.
+        max_size: u64,
+    },
     /// Retrying the same call is safe.
     #[error(
         "outcome unknown, retry later: {vote_count} of {quorum} votes; {}",
         format_failures(failures)
     )]
     NoQuorum {
+        /// The valid votes that arrived.
         vote_count: usize,
+        /// The votes that a certificate needs.
         quorum: usize,
         /// Each validator without a vote, and why.
         failures: Vec<(ValidatorIndex, String)>,
@@ -30,35 +39,67 @@ pub enum WriteError {
     Refused {
         /// See [`Refusal::reason_code`](certda_core::Refusal::reason_code).
         reason_code: &'static str,
+        /// The valid votes that arrived.
         vote_count: usize,
+        /// The votes that a certificate needs.
         quorum: usize,
+        /// Each validator without a vote, and why.
         failures: Vec<(ValidatorIndex, String)>,
     },
     /// The timeout passed before the proposal was sent. Retrying the same call is safe.
     #[error("timed out waiting for {stage}; retry later")]
-    Timeout { stage: &'static str },
+    Timeout {
+        /// What the call was waiting for.
+        stage: &'static str,
+    },
     /// The call could not start within half of its timeout. Retrying it is safe.
     #[error("overloaded, and nothing was sent; retry later: {cause}")]
-    Overloaded { cause: String },
+    Overloaded {
+        /// The limit that was reached.
+        cause: String,
+    },
+    /// The sequence has another blob or state root.
     #[error(
         "sequence {} already has another state, with blob_id {} and state_root {}",
         existing.sequence, existing.blob_id, existing.state_root
     )]
-    Conflict { existing: Box<StateHeader> },
+    Conflict {
+        /// The header at that sequence.
+        existing: Box<StateHeader>,
+    },
+    /// An earlier sequence has not been posted.
     #[error("sequence {sequence} is ahead of the next sequence, {next_sequence}")]
-    SequenceGap { sequence: u64, next_sequence: u64 },
+    SequenceGap {
+        /// The sequence of the call.
+        sequence: u64,
+        /// The first sequence without a state.
+        next_sequence: u64,
+    },
+    /// The certificate of a state's blob is not a blob certificate of this app.
     #[error(
         "expected a blob certificate of app {app_id}, found {}",
         describe_subject(subject)
     )]
     WrongBlobCertificate {
+        /// The writer's app.
         app_id: AppId,
+        /// What the certificate covers.
         subject: Box<Subject>,
     },
+    /// The grant is another app's, or the network's admin did not sign it.
     #[error("the grant does not admit app {app_id}: {cause}")]
-    InvalidGrant { app_id: AppId, cause: String },
+    InvalidGrant {
+        /// The writer's app.
+        app_id: AppId,
+        /// The check that failed.
+        cause: String,
+    },
+    /// Another writer has the app directory open.
     #[error("{}: the app directory is locked by another writer", path.display())]
-    DirectoryLocked { path: PathBuf },
+    DirectoryLocked {
+        /// The app directory.
+        path: PathBuf,
+    },
     /// A header of a lost log can be neither finished nor replaced yet. Retrying is safe.
     #[error(
         "the app has signed a header at sequence {} with blob_id {} and state_root {}, whose blob \
@@ -68,18 +109,30 @@ pub enum WriteError {
         header.sequence, header.blob_id, header.state_root
     )]
     PendingUnrecoverable {
+        /// The signed header.
         header: Box<StateHeader>,
+        /// Why its blob could not be retrieved.
         cause: ReadError,
     },
+    /// Two writers with one key have split the validators' locks.
     #[error(
         "validators have locked different headers at sequence {sequence}, and none reaches a \
          quorum: the app's key was used by more than one writer"
     )]
-    Equivocated { sequence: u64 },
+    Equivocated {
+        /// The sequence at which no header reaches a quorum.
+        sequence: u64,
+    },
+    /// The write-ahead log could not be read, written or used.
     #[error("write-ahead log: {cause}")]
-    Log { cause: String },
+    Log {
+        /// The I/O or format error.
+        cause: String,
+    },
+    /// A read that the write depends on failed.
     #[error(transparent)]
     Read(#[from] ReadError),
+    /// A file of the app directory could not be opened or parsed.
     #[error(transparent)]
     File(#[from] FileError),
 }

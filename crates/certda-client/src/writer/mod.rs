@@ -101,6 +101,7 @@ impl Writer {
         })
     }
 
+    /// The public key of the app that this writer signs for.
     pub fn app_id(&self) -> AppId {
         self.context.app_id
     }

@@ -25,6 +25,7 @@ impl MemoryLog {
         self.0.lock().crash_sector_mask = Some(sector_mask);
     }
 
+    /// Whether the crash of [`Self::crash_during_next_write`] has occurred.
     pub fn has_crashed(&self) -> bool {
         self.0.lock().has_crashed
     }

@@ -27,9 +27,12 @@ use tokio::sync::Mutex;
 /// No write touches a page of an earlier record that is still needed.
 const PAGE_BYTES: u64 = 4096;
 
+/// One of the two byte sequences of a [`LogStorage`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogSlot {
+    /// `wal.0` in an app directory.
     First = 0,
+    /// `wal.1` in an app directory.
     Second = 1,
 }
 

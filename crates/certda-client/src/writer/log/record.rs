@@ -25,11 +25,14 @@ type Envelope = ([u8; 8], u64, [u8; 32]);
 /// An entry, with the length of its block.
 type EntryFields = (StateHeader, Option<Denials>, Option<u64>);
 
+/// What one sync adds to the write-ahead log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
     /// Counts the records.
     pub generation: u64,
+    /// The network that the headers were signed for.
     pub network_id: NetworkId,
+    /// The app that signed them.
     pub app_id: AppId,
     /// Random, and equal for the records of a slot, so that the remains of an overwritten block are
     /// never taken for one. `None` in format version 1, whose slots hold one record.
@@ -41,16 +44,20 @@ pub struct LogRecord {
 /// Everything that a writer needs after a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogState {
+    /// The certificate of the latest state that the writer knows to be certified.
     pub head: Option<Certificate>,
     /// Each header between `head` and this sequence may have been signed and sent.
     pub end_sequence: u64,
     /// A lost log may have signed headers below this sequence.
     pub replacement_end: u64,
+    /// The logged headers after `head`.
     pub entries: Vec<LogEntry>,
 }
 
+/// A header that may have been signed and sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogEntry {
+    /// The header.
     pub header: StateHeader,
     /// Set for a replacement.
     pub denials: Option<Denials>,
@@ -61,8 +68,10 @@ pub struct LogEntry {
 /// A record that has a valid checksum and still cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum LogRecordError {
+    /// The record has this format version, which this build cannot read.
     #[error("expected format version 1 or {VERSION}, found {0}")]
     UnsupportedVersion(u32),
+    /// The payload does not decode.
     #[error("malformed record: {0}")]
     Malformed(#[from] io::Error),
 }
