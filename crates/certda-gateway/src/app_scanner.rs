@@ -37,6 +37,8 @@ pub struct AppScanner {
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
+    /// The first scan may add hundreds of apps, so only later additions are logged.
+    is_first_scan: bool,
     synchronizations: JoinSet<()>,
     synchronization_permits: Arc<Semaphore>,
 }
@@ -54,6 +56,7 @@ impl AppScanner {
             is_alt_da_app_fixed: config.alt_da_app.is_some(),
             held_directories: BTreeMap::new(),
             warnings: BTreeSet::new(),
+            is_first_scan: true,
             synchronizations: JoinSet::new(),
             synchronization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SYNCHRONIZATIONS)),
         };
@@ -79,6 +82,7 @@ impl AppScanner {
     }
 
     pub async fn run_scans(mut self) {
+        self.is_first_scan = false;
         loop {
             tokio::time::sleep(SCAN_INTERVAL).await;
             while self.synchronizations.try_join_next().is_some() {}
@@ -158,7 +162,9 @@ impl AppScanner {
     }
 
     fn add_app(&mut self, path: PathBuf, identity: DirectoryIdentity, (app, requests): OpenedApp) {
-        tracing::debug!(app_id = %identity.app_id, directory = %path.display(), "added the app");
+        if !self.is_first_scan {
+            tracing::info!(app_id = %identity.app_id, directory = %path.display(), "added the app");
+        }
         let (app, permits) = (Arc::new(app), self.synchronization_permits.clone());
         let (context, weak_app) = (self.context.clone(), Arc::downgrade(&app));
         (self.synchronizations).spawn(serve_synchronizations(context, weak_app, requests, permits));

@@ -50,7 +50,12 @@ async fn an_unusable_app_directory_gets_a_warning_and_is_served_once_it_is_repai
     rename(get_path("grant.toml"), get_path("apps/app-0/grant.toml")).unwrap();
     wait_for_status(|| put_blob(&gateway, &first), 200).await;
     let log = std::fs::read_to_string(get_path("gateway.log")).unwrap();
-    for (name, expected_count) in [("grant.toml", 1), ("app.key", 1), ("notes.txt", 0)] {
+    for (name, expected_count) in [
+        ("grant.toml", 1),
+        ("app.key", 1),
+        ("notes.txt", 0),
+        ("added the app", 1),
+    ] {
         assert_eq!(log.matches(name).count(), expected_count, "{log}");
     }
 }
