@@ -10,6 +10,7 @@ mod app_directories;
 mod app_scanner;
 mod background_query;
 mod blob_response;
+mod body_digest;
 mod budget;
 mod config;
 mod context;

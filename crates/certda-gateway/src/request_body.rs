@@ -1,5 +1,6 @@
-//! Receives a request body, if it is whole, within its size limit, its deadline and the write budget.
+//! Receives a request body, if it is whole and unaltered, within its size limit, its deadline and the write budget.
 
+use crate::body_digest::{check_digests, parse_digests};
 use crate::error::{ApiError, Reason};
 use crate::sequence_order::OrderedWrite;
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
@@ -8,7 +9,7 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{Version, header};
 use bytes::Bytes;
-use futures::StreamExt;
+use http_body_util::BodyExt;
 use std::time::Duration;
 
 /// Clients of the partial and resumable upload protocols describe their part with these headers.
@@ -69,13 +70,14 @@ pub async fn receive_body(
     ordered_write: Option<&OrderedWrite>,
 ) -> Result<Bytes, ApiError> {
     check_body_is_whole(&request)?;
+    let mut digests = parse_digests(request.headers())?;
     let check_size = |size: u64| match size <= max_size {
         true => Ok(size),
         false => Err(Reason::BodyTooLarge.with_message(format!(
             "a body of at least {size} bytes exceeds the limit of {max_size} bytes"
         ))),
     };
-    let body = request.into_body();
+    let mut body = request.into_body();
     let declared_size = body.size_hint().exact().map(check_size).transpose()?;
     let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
     let mut reservations = budget.reserve_body(share, reserved_size).await?;
@@ -86,9 +88,8 @@ pub async fn receive_body(
     let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
     let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
 
-    let mut chunks = body.into_data_stream();
     let mut deadline = TransferDeadline::start(client_timeout);
-    while let Some(chunk) = tokio::time::timeout_at(deadline.get_expiry(), chunks.next())
+    while let Some(frame) = tokio::time::timeout_at(deadline.get_expiry(), body.frame())
         .await
         .map_err(|_| {
             Reason::RequestTimeout.with_message(format!(
@@ -96,9 +97,13 @@ pub async fn receive_body(
             ))
         })?
     {
-        let chunk = chunk.map_err(|error| {
+        let frame = frame.map_err(|error| {
             Reason::InvalidRequest.with_message(format!("incomplete body: {error}"))
         })?;
+        if let Some(trailers) = frame.trailers_ref() {
+            digests.extend(parse_digests(trailers)?);
+        }
+        let chunk = frame.into_data().unwrap_or_default();
         if check_size((bytes.len() + chunk.len()) as u64)? > reserved_size {
             reserved_size = max_size;
             reservations = budget.reserve_body(share, reserved_size).await?;
@@ -111,7 +116,8 @@ pub async fn receive_body(
     bytes.shrink_to_fit();
     record_reservation();
     let reservations = reservations.into_iter();
-    Ok(reservations.fold(bytes.into(), |bytes, reservation| {
+    let bytes = reservations.fold(bytes.into(), |bytes, reservation| {
         reservation.attach_to(bytes)
-    }))
+    });
+    check_digests(bytes, digests).await
 }

@@ -1,4 +1,4 @@
-//! Partial bodies, conditional requests and cross-origin reads.
+//! Partial and altered bodies, conditional requests and cross-origin reads.
 
 use crate::support::*;
 use reqwest::Method;
@@ -43,6 +43,53 @@ async fn a_body_that_may_not_be_the_whole_blob_is_400_on_every_write_route() {
         .header("content-encoding", "Identity")
         .header("upload-complete", "?1");
     expect_json(whole).await;
+}
+
+#[tokio::test]
+async fn a_body_is_certified_only_if_it_matches_its_declared_digests() {
+    // The digests of "block", from Python's hashlib.
+    const MD5: &str = "FFEfL1VkZQ0SnKfKvDMyeA==";
+    const SHA_256: &str = "SWrKgOTY8p+46M2BbDr7SNPxA5cLOi7hYAwIymcybe4=";
+    const SHA_512: &str =
+        "KQk53jLX4i1tucV20VO6S1DNRWGvBYHJlYpIw64PaXqXMmMhs6wzoWMtc73nu0+0Gov8YjOk3/K184stwZVC9A==";
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let valid_fields = [
+        ("content-md5", MD5.to_owned()),
+        ("content-digest", format!("sha-256=:{SHA_256}:")),
+        ("content-digest", format!("adler=:AA==:, md5=:{MD5}:;a=1")),
+        ("repr-digest", format!("sha-512=:{SHA_512}:")),
+        ("digest", format!("SHA-256={SHA_256}")),
+    ];
+    for path in ["/put", "/v1/apps/{app}/blobs", &build_block_path(0)] {
+        for (name, value) in &valid_fields {
+            let request = gateway.put(path, "altered").header(*name, value);
+            let error = expect_error(request, 400, "invalid_request").await;
+            assert!(get_text(&error, "message").contains(name), "{error}");
+        }
+    }
+    for value in [
+        format!("sha-256=:{SHA_256}:, sha-512=:{SHA_256}:"),
+        "sha-256=:not base64:".to_owned(),
+        "adler=:AA==:".to_owned(),
+    ] {
+        let request = (gateway.put_block(0, "block")).header("content-digest", value);
+        expect_error(request, 400, "invalid_request").await;
+    }
+    let path = build_block_path(0).replace("{app}", &gateway.app_ids[0]);
+    for (body, status) in [("other", "400 Bad Request"), ("block", "200 OK")] {
+        let mut socket = gateway.connect().await;
+        let request = format!(
+            "PUT {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+             Transfer-Encoding: chunked\r\n\r\n5\r\n{body}\r\n0\r\nContent-MD5: {MD5}\r\n\r\n"
+        );
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let response = read_until_closed(socket).await;
+        assert!(response.contains(status), "{response}");
+    }
+    for (name, value) in valid_fields {
+        expect_json(gateway.put_block(0, "block").header(name, value)).await;
+    }
 }
 
 #[tokio::test]
