@@ -21,7 +21,7 @@ pub enum AppCommand {
     Grant(GrantArguments),
     /// Print each app's label, quota, head, and certified blobs and bytes
     List,
-    /// Print the app id and grant of --app-dir
+    /// Print the app id and grant of --app-dir; with --network, verify the grant
     Show,
 }
 
@@ -99,6 +99,15 @@ fn print_app(options: &GlobalOptions) -> Result<()> {
     if let Some(grant) = grant.as_ref().filter(|grant| grant.app_id != app_id) {
         let (path, granted_id) = (grant_path.display(), grant.app_id);
         tracing::warn!("{path} is for app {granted_id}, so app {app_id} cannot post with it");
+    }
+    if let (Some(grant), Some(network_path)) = (&grant, &options.network) {
+        let network = options.read_network()?;
+        ensure!(
+            grant.app_id == app_id && grant.verify(&network).is_ok(),
+            "{} is not a grant that the admin of {} signed for app {app_id}",
+            grant_path.display(),
+            network_path.display()
+        );
     }
     print_result(options.json, &json!({ "app_id": app_id, "grant": grant }))
 }

@@ -320,6 +320,25 @@ fn app_show_warns_of_a_grant_for_another_app() {
 }
 
 #[test]
+fn app_show_verifies_the_grant_only_with_a_network_file() {
+    let workspace = Workspace::with_localnet("");
+    let grant_path = "net/apps/app-0/grant.toml";
+    let grant = String::from_utf8(workspace.read_file(grant_path)).unwrap();
+    workspace.run_json("app show");
+    for invalid_grant in [
+        grant
+            .replace("label = \"", "label = \"altered ")
+            .into_bytes(),
+        workspace.read_file("net/apps/app-1/grant.toml"),
+    ] {
+        workspace.write_file(grant_path, invalid_grant);
+        workspace.assert_failure("app show", 1, "is not a grant that the admin of");
+        let mut command = workspace.build_command("app show");
+        assert_exit_code(&command.env_remove("CERTDA_NETWORK").output().unwrap(), 0);
+    }
+}
+
+#[test]
 fn a_secret_file_in_place_of_the_network_file_is_not_printed() {
     let workspace = Workspace::new();
     for text in ["secret_seed = 'abababab'", "abababab"] {
