@@ -146,6 +146,8 @@ fn sealed_parts_are_archived_while_the_export_continues() {
     }
     follower.kill().unwrap();
     follower.wait().unwrap();
+    let output = workspace.run_command("audit verify-export export --from oldest");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was verified"));
     post_blocks(&workspace, 3..5);
     assert_eq!(workspace.run_json(export)["block_count"], 2);
     workspace.assert_failure(&export.replace("export", "archive"), 1, "has parts");
@@ -158,6 +160,7 @@ fn sealed_parts_are_archived_while_the_export_continues() {
     assert_verified_range(&workspace, "export --from 3", 3, 4);
     run_lines(&workspace, "audit verify-export export", 4);
     run_lines(&workspace, "audit verify-export export --from 2", 4);
+    workspace.assert_failure("audit verify-export export archive", 5, "oldest first");
     move_file(&workspace, &format_part_name("archive", 2), "moved.tar");
     workspace.assert_failure("audit verify-export archive", 5, "part-0000000002.tar");
     workspace.assert_failure(

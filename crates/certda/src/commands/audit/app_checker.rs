@@ -74,7 +74,7 @@ impl AppChecker {
         let expected_sequence = checked.range.next_sequence;
         ensure!(
             checked.range.is_empty() || app.is_empty() || app.first_sequence == expected_sequence,
-            "expected sequence {expected_sequence} after the earlier parts, found {}",
+            "expected sequence {expected_sequence} after the earlier parts, found {}; name every part once, oldest first",
             app.first_sequence
         );
         let environment = get_system_environment();

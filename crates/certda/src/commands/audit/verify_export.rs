@@ -50,6 +50,9 @@ pub async fn run_verify_export(
 ) -> Result<()> {
     let export = check_export(&arguments.paths, options.read_network()?).await?;
     print_result(options.json, &export.summarize_apps())?;
+    if export.apps.is_empty() {
+        tracing::warn!("the paths hold no block, so nothing was verified");
+    }
     let ranges = || export.apps.values().map(|app| &app.range);
     let finding_count = ranges().map(AppExport::count_findings).sum();
     let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
