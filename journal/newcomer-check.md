@@ -111,3 +111,36 @@ and a closed pipe.
 
 The slowest results had a cause in the docs or the input: repeated 64 MiB posts wait up to 4 s for the default quota, and
 `verify` takes 1.3 s to refuse 64 MiB of random bytes. Still not checked: systemd, separate hosts, a failing sync, and a rollback of a block device.
+
+## Third pass, before the second release
+
+A model that had written none of the code installed a release build as the README says, on an overloaded machine, and used 7 validators.
+The `sh` blocks of the three tutorials ran as written, with the sample ledger. These calls were then made from the docs alone:
+
+| Call | Result |
+|---|---|
+| `app list`, `GET /v1/apps` in two pages | The heads, counts and bytes of what was posted; 400 for a `limit` of 0 or 1,001 |
+| 64 concurrent PUTs, started in descending order, and a read of the last with `?wait=30s` | All 200. A gap got 409 after 4.0 s, and `?wait=1s` got 404 after 1.0 s |
+| Basic and Bearer authentication, a token for one app, an invalid token file | 200, 401 or 403, as in the table of `gateway.md` |
+| App directories moved into and out of `--apps-dir` | Served, or released to the command line, at the check 4 s later |
+| `verify --blob`, from a file and from standard input | Exit code 0, and 5 with one more byte |
+| An export of 3 apps in 9 parts, 2 of them archived, then resumed | `verify-export` exited with 0 for all parts, 4 without the archive, and 5 with a part left out |
+| The version | The same in `--version`, `status`, `/v1/status`, the status page and both `build_info` metrics |
+| The status page in Chromium, with 2 validators killed | It named both, and warned that one more failure halts writes |
+| An app restored from its key and grant, with no proposal pending | The command line and the gateway both continued its chain. Other content at the head got exit code 6 |
+| `scripts/check-compose` | Passed |
+
+| Defect | Outcome |
+|---|---|
+| A write with a wrong `Content-MD5` was certified (reported earlier, and reproduced) | 400, for `Content-Digest`, `Repr-Digest`, `Digest` and trailers too |
+| `app show` exited with 0 for an altered grant, although it had the network file (reported earlier, and reproduced) | Exit code 1 |
+| The auditor's tutorial archived the only part, so its last `verify-export` printed nothing and exited with 0 | A warning that nothing was verified. The tutorial resumes the export first |
+| `verify-export EXPORT ARCHIVE` reported intact files as out of sequence, with no remedy | The message states the order |
+| The gateway logged the removal of an app, but not an addition | It logs both after its start |
+| The auditor's tutorial posted "block 1" at sequence 0 | It counts from 0 |
+
+RFC 9530 lets a server ignore a digest field whose algorithms it lacks. The gateway refuses one, because its sender expects a check
+and a certified state cannot be withdrawn. Vendors' checksum headers, such as `x-amz-checksum-crc32`, are still ignored.
+
+Not changed: the error for `?wait=10` says "expected a duration" without naming a unit, and `?wait=` on `head` is ignored.
+Not checked: the image build and anything else that needs a Docker engine, and a restore while a proposal is pending.
