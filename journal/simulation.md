@@ -110,3 +110,60 @@ pending after healing while more than `f - c` honest validators hold a header th
 
 The test of writes that arrive late lost its mechanism when the vote delay became the one load signal. Its replacement delays the commits too. With
 only the link delayed by 5 s, a validator repaired 80 fragments that were on their way; before, it repaired none.
+
+## The attacks in detail
+
+The **forgotten-vote attack** gets a header signed by the fewest honest validators, and submits no
+certificate. It then wipes, restores or crashes the signers in turn, cuts them off from the other signers,
+stops a holder during their repair, and proposes a second header. It collects the first header's votes at once, at the last moment of the vote
+window with the clocks furthest apart, or after the first signer has recovered.
+
+**Abandoned uploads** reach 1, k - 1 or k honest validators, or just enough for a hidden certificate. **Chain attacks** get up to five
+headers signed by the fewest honest validators. They publish none or one of the certificates, or propose a fork, ask for denials or replay old
+ones while the signers are wiped in turn. The Byzantine behavior `lying-completer` repeats proposals at other timestamps and without signatures.
+
+A development build runs 8 to 13 seeds a second on 6 threads of a heavily shared machine.
+
+## Mutations, and the tests that catch them
+
+`no-lock`, `no-sync-before-vote`, `no-re-encode-check`, `no-catch-up` and `no-wait` were last run on commit `e429fe2`. The others of the first table were
+last run before chained votes, and the model check's entries on commit `9d9558e`. The table names the check that failed first, which depends on the seed.
+
+| Mutation | Check that fails in the simulation | Other tests |
+|---|---|---|
+| `no-lock` | `honest_app_equivocated` | |
+| `no-sync-before-vote` | `P1_lost_in_restart` | |
+| `no-re-encode-check` | `P2_wrong_result` | |
+| `no-catch-up` | `P3_forgotten_vote` | |
+| `no-vote-window` | `vote_outside_window` | model check, 5 scenarios |
+| `quorum-minus-one` | `P1_too_few_votes` | model check, 6 scenarios |
+| `fragment-count-minus-one` | `P1_unavailable` | |
+| `denials-minus-one` | | `certda-client`: `fewer_than_a_quorum_of_denials_is_unavailable` |
+| `head-answers-minus-one` | | `certda-client`: `validators_that_catch_up_are_no_part_of_a_quorum`, and two more |
+| `full-pass-peers-minus-one` | None in the quick set | model check, 5 scenarios |
+| `restart-peers-minus-one` | `P3_incomplete_catch_up` | |
+| `one-round` | | model check, three rollbacks during a full pass |
+| `no-wait` | `P3_forgotten_vote` | model check, skewed clocks |
+| `one-clock-allowance` | `P3_forgotten_vote` | model check, skewed clocks |
+| `uncertified-in-missing-list` | None in the quick set | `certda-store`: `the_scrub_checks_merkle_proofs`, and three more |
+| `release-without-copy` | None in 3,000 seeds, which seldom relocate | `certda-store`: `random_relocations_and_faults_lose_nothing_unexpired`, and nine more |
+
+Those for completions, heads and the writer's recovery are all caught:
+
+| Caught by | Mutations |
+|---|---|
+| Quick seeds | `fence-not-stored`, `replacement-without-denials` |
+| `abandoned_uploads.rs` | `no-blob-vote`, `no-overdue-limit`, `no-state-over-proof` |
+| `chains.rs` | `gap-during-recovery`, `head-ignores-locks`, `no-ancestor-completion`, `no-state-completion`, `no-wait-for-predecessor`, `rival-as-ancestor` |
+| `completion_load.rs` | `no-ranks` |
+| `quotas.rs` | `blob-at-fresh-timestamp`, `completion-after-retention`, `completion-despite-debt`, `completion-without-signature`, `free-completion`, `free-repair`, `uncertified-blobs-in-debt`, `unsigned-without-claims` |
+| `unresolved_votes.rs` | `lost-fragment-ignored`, `no-wait-for-holders`, `no-wait-for-peers`, `settlement-in-vote-window`, `unanswered-poll-as-denial` |
+
+`scripts/mutations/run --core` runs only the patches of the core's rules, against their unit tests and the model check.
+Those for chained votes and denials are all caught:
+
+| Caught by | Mutations |
+|---|---|
+| `chains/` | `adopted-ancestor`, `ancestor-with-rival`, `ancestors-dropped`, `chain-without-head`, `denial-below-head`, `denial-despite-loss-lock`, `denials-override-loss-locks`, `head-ends-all-locks`, `loss-lock-not-strengthened`, `partial-saturation`, `saturation-lacks-header`, `saturation-pruned`, `saturation-without-abstention`, `unlinked-ancestor` |
+| `replacement/` | `denials-override-nothing`, `no-fence`, `replacement-as-equivocation` |
+| Only a unit test | `no-lock-window`, `no-pruning`, `restart-lock-as-vote`, `restart-locks-block-nothing`, `stale-ancestor` |
