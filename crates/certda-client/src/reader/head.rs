@@ -92,7 +92,7 @@ pub(super) struct HeadEvidence {
     quorum: usize,
     pub verifier: ClaimVerifier,
     head: Option<Verified<Certificate>>,
-    /// The claims above `head` since the last [`Self::find_target`].
+    /// Each validator's highest claim above `head` since the last [`Self::find_target`].
     unverified_heads: BTreeMap<ValidatorIndex, Certificate>,
     /// From each validator's first current answer.
     locks: BTreeMap<ValidatorIndex, Locks>,
@@ -105,7 +105,12 @@ impl HeadEvidence {
         if is_first {
             self.locks.insert(validator, answer.app_state.locks);
         }
-        let is_higher = |head: &_| get_sequence(self.app_id, head) > self.get_head_sequence();
+        // A power loss can lower a validator's head. The earlier head must stay, because it
+        // replaced a lock that the validator's first answer therefore lacks.
+        let claimed_head = self.unverified_heads.get(&validator);
+        let claimed_sequence = claimed_head.and_then(|head| get_sequence(self.app_id, head));
+        let known_sequence = self.get_head_sequence().max(claimed_sequence);
+        let is_higher = |head: &_| get_sequence(self.app_id, head) > known_sequence;
         let higher_head = answer.app_state.head.filter(is_higher);
         let is_new = is_first || higher_head.is_some();
         (self.unverified_heads).extend(higher_head.map(|head| (validator, head)));

@@ -206,3 +206,24 @@ async fn final_state_is_read_once_its_own_certificate_follows() {
     assert_eq!(state.unwrap(), expected);
     assert!(started_at.elapsed() < COMPLETION_DELAY + Duration::from_secs(1));
 }
+
+/// The first answers show the certificate and no lock, and the repeated ones the lock alone.
+#[tokio::test(start_paused = true)]
+async fn head_survives_a_power_loss_between_two_answers_of_one_read() {
+    let network = ScriptedNetwork::new(10);
+    let key = network.add_app();
+    let (app_id, reader) = (key.app_id(), network.create_reader());
+    network.append_block(app_id, 1);
+    let header = network.lock_chain(3..10, &key, 1)[0];
+    let mut durable_states = Vec::new();
+    network.update_all(|validator| durable_states.push(validator.apps.clone()));
+    let expected = network.submit_state(header);
+    network.set_behavior(0..4, Behavior::Unreachable);
+    let (head, ()) = tokio::join!(reader.get_head(app_id), async {
+        sleep(ROUND_TRIP).await;
+        network.update_all(|validator| validator.apps = durable_states.remove(0));
+        sleep(TIMEOUT / 2).await;
+        network.set_behavior(0..3, Behavior::Honest);
+    });
+    assert_eq!(head.unwrap(), expected);
+}
