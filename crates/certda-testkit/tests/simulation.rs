@@ -68,6 +68,10 @@ fn seeds_that_once_failed_pass() {
     // A damaged fragment of a blob with fewer than `k` holders stayed in the missing list.
     let never_ready = [2708, 2961];
     assert_seeds_pass(ready_too_early.into_iter().chain(never_ready));
+    // A reader replaced a validator's head with the lower one that it gave after a power loss.
+    assert_seeds_pass([27685, 47792].into_iter());
+    // A writer that could not retrieve a certified header's blob answered `SequenceGap`.
+    assert_seeds_pass([34775, 49452, 56605].into_iter());
 }
 
 #[test]

@@ -241,13 +241,23 @@ impl Chain {
     }
 
     /// Makes the logged header, if there is one, the replacement of `Contention::lost_header`.
+    ///
+    /// A call beyond the lost header needs the denials too: without them that header may be
+    /// certified, and `SequenceGap` would be a wrong answer.
     async fn convert_first_entry(&mut self, deadline: Instant) -> Result<(), WriteError> {
-        let Some(entry) = self.window.front_mut() else {
+        let sequence = self.next_sequence();
+        let has_gap = self.find_next_call().is_none()
+            && (self.calls.iter()).any(|call| call.sequence > Some(sequence));
+        if self.window.is_empty() && !has_gap {
             return Ok(());
-        };
-        let (sequence, blob) = (entry.header.sequence, entry.blob.clone());
+        }
+        let blob = self.window.front().and_then(|entry| entry.blob.clone());
         match prepare_replacement(&self.context, sequence, blob, deadline).await {
-            Ok(denials) => (entry.denials, entry.is_logged) = (Some(denials), false),
+            Ok(denials) => {
+                if let Some(entry) = self.window.front_mut() {
+                    (entry.denials, entry.is_logged) = (Some(denials), false);
+                }
+            }
             Err(WriteError::Refused {
                 reason_code: CONTENDED_REASON_CODE,
                 ..

@@ -152,3 +152,23 @@ async fn a_fence_in_the_future_is_passed_with_a_later_timestamp() {
         assert!(post_block(&writer, 1).await.unwrap().timestamp > fence);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_beyond_a_lost_header_is_a_gap_only_once_that_header_is_denied() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let post = |sequence| writer.post_block(create_block(2), ROOT, Some(sequence));
+    cluster.set_fault(5..7, Fault::Unreachable);
+    assert_matches!(post(2).await, Err(WriteError::PendingUnrecoverable { .. }));
+    cluster.clear_faults();
+    assert_matches!(
+        post(2).await,
+        Err(WriteError::SequenceGap {
+            next_sequence: 1,
+            ..
+        })
+    );
+    assert_eq!(get_header(post(1).await).sequence, 1);
+}
