@@ -38,7 +38,7 @@ use certda_core::{
 use certda_net::JobClass;
 use chain::Chain;
 use context::Context;
-use futures::FutureExt;
+use futures::future::{FutureExt, OptionFuture};
 use log::{FileLog, SharedSlots, WriteAheadLog};
 use state_post::{BlobSource, ChainHandle, Content};
 use std::path::Path;
@@ -168,15 +168,16 @@ impl Writer {
         let deadline = self.context.compute_deadline();
         let reservation = self.context.admission.reserve_write(None, deadline)?;
         let cached_blob = cached_blob.filter(|blob| blob.blob_id() == subject.blob_id());
+        let mut prefetch = None;
         let blob = match cached_blob.clone() {
             Some(blob) => std::future::ready(Ok(blob)).boxed(),
             None => {
                 let (context, certificate) = (self.context.clone(), blob_certificate.clone());
-                Box::pin(async move {
-                    let reader = context.create_reader(deadline);
-                    let bytes = reader.get_certified_blob(&certificate).await?;
-                    context.encode_blob(bytes).await
-                })
+                let reader = context.create_reader(deadline);
+                let retrieval = async move { reader.get_certified_blob(&certificate).await };
+                let retrieval = retrieval.boxed().shared();
+                prefetch = Some(retrieval.clone().map(drop));
+                Box::pin(async move { context.encode_blob(retrieval.await?).await })
             }
         };
         let content = Content {
@@ -185,7 +186,13 @@ impl Writer {
             state_root,
             reservation: Some(reservation.into()),
         };
-        let result = self.chain.post_state(content, sequence, deadline).await;
+        // The chain prepares one call at a time, so the waiting ones retrieve their blobs themselves.
+        let mut post = std::pin::pin!(self.chain.post_state(content, sequence, deadline));
+        let result = tokio::select! {
+            biased;
+            result = &mut post => result,
+            _ = OptionFuture::from(prefetch) => post.await,
+        };
         // The caller's retry needs the blob.
         if let Some(blob) = cached_blob.filter(|_| result.is_err()) {
             self.context.blob_cache.insert_blob(blob);

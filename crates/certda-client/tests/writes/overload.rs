@@ -2,10 +2,11 @@
 
 use crate::cluster::*;
 use assert_matches::assert_matches;
-use certda_client::WriteError;
+use certda_client::{MemoryLog, WriteError};
 use certda_core::*;
+use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const REQUESTS_PER_SECOND: u32 = 10;
 const DURATION_SECONDS: u32 = 30;
@@ -129,4 +130,25 @@ async fn refused_state_posts_do_not_use_the_quota() {
         certified_count >= (REQUESTS_PER_SECOND * DURATION_SECONDS) as usize,
         "{certified_count}"
     );
+}
+
+/// One retrieval at a time would let new blobs take the quota of states that fell behind.
+#[tokio::test(start_paused = true)]
+async fn waiting_states_retrieve_their_blobs_concurrently() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let mut blobs = Vec::new();
+    for block_number in 1..=32 {
+        blobs.push(writer.post_blob(create_block(block_number)).await.unwrap());
+    }
+    writer.evict_cached_blobs(Duration::ZERO);
+    let round_trip = Duration::from_millis(100);
+    cluster.set_round_trip(round_trip);
+    let started_at = Instant::now();
+    let posts = blobs.iter().map(|blob| writer.post_state(blob, ROOT, None));
+    for result in join_all(posts).await {
+        result.unwrap();
+    }
+    let elapsed = started_at.elapsed();
+    assert!(elapsed <= 4 * round_trip, "{elapsed:?}");
 }
