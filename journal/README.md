@@ -25,6 +25,7 @@ at its own time. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [write-path.md](write-path.md) | The write path on one machine |
+| [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits |
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
 | [writer-cost.md](writer-cost.md) | The writer's CPU for a block, and the start of a command |
 | [backlog.md](backlog.md) | Draining a backlog beside slow validators |

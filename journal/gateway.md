@@ -112,7 +112,7 @@ to a Rust crate for the units of sizes and durations, which enter the network id
 
 `cargo bench -p certda --bench gateway` starts 100 validators and a gateway that holds 300 apps, and takes about
 70 seconds. It first posts and reads one block at a time through each interface in turn. The figures are p50
-in milliseconds, the median of three runs of commit `2436f1f` on [machine B](../docs/performance-one-machine.md).
+in milliseconds, the median of three runs of commit `2436f1f` on [machine B](performance-release-0.1.md#one-machine).
 
 | Block | Post: SDK | Gateway | CLI | Read: SDK | Gateway | CLI |
 |---|---|---|---|---|---|---|

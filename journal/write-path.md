@@ -118,7 +118,7 @@ On the idle machines without AVX-512, every run of 70 s or more had stalls of 5 
 **Wrong guess: index merges**, which come every 27 s and discard files. Some stalls had no discard. `experiments/disk-write DIRECTORY 70
 preallocated+direct`, which has no certda in it, stalled in six of six runs: the disk takes about 650 MB/s at 1 ms for 25 to 50 s, and then
 350 to 450 MB/s at 100 to 170 ms, for a p99 of 1.6 to 6.0 s. Nominal load needs 643 MB/s, so no code can hold T1 there. After such a stall,
-the backlog now falls by about 0.2 s each second. The machine of docs/performance-one-machine.md has no such limit.
+the backlog now falls by about 0.2 s each second. [Machine A](performance-release-0.1.md#one-machine) has no such limit.
 
 ### Tried, and not kept
 
