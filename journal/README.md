@@ -87,6 +87,7 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [simulation.md](simulation.md) | The deterministic simulation |
 | [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
+| [simulation-not-ready.md](simulation-not-ready.md) | A vote without its fragment, and `ready` |
 | [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |
 | [fuzzing.md](fuzzing.md) | Fuzzing |
 | [fault-tests.md](fault-tests.md) | Fault tests at 100 validators |
