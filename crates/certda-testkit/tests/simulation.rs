@@ -72,9 +72,6 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([27685, 47792].into_iter());
     // A writer that could not retrieve a certified header's blob answered `SequenceGap`.
     assert_seeds_pass([34775, 49452, 56605].into_iter());
-    // A vote that lost its fragment, to a flipped bit or a torn write, delayed `Ready` after it was given up.
-    let undecided_vote = [9964, 47493, 54356, 55841, 72330, 77942, 81081, 83829];
-    assert_seeds_pass(undecided_vote.into_iter());
 }
 
 #[test]

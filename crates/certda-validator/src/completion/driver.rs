@@ -1,7 +1,7 @@
 //! The task that examines this validator's overdue votes, and starts their completions.
 
 use super::goals::Goal;
-use super::schedule::{Outcome, PromisedBlob, Schedule, Task};
+use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, Subject, ValidatorIndex};
@@ -159,30 +159,27 @@ impl Validator {
         drop(position.map(|position| self.log.sync(position)));
     }
 
-    /// Finds the unresolved votes whose fragments are damaged. Their blobs are not denied, and they
-    /// delay `ready` until they are given up, as a peer's votes do after a wipe.
+    /// Finds the unresolved votes whose fragments are damaged. They delay `ready` and denials.
     async fn check_promised_fragments(
         &self,
-        blobs: Vec<PromisedBlob>,
+        blobs: Vec<(certda_core::BlobId, certda_core::Timestamp)>,
         damage_count: u64,
     ) -> Result<(), Refusal> {
         // After a failed commit, the fragments that it held count as lost.
         let _ = self.log.write(&[]).await;
-        let blob_ids = blobs.iter().map(|blob| blob.blob_id).collect();
+        let blob_ids = blobs.iter().map(|(blob_id, _)| *blob_id).collect();
         let statuses = self.read_blob_statuses(blob_ids).await?;
         let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let (mut lost, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (blob, status) in blobs.iter().zip(statuses) {
-            if status.promised.is_none()
-                && !super::is_covered(parameters, &status, blob.timestamp)
-                && !parameters.is_expired(blob.timestamp, now)
-            {
-                lost.insert(blob.blob_id);
-                awaited.extend((!blob.is_given_up).then_some(blob.blob_id));
-            }
-        }
+        let lost = blobs
+            .iter()
+            .zip(statuses)
+            .filter(|((_, timestamp), status)| {
+                status.promised.is_none()
+                    && !super::is_covered(parameters, status, *timestamp)
+                    && !parameters.is_expired(*timestamp, now)
+            });
         let mut summary = self.completion.summary.lock();
-        (summary.lost_fragments, summary.awaited_fragment_count) = (lost, awaited.len());
+        summary.lost_fragments = BTreeSet::from_iter(lost.map(|((blob_id, _), _)| *blob_id));
         summary.checked_damage_count = Some(damage_count);
         Ok(())
     }

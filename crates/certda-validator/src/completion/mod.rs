@@ -105,15 +105,9 @@ impl CompletionState {
         (self.summary.lock().resolved_until).map_or(Duration::MAX, |until| until.elapsed())
     }
 
-    /// The damaged fragments of the unresolved votes that are not given up.
-    pub fn count_awaited_fragments(&self) -> usize {
-        self.summary.lock().awaited_fragment_count
-    }
-
-    /// Whether such a fragment may be among the store's `damage_count` losses.
-    pub fn may_await_fragment(&self, damage_count: u64) -> bool {
-        let summary = self.summary.lock();
-        summary.checked_damage_count != Some(damage_count) || summary.awaited_fragment_count > 0
+    /// The unresolved votes whose fragments are damaged.
+    pub fn count_lost_fragments(&self) -> usize {
+        self.summary.lock().lost_fragments.len()
     }
 
     /// Whether the fragment of an unresolved vote may be among the store's `damage_count` losses:

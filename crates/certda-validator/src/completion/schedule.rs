@@ -73,16 +73,7 @@ pub(super) struct Summary {
     pub overdue_count: u64,
     pub excess_counts: BTreeMap<AppId, u32>,
     pub lost_fragments: BTreeSet<BlobId>,
-    /// How many of `lost_fragments` have a vote that is not given up.
-    pub awaited_fragment_count: usize,
     pub checked_damage_count: Option<u64>,
-}
-
-/// The blob of an open vote that this validator is known to have cast.
-pub(super) struct PromisedBlob {
-    pub blob_id: BlobId,
-    pub timestamp: Timestamp,
-    pub is_given_up: bool,
 }
 
 pub(super) struct Schedule {
@@ -389,15 +380,12 @@ impl Schedule {
         None
     }
 
-    pub fn list_promised_blobs(&self) -> Vec<PromisedBlob> {
+    /// The blobs of the open votes that this validator is known to have cast, and their timestamps.
+    pub fn list_promised_blobs(&self) -> Vec<(BlobId, Timestamp)> {
         let entries = self.apps.values().flatten();
         let open = entries.filter(|(_, entry)| entry.vote.is_own && entry.phase != Phase::Finished);
-        open.map(|(goal, entry)| PromisedBlob {
-            blob_id: goal.blob_id(),
-            timestamp: entry.vote.timestamp,
-            is_given_up: entry.is_given_up,
-        })
-        .collect()
+        open.map(|(goal, entry)| (goal.blob_id(), entry.vote.timestamp))
+            .collect()
     }
 
     /// Updates `summary`, and returns the records that end each app's oldest given-up blob votes.

@@ -52,7 +52,9 @@ impl Validator {
         let statistics = self.store.get_statistics();
         let is_complete = is_scanned
             && statistics.missing_count == 0
-            && !self.completion.may_await_fragment(current.damage_count);
+            && !self
+                .completion
+                .may_lack_fragment(None, current.damage_count);
         if is_complete {
             progress.record_stage(current, Stage::Restored);
         }

@@ -79,8 +79,8 @@ impl Validator {
         self.repair.proof_queue.contains_blob(&blob_id)
     }
 
-    /// The blobs whose fragments this validator is known to lack, except those of given-up votes.
+    /// The blobs whose fragments this validator is known to lack.
     pub(crate) fn get_repair_backlog(&self) -> u64 {
-        self.store.get_statistics().missing_count + self.completion.count_awaited_fragments() as u64
+        self.store.get_statistics().missing_count + self.completion.count_lost_fragments() as u64
     }
 }

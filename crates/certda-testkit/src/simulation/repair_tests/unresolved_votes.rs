@@ -165,33 +165,28 @@ async fn the_wait_for_peers_adds_little_traffic() {
     finish_test(&world);
 }
 
-/// The silent validators may hold the rest of the blob, so the promise may matter for ever. They
-/// delay `ready` as long as after a wipe, and then count among the `f`.
+/// The silent validators may hold the rest of the blob, so the promise may matter for ever.
 #[tokio::test(start_paused = true)]
-async fn a_lost_promised_fragment_delays_ready_until_the_holder_timeout_and_is_never_denied() {
+async fn a_lost_promised_fragment_stays_in_the_backlog_and_delays_ready() {
     let world = start_network(Some(ValidatorBehavior::Silent)).await;
     let (app, draft) = upload_blob(&world, &[0, 1, 2, 4]).await;
     let blob_id = draft.header.blob_id;
     damage_fragment(&world, blob_id).await;
     for _ in 0..2 {
         sleep(Duration::from_secs(2)).await;
-        for elapsed_s in 0..120 {
-            let status = (is_ready(&world), get_status(&world).unwrap().repair_backlog);
-            match elapsed_s {
-                ..60 => assert_eq!(status, (false, 1), "after {elapsed_s} s"),
-                90.. => assert_eq!(status, (true, 0), "after {elapsed_s} s"),
-                _ => {}
-            }
+        for _ in 0..120 {
+            assert_eq!(get_status(&world).unwrap().repair_backlog, 1);
+            assert!(!is_ready(&world));
             let answer = read_fragment_answer(&world, blob_id).await;
             assert_eq!(answer, FragmentAnswer::CatchingUp);
             sleep(Duration::from_secs(1)).await;
         }
         restart_target(&world);
     }
-    wait_until_ready(&world).await;
+    sleep(Duration::from_secs(10)).await;
     // Five other holders let a validator complete the blob.
     (app.propose_blob(&draft, &to_indexes(&[1, 2, 4, 5, 6]))).await;
-    wait_for_all_holders(&world, blob_id, 200).await;
+    wait_until_ready(&world).await;
     assert_found(&world, blob_id).await;
     assert_eq!(get_status(&world).unwrap().repair_backlog, 0);
     finish_test(&world);
