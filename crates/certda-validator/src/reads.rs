@@ -129,7 +129,10 @@ impl Validator {
         let is_current = self.can_vote();
         let apps = self.log.lock_apps();
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut remaining = apps.range((start, Bound::Unbounded));
+        // A torn write can keep a lock and lose the grant before it. No vote left with that lock,
+        // and a peer rejects a whole answer that has an app with no proof of admission.
+        let mut remaining = (apps.range((start, Bound::Unbounded)))
+            .filter(|(_, state)| state.grant.is_some() || state.head.is_some());
         let (mut page, mut byte_count) = (Vec::new(), 0);
         while page.len() < MAX_LIST_LENGTH
             && byte_count < APPS_PAGE_BYTES

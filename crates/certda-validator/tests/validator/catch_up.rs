@@ -3,6 +3,8 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, JobClass};
+use certda_store::Store;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -79,4 +81,34 @@ async fn the_background_pass_verifies_no_head_that_its_app_is_about_to_submit() 
     call(&app.session, Request::from_certificate(certificate)).await;
     sleep(FULL_PASS_DELAY).await;
     assert_eq!(fixture.host.take_job_starts(JobClass::Compute).len(), 1);
+}
+
+/// A torn write leaves such a lock. Peers reject an answer with an app that has no grant and no head.
+#[tokio::test(start_paused = true)]
+async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (network, disk) = (fixture.network.clone(), fixture.disk.duplicate());
+    let app = fixture.connect_app(1).await;
+    let (header, now) = (app.create_first_header(), fixture.host.now());
+    let lock = Lock {
+        proposal: StateProposal::sign(&app.key, network.id(), header, now, None),
+        kind: LockKind::Own,
+    };
+    let opened = Store::open(Arc::new(disk.clone()), network.clone(), VALIDATOR).unwrap();
+    opened.store.append(&[Record::Lock(lock.clone())]).unwrap();
+    opened.store.commit().unwrap();
+    drop(opened);
+
+    let fixture = Fixture::start_on_disk(network, disk).await;
+    let peer = fixture.connect_peer(1).await;
+    let query_page = async || match call(&peer, Request::CatchUp { after: None }).await {
+        Response::Apps(page) => page,
+        response => panic!("{response:?}"),
+    };
+    let page = query_page().await;
+    assert!(page.apps.0.is_empty() && !page.has_more, "{page:?}");
+
+    fixture.connect_app(1).await;
+    let page = query_page().await;
+    assert_eq!(page.apps.0[0].1.locks, Locks::from_iter([lock]));
 }

@@ -151,6 +151,10 @@ impl Fixture {
     pub async fn start(parameters: Parameters) -> Self {
         let (network, disk) = (create_network(4, parameters), MemoryDisk::new());
         Store::initialize(&disk, &network, VALIDATOR).unwrap();
+        Self::start_on_disk(network, disk).await
+    }
+
+    pub async fn start_on_disk(network: Arc<Network>, disk: MemoryDisk) -> Self {
         let host = Arc::new(Host {
             started_at: Instant::now(),
             held_jobs: Mutex::default(),
