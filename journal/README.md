@@ -86,6 +86,7 @@ at its own time. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [simulation.md](simulation.md) | The deterministic simulation |
+| [simulation-restart-seeds.md](simulation-restart-seeds.md) | A lock without its grant, and a vote that a wipe erased |
 | [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
 | [simulation-not-ready.md](simulation-not-ready.md) | A vote without its fragment, and `ready` |
 | [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |

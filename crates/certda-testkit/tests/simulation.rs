@@ -72,6 +72,10 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([27685, 47792].into_iter());
     // A writer that could not retrieve a certified header's blob answered `SequenceGap`.
     assert_seeds_pass([34775, 49452, 56605].into_iter());
+    // A torn write kept a lock without its grant, and the peers rejected every catch-up answer.
+    assert_seeds_pass([57563].into_iter());
+    // Receipts completed a blob after one of its voters had recovered from a wipe.
+    assert_seeds_pass([20541].into_iter());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::probe::{check_signed_blobs, find_missing_blob};
 use super::process::Process;
 use super::transport::SimulatedTransport;
-use super::world::World;
+use super::world::{START_TIME, World};
 use certda_core::{Network, ValidatorIndex, ValidatorState, ValidatorStatus};
 use certda_net::Service;
 use certda_store::{DiskSnapshot, MemoryDisk, Store};
@@ -185,7 +185,9 @@ fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     if !is_faulty && world.scenario.is_honest(index) {
         let (world, running) = (world.clone(), running.clone());
         tokio::spawn(async move {
-            check_signed_blobs(&world, index, &running, "P1_lost_in_restart").await;
+            let mut signed = world.ledger.lock().list_signed_by(index);
+            signed.retain(|entry| !world.ledger.lock().is_erased_vote(index, entry));
+            check_signed_blobs(&world, index, &running, signed, "P1_lost_in_restart").await;
         });
     }
     let mut cluster = world.cluster.lock();
@@ -210,7 +212,8 @@ async fn follow_recovery(
         _ if world.scenario.is_over_budget => status.state != ValidatorState::CatchingUp,
         _ if status.state != ValidatorState::Ready => false,
         (Loss::Detected, _) => {
-            check_signed_blobs(world, index, running, "P1_ready_too_early").await
+            let signed = world.ledger.lock().list_signed_by(index);
+            check_signed_blobs(world, index, running, signed, "P1_ready_too_early").await
         }
         (Loss::Latent, damaged_at) => {
             let signed = world.ledger.lock().list_signed_by(index);
@@ -224,5 +227,9 @@ async fn follow_recovery(
         tracing::info!(%index, "validator recovered");
         world.count_event("recovery");
         node.loss = None;
+        if let (Loss::Detected, lost_at) = loss {
+            let lost_at = START_TIME + (lost_at - world.started_at);
+            world.ledger.lock().add_recovery(index, lost_at);
+        }
     }
 }

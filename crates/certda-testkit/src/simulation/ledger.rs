@@ -6,7 +6,8 @@
 
 use super::scenario::Scenario;
 use certda_core::{
-    AppId, BlobId, Denial, StateHeader, Subject, SubjectHash, Timestamp, ValidatorIndex,
+    AppId, BlobId, Denial, SignerBitmap, StateHeader, Subject, SubjectHash, Timestamp,
+    ValidatorIndex,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -47,6 +48,8 @@ impl Certifiable {
     }
 }
 
+type VoteKey = (ValidatorIndex, Subject, Timestamp);
+
 /// The name of a failed check, and its details.
 pub(super) type Finding = (&'static str, String);
 
@@ -74,6 +77,12 @@ pub(super) struct Ledger {
     fences: BTreeMap<(ValidatorIndex, AppId), Vec<(Timestamp, Timestamp)>>,
     /// These may forget a vote that was not yet certifiable when they restarted.
     rolled_back_validators: BTreeSet<ValidatorIndex>,
+    /// When each validator last voted for each blob at each timestamp.
+    blob_vote_times: BTreeMap<VoteKey, Timestamp>,
+    /// The time of the last wipe or restore that each validator has recovered from.
+    recovered_loss_times: BTreeMap<ValidatorIndex, Timestamp>,
+    /// See [`Self::is_erased_vote`].
+    erased_votes: BTreeSet<VoteKey>,
     /// Whether the first conclusive read of each blob returned bytes.
     blob_validity: BTreeMap<BlobId, bool>,
 }
@@ -98,6 +107,40 @@ impl Ledger {
 
     pub fn add_rollback(&mut self, validator: ValidatorIndex) {
         self.rolled_back_validators.insert(validator);
+    }
+
+    pub fn add_recovery(&mut self, validator: ValidatorIndex, lost_at: Timestamp) {
+        self.recovered_loss_times.insert(validator, lost_at);
+    }
+
+    /// Whether `validator` lost its disk after its vote for the blob of `entry`, and had recovered
+    /// before the receipts of `q` other validators made that blob certifiable (S4). Its recovery
+    /// had no certificate to find, and those receipts are what promises the fragments.
+    pub fn is_erased_vote(&self, validator: ValidatorIndex, entry: &Certifiable) -> bool {
+        (self.erased_votes).contains(&(validator, entry.subject, entry.vote_timestamp))
+    }
+
+    /// `receipt_signers` is set if `vote` completes a quorum and its request had receipts.
+    fn add_blob_vote(
+        &mut self,
+        vote: ObservedVote,
+        receipt_signers: Option<&SignerBitmap>,
+        now: Timestamp,
+    ) {
+        let get_key = |validator| (validator, vote.subject, vote.timestamp);
+        self.blob_vote_times.insert(get_key(vote.validator), now);
+        self.erased_votes.remove(&get_key(vote.validator));
+        let Some(receipt_signers) = receipt_signers else {
+            return;
+        };
+        for (&validator, lost_at) in &self.recovered_loss_times {
+            let voted_at = self.blob_vote_times.get(&get_key(validator));
+            if voted_at.is_some_and(|voted_at| voted_at <= lost_at)
+                && !receipt_signers.contains(validator)
+            {
+                self.erased_votes.insert(get_key(validator));
+            }
+        }
     }
 
     pub fn add_header(&mut self, header: StateHeader) {
@@ -129,7 +172,12 @@ impl Ledger {
                 .any(|(fence, sent_at)| vote.signed_at <= *fence && *sent_at < vote.arrived_at)
     }
 
-    pub fn add_vote(&mut self, vote: ObservedVote, now: Timestamp) -> Result<(), Finding> {
+    pub fn add_vote(
+        &mut self,
+        vote: ObservedVote,
+        receipt_signers: Option<&SignerBitmap>,
+        now: Timestamp,
+    ) -> Result<(), Finding> {
         let key = (vote.subject, vote.timestamp);
         let voters = self.voters.entry(key).or_default();
         let is_new = voters.insert(vote.validator, vote.signed_at).is_none();
@@ -142,6 +190,7 @@ impl Ledger {
         });
         self.certifiable.extend(entry);
         let Subject::State(header) = vote.subject else {
+            self.add_blob_vote(vote, receipt_signers.filter(|_| is_quorum), now);
             return Ok(());
         };
         let slot_key = (header.app_id, header.sequence);

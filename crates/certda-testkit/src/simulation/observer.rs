@@ -3,7 +3,9 @@
 use super::ledger::ObservedVote;
 use super::process::{Host, Process};
 use super::world::{START_TIME, World};
-use certda_core::{ProposalBody, Refusal, Request, Response, Subject, Timestamp, ValidatorIndex};
+use certda_core::{
+    ProposalBody, Refusal, Request, Response, SignerBitmap, Subject, Timestamp, ValidatorIndex,
+};
 use std::sync::Arc;
 
 /// Verbose replays show this much of each message.
@@ -60,13 +62,15 @@ impl World {
             process_started_at: START_TIME + (server.started_at - self.started_at),
             follows_detected_loss: self.cluster.lock().follows_detected_loss(server),
         };
-        let (mut vote, mut requested_denial) = (None, None);
+        let (mut vote, mut requested_denial, mut receipt_signers) = (None, None, None);
         match request {
             Request::Propose(proposal) => {
                 vote = Some(create_vote(&proposal.body, proposal.body.timestamp()));
             }
             Request::Complete(completion) => {
                 vote = Some(create_vote(&completion.proposal.body, completion.timestamp));
+                receipt_signers =
+                    (completion.receipts.as_ref()).map(|receipts| receipts.signers.clone());
             }
             Request::Deny { denial, timestamp } => requested_denial = Some((*denial, *timestamp)),
             _ => {}
@@ -80,7 +84,7 @@ impl World {
             match response {
                 Response::Vote(_) if is_honest => {
                     if let Some(vote) = vote {
-                        world.observe_vote(vote, is_completion);
+                        world.observe_vote(vote, is_completion, receipt_signers.as_ref());
                     }
                     if let Some((denial, timestamp)) = requested_denial {
                         tracing::debug!(?denial, %timestamp, "denial");
@@ -116,7 +120,12 @@ impl World {
         }
     }
 
-    fn observe_vote(&self, vote: ObservedVote, is_completion: bool) {
+    fn observe_vote(
+        &self,
+        vote: ObservedVote,
+        is_completion: bool,
+        receipt_signers: Option<&SignerBitmap>,
+    ) {
         tracing::debug!(?vote.subject, %vote.timestamp, is_completion, "vote");
         let (parameters, now) = (self.network.parameters(), self.read_true_time());
         let latest = now + 2 * parameters.clock_allowance;
@@ -136,7 +145,7 @@ impl World {
         if has_intact_disk && ledger.is_fenced(&vote) {
             self.report_violation("vote_despite_fence", format!("{vote:?}"));
         }
-        if let Err((check, detail)) = ledger.add_vote(vote, now) {
+        if let Err((check, detail)) = ledger.add_vote(vote, receipt_signers, now) {
             self.report_violation(check, detail);
         }
     }

@@ -87,16 +87,16 @@ async fn remove_proven_states(
     promised
 }
 
-/// Reports `check` unless the validator holds every certifiable blob that it voted for. Returns
-/// whether it does.
+/// Reports `check` unless the validator holds every certifiable blob that it voted for, among
+/// `signed`. Returns whether it does.
 pub(super) async fn check_signed_blobs(
     world: &World,
     index: ValidatorIndex,
     running: &RunningValidator,
+    mut signed: Vec<Certifiable>,
     check: &'static str,
 ) -> bool {
     let loss_before = world.cluster.lock().get_node(index).get_loss();
-    let mut signed = world.ledger.lock().list_signed_by(index);
     if running.validator.get_status().state != ValidatorState::Ready {
         signed = remove_proven_states(index, running, signed).await;
     }
