@@ -63,6 +63,7 @@ at its own time. [docs/](../docs) describes the present.
 | [transport.md](transport.md) | The transport's cost for a block |
 | [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
 | [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
+| [load-signal.md](load-signal.md) | Overload without shedding, and the rate of a large validator |
 | [fair-scheduler.md](fair-scheduler.md) | One scheduler for reads, fixed memory pools, and connection shares |
 | [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
@@ -88,6 +89,7 @@ at its own time. [docs/](../docs) describes the present.
 | [simulation.md](simulation.md) | The deterministic simulation |
 | [simulation-restart-seeds.md](simulation-restart-seeds.md) | A lock without its grant, and a vote that a wipe erased |
 | [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
+| [simulation-100000-seeds.md](simulation-100000-seeds.md) | What 100,000 seeds found |
 | [simulation-not-ready.md](simulation-not-ready.md) | A vote without its fragment, and `ready` |
 | [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |
 | [fuzzing.md](fuzzing.md) | Fuzzing |

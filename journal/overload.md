@@ -133,7 +133,7 @@ hold. On 100 machines that was 3.4 GB, with no visible effect on latency.
 
 ## The final code on separate machines
 
-One run each; docs/performance.md has the tables. The p99 at 900 blocks a second fell from 107 to 43 ms, but the break stayed below 1,500.
+One run each; [performance-release-0.1.md](performance-release-0.1.md#load-beyond-nominal) has the tables. The p99 at 900 blocks a second fell from 107 to 43 ms, but the break stayed below 1,500.
 With a 5 s timeout, 850, 730 and 420 blocks a second were certified of 1,500, 2,100 and 3,000 offered. Validators received 4.7 to 5.2 times the
 certified payload, in place of 3.1, so over a third of their work was for calls that timed out. Shedding at 1 s of delay is too late for such a timeout.
 

@@ -1,17 +1,17 @@
-# Draws the plots of docs/performance.md. Run it from this directory.
+# Draws the plots of performance-release-0.1.md. Run it from this directory.
 set terminal svg size 820,340 font "sans-serif,13" background "white"
 set datafile separator ","
 set key top left
 set grid
 set ylabel "Latency (ms)"
 
-set output "../images/latency-against-load.svg"
+set output "latency-against-load.svg"
 set xlabel "Offered 512 KiB blocks a second (timeout 5 s)"
 set logscale y
 plot "load.csv" using 1:3 skip 1 with linespoints linewidth 2 pointtype 7 title "p99", \
      "load.csv" using 1:2 skip 1 with linespoints linewidth 2 pointtype 7 title "p50"
 
-set output "../images/latency-through-failure.svg"
+set output "latency-through-failure.svg"
 set xlabel "Seconds at nominal load"
 unset logscale y
 set yrange [0:*]
