@@ -1,6 +1,6 @@
 # What 100,000 seeds found
 
-Seeds 0 to 8,499 passed, and seeds 0 to 99,999 then failed 15 times on `4802086`. On `1c47c97` **9 fail**. Each is a wait that the fault model lists; none loses data or gives a wrong answer.
+Seeds 0 to 8,499 passed, and seeds 0 to 99,999 then failed 15 times on `4802086`. On `1c47c97` **9 fail**. Each is a wait, which the fault model now lists; none loses data or gives a wrong answer.
 A run takes under 3 minutes on 320 cores.
 
 | Seeds | Check | Cause | State |
