@@ -55,6 +55,9 @@ state with the writer's fix. Build C is `10398b3` with the gateway's fix. No run
 | Part 1 | B | 31,141 | 93 | 39.9, 20.3 | One slow refill: 3 reports of recovery and 31 of holders |
 | Part 3 | B | 32,961 | 93 | 40.1, **3.9** | Goodput, and a backlog of 83 s |
 | `run-local` | C | 2,135 | 20 | 40.0, 20.0 | None, and none of gap writes |
+| Parts 1 and 3, at a lower load average | `2e327d5` | 64,290 | 246 | 40.0, 20.0, twice | None, and none of gap writes |
+
+In `2e327d5` waiting states retrieve their blobs concurrently, which addresses the guess below. One passing run does not confirm it, since the collapse came in one run of two.
 
 | Open report | What the record shows |
 |---|---|
