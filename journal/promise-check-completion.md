@@ -56,6 +56,7 @@ state with the writer's fix. Build C is `10398b3` with the gateway's fix. No run
 | Part 3 | B | 32,961 | 93 | 40.1, **3.9** | Goodput, and a backlog of 83 s |
 | `run-local` | C | 2,135 | 20 | 40.0, 20.0 | None, and none of gap writes |
 | Parts 1 and 3, at a lower load average | `2e327d5` | 64,290 | 246 | 40.0, 20.0, twice | None, and none of gap writes |
+| Part 2, on an idle machine | `1c47c97` | 33,891 | 113 | 40.0, 20.0 | 3 of recovery: a replaced validator was still catching up at the last status, 31 s after its start. The part may end too early when it runs last; not examined |
 
 In `2e327d5` waiting states retrieve their blobs concurrently, which addresses the guess below. One passing run does not confirm it, since the collapse came in one run of two.
 
