@@ -84,6 +84,17 @@ test("shows validators, heads and latency, from its own files only", async () =>
   assert.deepEqual(problems, []);
 });
 
+test("shows an hour before 10 with two digits, in any locale", async () => {
+  const page = await openEditedPage(
+    (snapshot) => {
+      snapshot.timestamp_ms = Date.UTC(2027, 0, 1, 5, 20, 11);
+    },
+    { locale: "de-DE", timezoneId: "UTC" },
+  );
+  const time = page.locator("#time", { hasText: "as of" });
+  assert.match(await time.innerText(), /^as of 05:20:11 UTC/);
+});
+
 test("shows markup in labels and validators' problems as text", async () => {
   const page = await openEditedPage(({ apps, validators }) => {
     for (const app of apps) Object.assign(app, { label: MARKUP });
@@ -99,7 +110,7 @@ test("fits label, head and a problem's whole text on a phone", async () => {
   const page = await openEditedPage(
     ({ apps, validators }) => {
       Object.assign(apps[0] ?? {}, { label: "W".repeat(64) });
-      Object.assign(validators[0] ?? {}, { problem });
+      Object.assign(validators[0] ?? {}, { problem, state: "unreachable" });
     },
     { viewport: { width: 360, height: 740 } },
   );
@@ -110,6 +121,12 @@ test("fits label, head and a problem's whole text on a phone", async () => {
     const box = await locator.boundingBox();
     assert.ok(box && box.x >= 0 && box.x + box.width <= 360, JSON.stringify(box));
   }
+  const clippedWidth = await details.evaluate(
+    (element) =>
+      element.getBoundingClientRect().right -
+      (element.closest(".table-frame")?.getBoundingClientRect().right ?? 0),
+  );
+  assert.ok(clippedWidth <= 0, `the table's frame clips ${clippedWidth} px of the problem`);
   for (const locator of [details, page.locator("html")]) {
     assert.ok(await locator.evaluate((element) => element.scrollWidth <= element.clientWidth));
   }

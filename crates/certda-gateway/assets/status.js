@@ -100,7 +100,7 @@ function renderHeader() {
   const isStale = Boolean(requestError) || ageMs > MAX_SNAPSHOT_AGE_MS;
   document.body.classList.toggle("stale", isStale);
   if (!status) return;
-  const time = new Date(status.timestamp_ms).toLocaleTimeString("en-GB", { timeZoneName: "short" });
+  const time = new Date(status.timestamp_ms).toLocaleTimeString("en-GB", { timeStyle: "long" });
   renderText("#time", `as of ${time}${isStale ? `, ${formatAge(ageMs)} old` : ""}`);
   renderText("#network .id", status.network_id);
   renderText("#version", `v${status.version}`);
