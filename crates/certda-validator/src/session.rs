@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 /// Bounds the apps that one gateway proves on one connection.
@@ -39,8 +39,9 @@ struct SessionState {
     peer: Option<ValidatorIndex>,
     /// Explains later refusals better than "unknown app" does.
     authentication_refusal: Option<Refusal>,
-    /// The reservation of the frame that was admitted last.
-    reservation: Arc<Reservation>,
+    /// The reservation of the frame that was admitted last. Only its permit owns it, because a
+    /// payload that does not decode never reaches `handle_request`.
+    reservation: Weak<Reservation>,
 }
 
 impl Service for Validator {
@@ -77,7 +78,7 @@ impl Session for ValidatorSession {
             let reservation = Arc::new(Reservation::new(payload_bytes));
             let admitted = self.reserve_frame(&reservation).await;
             admitted.inspect_err(|refusal| self.validator.metrics.count_refusal(refusal))?;
-            self.state.lock().reservation = reservation.clone();
+            self.state.lock().reservation = Arc::downgrade(&reservation);
             Ok(Box::new(reservation) as Permit)
         })
     }
@@ -87,7 +88,7 @@ impl Session for ValidatorSession {
         request: Request,
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
-        let reservation = std::mem::take(&mut self.state.lock().reservation);
+        let reservation = self.state.lock().reservation.upgrade().unwrap_or_default();
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
         let is_completion = matches!(
             request,

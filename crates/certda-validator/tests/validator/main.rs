@@ -6,6 +6,7 @@ mod batches;
 mod catch_up;
 mod commit_pacing;
 mod fixture;
+mod frames;
 mod health;
 mod inventory;
 mod proofs;

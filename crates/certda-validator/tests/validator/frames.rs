@@ -1,0 +1,31 @@
+//! A frame holds its memory exactly as long as its permit, whether or not it decodes.
+
+use crate::fixture::Fixture;
+use certda_core::Parameters;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const MAX_FRAGMENT_BYTES: usize = 32 << 20;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_large_frame_is_admitted_after_a_padding_frame() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let session = fixture.connect_app(1).await.session;
+    drop(session.clone().admit_frame(1024).await.unwrap());
+    let admission = timeout(ADMISSION_TIMEOUT, session.admit_frame(MAX_FRAGMENT_BYTES));
+    admission.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_hold_no_memory_after_frames_that_did_not_decode() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let mut idle_sessions = Vec::new();
+    for seed in 1..=16 {
+        let session = fixture.connect_app(seed).await.session;
+        let admission = session.clone().admit_frame(MAX_FRAGMENT_BYTES);
+        let permit = timeout(ADMISSION_TIMEOUT, admission).await.unwrap();
+        drop(permit.unwrap());
+        idle_sessions.push(session);
+    }
+}
