@@ -8,8 +8,9 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
-/// Below Linux's ephemeral range, where an outgoing connection could take a stopped validator's port.
+/// Below Linux's default ephemeral range.
 const AUTOMATIC_PORTS: Range<usize> = 10_000..32_768;
+const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 const MAX_SEARCH_ATTEMPTS: usize = 200;
 
 /// Consecutive ports that stay bound until this value is dropped.
@@ -45,13 +46,15 @@ pub(super) fn reserve_ports(base_port: Option<u16>, count: usize) -> Result<Port
         return bind_range(usize::from(base_port), count)
             .context("select another --base-port, or omit it to find free ports");
     }
-    let base_port_count = AUTOMATIC_PORTS.len().saturating_sub(count).max(1);
+    let ephemeral_range = std::fs::read_to_string(EPHEMERAL_RANGE_FILE).unwrap_or_default();
+    let candidates = select_candidate_ports(&ephemeral_range, count);
+    let base_port_count = candidates.len().saturating_sub(count).max(1);
     let claims = PortClaims::open().ok();
     (0..2 * MAX_SEARCH_ATTEMPTS)
         .find_map(|attempt| {
             let [high, low, ..] = get_system_environment().generate_seed();
             let offset = usize::from(u16::from_be_bytes([high, low])) % base_port_count;
-            let base_port = AUTOMATIC_PORTS.start + offset;
+            let base_port = candidates.start + offset;
             let claims = claims.as_ref().filter(|_| attempt < MAX_SEARCH_ATTEMPTS);
             let is_claimed = || {
                 let mut ports = base_port..base_port + count;
@@ -62,7 +65,17 @@ pub(super) fn reserve_ports(base_port: Option<u16>, count: usize) -> Result<Port
             let reservation = (!is_claimed()).then(|| bind_range(base_port, count))?;
             reservation.ok().filter(|_| !is_claimed())
         })
-        .with_context(|| format!("found no {count} consecutive free ports in {AUTOMATIC_PORTS:?}"))
+        .with_context(|| format!("found no {count} consecutive free ports in {candidates:?}"))
+}
+
+/// An outgoing connection can take an ephemeral port while its validator is stopped. Excludes those
+/// ports if `count` others remain. `ephemeral_range` is the text of `EPHEMERAL_RANGE_FILE`.
+fn select_candidate_ports(ephemeral_range: &str, count: usize) -> Range<usize> {
+    let first_port = ephemeral_range.split_whitespace().next();
+    (first_port.and_then(|port| port.parse().ok()))
+        .map(|port| AUTOMATIC_PORTS.start..AUTOMATIC_PORTS.end.min(port))
+        .filter(|ports| ports.len() >= count)
+        .unwrap_or(AUTOMATIC_PORTS)
 }
 
 fn bind_range(base_port: usize, count: usize) -> Result<PortReservation> {
@@ -90,6 +103,17 @@ pub(super) fn bind_port(address: SocketAddr) -> Result<TcpListener> {
 mod tests {
     use super::*;
     use std::collections::BTreeSet;
+
+    #[test]
+    fn candidate_ports_end_below_the_ephemeral_range() {
+        assert_eq!(
+            select_candidate_ports("16384\t65535\n", 200),
+            10_000..16_384
+        );
+        for text in ["32768\t60999\n", "49152\t65535\n", "1024\t65535\n", ""] {
+            assert_eq!(select_candidate_ports(text, 200), AUTOMATIC_PORTS);
+        }
+    }
 
     /// Independent random choices of this many ranges overlap with a probability above 99.99%.
     #[test]
