@@ -1,6 +1,9 @@
 //! The network file: a [`Network`] as TOML.
 
-use crate::{Ed25519PublicKey, Network, NetworkError, Parameters, ValidatorInfo, parse_toml};
+use crate::{
+    Ed25519PublicKey, Network, NetworkError, Parameters, ValidatorInfo, deserialize_duration,
+    parse_toml,
+};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 use std::time::Duration;
@@ -30,13 +33,20 @@ struct NetworkFile {
 struct ParametersTable {
     #[serde(serialize_with = "serialize_exact_size")]
     max_blob_bytes: ByteSize,
-    #[serde(with = "humantime_serde")]
+    #[serde(
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "deserialize_duration"
+    )]
     vote_window: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "deserialize_duration"
+    )]
     clock_allowance: Duration,
     #[serde(
         default,
-        with = "humantime_serde",
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "deserialize_duration",
         skip_serializing_if = "Option::is_none"
     )]
     retention: Option<Duration>,

@@ -60,7 +60,10 @@ impl ValidatorConfig {
 pub struct Limits {
     /// The time from one sync to the next while several requests share each. A longer one saves
     /// CPU, and adds up to itself to the latency under load. See journal/write-path.md.
-    #[serde(with = "humantime_serde")]
+    #[serde(
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "certda_core::deserialize_duration"
+    )]
     pub commit_interval: Duration,
     /// Incoming connections, if the descriptor limit allows as many. Each may take 56 KiB.
     pub max_connections: NonZeroUsize,

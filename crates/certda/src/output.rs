@@ -2,7 +2,7 @@
 
 use crate::input::is_standard_stream;
 use anyhow::{Context, Result, ensure};
-use certda_client::{is_key_file, write_file_atomically};
+use certda_client::{APP_GRANT_FILE, LOG_FILES, is_key_file, write_file_atomically};
 use rustix::fs::{Stat, fstat, stat};
 use serde::Serialize;
 use serde_json::Value;
@@ -61,17 +61,23 @@ pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
         return Ok(());
     }
     let target = resolve_target(path)?;
-    let is_target = |input: &&Path| input.canonicalize().is_ok_and(|input| input == target);
-    ensure!(
-        !(target.is_file() && input_paths.iter().flatten().any(is_target)),
-        "cannot write {}: it is also an input of this command",
-        path.display()
-    );
+    let is_target = |input: &&Path| resolve_path(input).is_ok_and(|input| input == target);
     if target.is_file() || !target.exists() {
+        ensure!(
+            !input_paths.iter().flatten().any(is_target),
+            "cannot write {}: it is also an input of this command",
+            path.display()
+        );
         tempfile::tempfile_in(target.parent().unwrap_or(&target))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
+}
+
+/// [`check_output`] for a command that opens a writer on `app_directory`, which may create the log.
+pub fn check_output_beside_app(path: &Path, app_directory: &Path) -> Result<()> {
+    let mut names = LOG_FILES.into_iter().chain([APP_GRANT_FILE]);
+    names.try_for_each(|name| check_output(path, &[Some(&app_directory.join(name))]))
 }
 
 /// The absolute path to replace: the target of a symbolic link, not the link.
@@ -86,7 +92,15 @@ fn resolve_target(path: &Path) -> Result<PathBuf> {
         "cannot write {}: it is a secret key file, which is never overwritten",
         path.display()
     );
-    Ok(path.canonicalize().or_else(|_| std::path::absolute(path))?)
+    Ok(resolve_path(path)?)
+}
+
+/// The canonical form of `path`, whose last component need not exist.
+fn resolve_path(path: &Path) -> std::io::Result<PathBuf> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let directory = path.parent().and_then(|parent| parent.canonicalize().ok());
+    let resolved = (directory.zip(path.file_name())).map(|(directory, name)| directory.join(name));
+    Ok(resolved.unwrap_or(path))
 }
 
 fn format_result(is_json: bool, result: &impl Serialize) -> Result<String> {

@@ -6,6 +6,9 @@ use std::time::Duration;
 /// Keeps every sum of a duration and an `Instant` representable.
 const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
+/// A larger value could be written to a grant file, but not read from it.
+pub const MAX_TOML_INTEGER: u64 = i64::MAX.unsigned_abs();
+
 /// Parses `512KiB`, `1.5 MB` or a plain number of bytes.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let size: ByteSize = text
@@ -18,7 +21,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 /// Parses `30s`, `1h 30m` and the like.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     let mut units = text.split(|character: char| !character.is_alphabetic());
-    match humantime::parse_duration(&text.trim().to_lowercase()) {
+    match certda_core::parse_duration(&text.trim().to_lowercase()) {
         Ok(_) if units.any(|unit| unit == "M") => {
             Err(format!("{text:?} is ambiguous: write `min` or `months`"))
         }
@@ -38,8 +41,10 @@ pub fn parse_positive_duration(text: &str) -> Result<Duration, String> {
 /// Parses bytes per second: a positive size with an optional `/s`.
 pub fn parse_byte_rate(text: &str) -> Result<u64, String> {
     Some(parse_size(strip_per_second(text))?)
-        .filter(|rate| *rate > 0)
-        .ok_or_else(|| format!("expected a positive rate such as 16MiB/s, found {text:?}"))
+        .filter(|rate| (1..=MAX_TOML_INTEGER).contains(rate))
+        .ok_or_else(|| {
+            format!("expected a positive rate below 8EiB/s, such as 16MiB/s, found {text:?}")
+        })
 }
 
 /// Parses operations per second: a positive number with an optional `/s`.
@@ -74,6 +79,8 @@ mod tests {
     fn refuses_ambiguous_and_out_of_range_values() {
         assert!(parse_size("-1").is_err());
         assert!(parse_byte_rate("0").is_err());
+        assert_eq!(parse_byte_rate("9223372036854775807"), Ok(MAX_TOML_INTEGER));
+        assert!(parse_byte_rate("9223372036854775808").is_err());
         assert!(parse_duration("30").is_err());
         for text in ["5M", "5M ", "6M 15d", "6 M15d"] {
             assert!(parse_duration(text).is_err(), "{text}");

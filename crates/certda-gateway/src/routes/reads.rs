@@ -69,7 +69,7 @@ pub struct BlobPath {
 #[into_params(parameter_in = Query)]
 pub struct WaitQuery {
     /// How long to wait for the state to exist, such as `10s` or `500ms`. At most `60s`.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, deserialize_with = "certda_core::deserialize_duration")]
     #[param(value_type = Option<String>)]
     wait: Duration,
 }

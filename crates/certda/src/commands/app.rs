@@ -6,6 +6,7 @@ use super::parameters::QuotaArguments;
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::{is_standard_output, print_result, write_output};
+use crate::units::MAX_TOML_INTEGER;
 use anyhow::{Result, ensure};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, KeyRole, format_grant_file, read_grant_file, read_key_file,
@@ -39,7 +40,7 @@ pub struct GrantArguments {
     #[command(flatten)]
     quota: QuotaArguments,
     /// A grant replaces those with lower numbers [default: the Unix time in milliseconds]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=i64::MAX as u64))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_TOML_INTEGER))]
     serial_number: Option<u64>,
     /// The grant file, or - for standard output
     #[arg(long, value_name = "FILE")]

@@ -5,7 +5,9 @@ use crate::bench::{Bench, Mode, RunResult, SizeDistribution, Workload, measure_f
 use crate::exit::ExitReason;
 use crate::input::read_text;
 use crate::options::GlobalOptions;
-use crate::output::{check_output, print_result, print_summary, write_output};
+use crate::output::{
+    check_output, check_output_beside_app, print_result, print_summary, write_output,
+};
 use crate::units::{parse_positive_duration, parse_rate, parse_size};
 use anyhow::{Context, Result};
 use certda_core::{Codec, MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, Thresholds, Timestamp};
@@ -124,6 +126,10 @@ async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<
     let output_path = arguments.output.as_deref();
     if let Some(path) = output_path {
         check_output(path, &[options.network.as_deref()])?;
+        let listings = arguments.apps_dir.iter().flat_map(std::fs::read_dir);
+        for entry in listings.flatten() {
+            check_output_beside_app(path, &entry?.path())?;
+        }
     }
     let start = arguments.start_at.map(Timestamp);
     let now = get_system_environment().now();

@@ -4,7 +4,7 @@ use crate::exit::ExitReason;
 use crate::units::{parse_byte_rate, parse_positive_duration, parse_size};
 use anyhow::Result;
 use certda_core::{Parameters, Quota, is_valid_address, to_milliseconds};
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 /// The default vote window divided by the default clock allowance.
@@ -96,6 +96,18 @@ pub fn parse_address(text: &str) -> Result<String, String> {
         ));
     }
     let has_port_zero = text.trim_end_matches('0').ends_with(':');
+    // Without brackets, the last group of an IPv6 address would be read as the port.
+    let is_ipv6 = text.matches(':').count() > 1 || text.contains(['[', ']']);
+    let bracketed_host = text
+        .strip_prefix('[')
+        .and_then(|rest| rest.split_once("]:"));
+    let has_ipv6_host = bracketed_host.is_some_and(|(host, _)| {
+        let host_without_zone = host.split('%').next().unwrap_or(host);
+        host_without_zone.parse::<Ipv6Addr>().is_ok()
+    });
+    if is_valid_address(text) && is_ipv6 && !has_ipv6_host {
+        return Err("expected HOST:PORT, with an IPv6 address in brackets".to_owned());
+    }
     (is_valid_address(text) && !has_port_zero)
         .then(|| text.to_owned())
         .ok_or_else(|| "expected HOST:PORT".to_owned())

@@ -3,7 +3,7 @@
 use super::certificate_summary::report_certificate;
 use crate::input::{read_blob, read_certificate};
 use crate::options::GlobalOptions;
-use crate::output::check_output;
+use crate::output::{check_output, check_output_beside_app};
 use anyhow::Result;
 use bytes::Bytes;
 use certda_client::{Client, WriteError, Writer};
@@ -81,6 +81,7 @@ async fn run_write(
     // A mistyped path must not consume a sequence.
     if let Some(path) = output_path {
         check_output(path, &[options.network.as_deref(), Some(input_path)])?;
+        check_output_beside_app(path, options.get_app_directory()?)?;
     }
     let network = client.network.clone();
     let writer = options.open_writer(client).await?;

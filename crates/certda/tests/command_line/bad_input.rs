@@ -188,6 +188,14 @@ fn usage_errors_exit_with_2() {
             "HOST:PORT",
         ),
         (
+            "keygen validator --output key --address 2001:db8::1:7".to_owned(),
+            "brackets",
+        ),
+        (
+            "keygen validator --output key --address [2001:db8]:7400".to_owned(),
+            "brackets",
+        ),
+        (
             "keygen validator --output key --address host:0".to_owned(),
             "HOST:PORT",
         ),
@@ -242,7 +250,11 @@ fn output_flags_never_overwrite_a_secret_key() {
 fn output_flags_never_overwrite_an_input_of_the_command() {
     let workspace = Workspace::with_localnet("");
     workspace.write_blob("blob", 100);
+    let future_log_path = "net/apps/app-0/../app-0/wal.1";
+    let command = format!("post blob --certificate {future_log_path}");
+    workspace.assert_failure(&command, 1, "also an input");
     workspace.run_json("post blob --certificate certificate");
+    workspace.run_json(&format!("post blob --state-root {}", format_root(1)));
     let post_state = format!(
         "post-state --blob-certificate certificate --state-root {} --certificate",
         format_root(1)
@@ -251,6 +263,8 @@ fn output_flags_never_overwrite_an_input_of_the_command() {
     for (command, input_path) in [
         ("post blob --certificate", "blob"),
         ("post blob --certificate", "net/network.toml"),
+        ("post blob --certificate", "net/apps/app-0/grant.toml"),
+        ("post blob --certificate", "net/apps/app-0/wal.0"),
         (&post_state, "certificate"),
         ("get --certificate certificate --output", "certificate"),
         (
@@ -259,6 +273,7 @@ fn output_flags_never_overwrite_an_input_of_the_command() {
         ),
         (&head, "net/network.toml"),
         ("bench --apps-dir net/apps --output", "net/network.toml"),
+        ("bench --apps-dir net/apps --output", "net/apps/app-0/wal.0"),
     ] {
         let bytes = workspace.read_file(input_path);
         workspace.assert_failure(&format!("{command} ./{input_path}"), 1, "also an input");
