@@ -45,6 +45,8 @@ pub const ITEMS_PER_APPS_LOCK: usize = 32;
 pub const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// A vote with no certificate after this long is overdue.
 pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A voter refuses to complete a younger proposal, which its app may still be finishing.
+pub const MIN_COMPLETION_AGE: Duration = Duration::from_secs(2);
 /// An app with this many overdue blob votes and ancestors gets no new vote.
 pub const MAX_OVERDUE_COUNT: usize = 128;
 /// The time between the attempts of two validators of consecutive rank.
@@ -61,9 +63,11 @@ pub const POLL_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long holders that claim or answer nothing can delay a recovering peer. It cannot wait for
 /// ever, because a silent Byzantine validator looks the same.
 pub const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
-/// After that, this many blob votes of an app are still retried, at most `MAX_RETRY_DELAY` apart.
+/// After that, this many blob votes of an app are still retried.
 pub const MAX_RETRIED_COUNT: usize = 32;
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A recovering peer may be waiting for a blob's completion.
+pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// A validator that claimed a fragment and did not deliver it is asked again this rarely.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(10);

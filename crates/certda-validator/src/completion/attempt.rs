@@ -20,6 +20,8 @@ enum Shortfall {
     Fragments,
     /// More than `f` validators cannot vote at present.
     Outage,
+    /// More than `f` validators, and so a correct one, find too few claims, or another app's blob.
+    Claims,
     Refusals,
 }
 
@@ -44,10 +46,10 @@ impl Validator {
         if is_invalid || trusted.len() >= thresholds.quorum() {
             result = self.collect_votes(&task.body, None, &[]).await?;
         }
-        if matches!(result, Err(Shortfall::Fragments))
-            && trusted.len() >= thresholds.data_fragment_count()
-            && !self.is_proof_queued(blob_id)
-        {
+        if matches!(result, Err(Shortfall::Fragments)) && !self.is_proof_queued(blob_id) {
+            if trusted.len() < thresholds.data_fragment_count() {
+                return Ok(Outcome::Inconclusive);
+            }
             let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
             let max_size = self.network.parameters().max_blob_bytes;
             let size = (read.await?).map_or(max_size, |(_, stored)| stored.header.size);
@@ -62,13 +64,14 @@ impl Validator {
                 Some(Reconstruction::Invalid(proof)) => {
                     self.enqueue_proof(self.index, proof).await;
                 }
-                None => {}
+                None => return Ok(Outcome::Inconclusive),
             }
         }
         let certificate = match result {
             Ok(certificate) => certificate,
             Err(Shortfall::Outage) => return Ok(Outcome::Postponed),
-            Err(_) => return Ok(Outcome::Inconclusive),
+            Err(Shortfall::Claims) => return Ok(Outcome::Inconclusive),
+            Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
         tracing::debug!(subject = ?certificate.subject, "completed a proposal");
         self.metrics.completions.inc();
@@ -80,11 +83,11 @@ impl Validator {
 
     /// The outcome of `task`, if it needs no other validator.
     pub(super) async fn resolve_locally(&self, task: &Task) -> Result<Option<Outcome>, Refusal> {
-        let parameters = self.network.parameters();
-        if parameters.is_expired(task.body.timestamp(), self.environment.now()) {
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        if parameters.is_expired(task.body.timestamp(), now) {
             return Ok(Some(Outcome::Resolved));
         }
-        Ok(match &task.body {
+        let outcome = match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
                 super::is_covered(parameters, &status, blob.timestamp).then_some(Outcome::Resolved)
@@ -94,7 +97,10 @@ impl Validator {
                 Position::Unknown => Some(Outcome::Inconclusive),
                 Position::Pending(_) | Position::Ancestor(_) => None,
             },
-        })
+        };
+        // An adopted lock can have any timestamp. No correct validator votes before it.
+        let is_ahead = task.body.timestamp() > now + parameters.clock_allowance;
+        Ok(outcome.or(is_ahead.then_some(Outcome::Inconclusive)))
     }
 
     pub(crate) fn broadcast_certificate(&self, certificate: Certificate) {
@@ -205,7 +211,7 @@ impl Validator {
         let deadline = Instant::now() + compute_timeout(blob.map_or(0, |blob| blob.header().size));
         let mut aggregator =
             VoteAggregator::new(self.network.clone(), statement, completion.timestamp);
-        let (mut available_count, mut missing_count) = (0, 0);
+        let (mut available_count, mut missing_count, mut unclaimed_count) = (0, 0, 0);
         while let Ok(Some((voter, response))) = timeout_at(deadline, responses.next()).await {
             available_count += usize::from(!is_unavailable(&response));
             match response {
@@ -213,6 +219,7 @@ impl Validator {
                     aggregator.add_vote(voter, &vote)
                 }
                 Err(CallError::Refused(Refusal::MissingFragment { .. })) => missing_count += 1,
+                Err(CallError::Refused(Refusal::InvalidFragment { .. })) => unclaimed_count += 1,
                 _ => {}
             }
             if aggregator.vote_count() >= thresholds.quorum() {
@@ -229,6 +236,8 @@ impl Validator {
             Shortfall::Outage
         } else if aggregator.vote_count() + missing_count >= thresholds.quorum() {
             Shortfall::Fragments
+        } else if thresholds.validator_count() - unclaimed_count < thresholds.quorum() {
+            Shortfall::Claims
         } else {
             Shortfall::Refusals
         })

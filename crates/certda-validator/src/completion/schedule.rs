@@ -6,8 +6,9 @@
 use super::goals::{Goal, UnresolvedVote, list_goals};
 use crate::log::Log;
 use crate::tuning::{
-    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK, MAX_OVERDUE_COUNT,
-    MAX_POLL_LENGTH, MAX_RETRIED_COUNT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, RANK_INTERVAL,
+    CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
+    MAX_BLOB_RETRY_DELAY, MAX_OVERDUE_COUNT, MAX_POLL_LENGTH, MAX_RETRIED_COUNT, MAX_RETRY_DELAY,
+    MIN_COMPLETION_AGE, MIN_RETRY_DELAY, RANK_INTERVAL,
 };
 use certda_core::{
     AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Subject, Timestamp,
@@ -24,6 +25,8 @@ use tokio::time::Instant;
 pub(super) struct Task {
     pub goal: Goal,
     pub body: ProposalBody,
+    /// When `body` was the goal's latest proposal.
+    selected_at: Instant,
     started_at: Instant,
     voted_at: Timestamp,
     /// No correct validator could add a vote to the proposal after the task began.
@@ -36,6 +39,9 @@ pub(super) enum Outcome {
     Resolved,
     /// Fewer than `k` validators can hold the blob.
     ShortOfHolders,
+    /// The blob's holders deliver, but no quorum has voted for it or its proof yet.
+    ShortOfVotes,
+    /// Validators that may hold the blob are silent, or do not deliver it.
     Inconclusive,
     /// No quorum was available, so the attempt showed nothing.
     Postponed,
@@ -61,9 +67,24 @@ struct Entry {
     resolved_until: Option<Instant>,
     phase: Phase,
     rank: u32,
+    /// The proposal of the next task, and when it was selected. Later proposals do not replace it.
+    selected: Option<Box<(ProposalBody, Instant)>>,
     first_failed_at: Option<Instant>,
+    /// The first inconclusive task since the holders last delivered.
+    inconclusive_since: Option<Instant>,
     /// Holders that may not exist have had `HOLDER_TIMEOUT`.
     is_given_up: bool,
+}
+
+impl Entry {
+    /// Returns the backoff.
+    fn record_failure(&mut self, goal: &Goal, now: Instant) -> Duration {
+        let max_delay = match goal {
+            Goal::State(_) => MAX_RETRY_DELAY,
+            Goal::HeaderBlob(_) | Goal::Blob(_) => MAX_BLOB_RETRY_DELAY,
+        };
+        (now - *self.first_failed_at.get_or_insert(now)).clamp(MIN_RETRY_DELAY, max_delay)
+    }
 }
 
 /// What the rest of the validator needs to know, as of the last scan.
@@ -154,7 +175,9 @@ impl Schedule {
                 resolved_until: self.scanned_at,
                 phase: Phase::Recent,
                 rank: 0,
+                selected: None,
                 first_failed_at: None,
+                inconclusive_since: None,
                 is_given_up: false,
             });
             let voted_at =
@@ -296,6 +319,7 @@ impl Schedule {
         self.start_task(app_id, goal, state, wall_time)
     }
 
+    /// Returns `None`, and delays the goal, until voters would accept the age of its selected proposal.
     fn start_task(
         &mut self,
         app_id: AppId,
@@ -303,13 +327,25 @@ impl Schedule {
         state: &AppState,
         wall_time: Timestamp,
     ) -> Option<Task> {
-        let body = goal.find_body(state)?;
+        let (latest, now) = (goal.find_body(state)?, Instant::now());
         let entry = self.apps.get_mut(&app_id)?.get_mut(&goal)?;
+        let (body, selected_at) = entry.selected.take().map_or((latest, now), |boxed| *boxed);
+        // The earlier failure may have come from a voter's slow clock.
+        let allowance = self.network.parameters().clock_allowance;
+        let min_age = MIN_COMPLETION_AGE + allowance * entry.first_failed_at.is_some().into();
+        let due_at = (now + (body.timestamp() + min_age).duration_since(wall_time))
+            .min(selected_at + allowance + min_age);
+        if due_at > now {
+            entry.selected = Some(Box::new((body, selected_at)));
+            entry.phase = Phase::Waiting { due_at };
+            return None;
+        }
         entry.phase = Phase::Running;
         let voted_at = entry.voted_at.max(body.timestamp());
         Some(Task {
             goal,
-            started_at: Instant::now(),
+            selected_at,
+            started_at: now,
             voted_at,
             is_window_closed: self.compute_open_duration(voted_at, wall_time).is_zero(),
             body,
@@ -355,7 +391,8 @@ impl Schedule {
         }
         let delay = match outcome {
             Outcome::Resolved => {
-                entry.resolved_until = Some(task.started_at);
+                entry.resolved_until = entry.resolved_until.max(Some(task.selected_at));
+                (entry.inconclusive_since, entry.is_given_up) = (None, false);
                 CERTIFICATE_TIMEOUT + stagger
             }
             Outcome::ShortOfHolders if can_rule_out => {
@@ -363,9 +400,13 @@ impl Schedule {
                 open_duration
             }
             Outcome::Postponed => turn_delay,
+            Outcome::ShortOfVotes => {
+                (entry.inconclusive_since, entry.is_given_up) = (None, false);
+                entry.record_failure(&task.goal, now) + stagger
+            }
             Outcome::ShortOfHolders | Outcome::Inconclusive => {
-                let elapsed = now - *entry.first_failed_at.get_or_insert(now);
-                let backoff = elapsed.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY) + stagger;
+                let backoff = entry.record_failure(&task.goal, now) + stagger;
+                let elapsed = now - *entry.inconclusive_since.get_or_insert(now);
                 entry.is_given_up = elapsed >= HOLDER_TIMEOUT;
                 match HOLDER_TIMEOUT.saturating_sub(elapsed) {
                     Duration::ZERO => backoff,

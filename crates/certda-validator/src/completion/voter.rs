@@ -7,8 +7,8 @@ use super::{Completer, is_covered, is_kept_from};
 use crate::admission::AppAccount;
 use crate::promises::Promise;
 use crate::tuning::{
-    BYTES_PER_COST_UNIT, CERTIFICATE_TIMEOUT, MAX_OVERDUE_COUNT, MAX_RETRY_DELAY,
-    MAX_UNCHECKED_DEBT, PAIRING_COST, POLL_COST,
+    BYTES_PER_COST_UNIT, MAX_OVERDUE_COUNT, MAX_RETRY_DELAY, MAX_UNCHECKED_DEBT,
+    MIN_COMPLETION_AGE, PAIRING_COST, POLL_COST,
 };
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
@@ -149,7 +149,7 @@ impl Validator {
                 signed_at <= timestamp && check_vote_window(parameters, timestamp, now).is_ok()
             }
         };
-        let is_overdue = signed_at + CERTIFICATE_TIMEOUT / 2 <= now;
+        let is_overdue = signed_at + MIN_COMPLETION_AGE <= now;
         (is_valid && is_overdue && !parameters.is_expired(signed_at, now.max(timestamp)))
             .then_some(())
             .ok_or(Refusal::OutsideVoteWindow {

@@ -7,6 +7,7 @@ mod late_completions;
 mod proofs;
 mod quotas;
 mod recovery;
+mod repeated_proposals;
 mod unresolved_votes;
 
 use super::cluster::supervise_validator;
@@ -129,6 +130,18 @@ async fn wait_until_ready(world: &World) {
 
 fn wipe_target(world: &Arc<World>) {
     assert!(inject_fault(world, Fault::Wipe, TARGET, Duration::ZERO));
+}
+
+/// Wipes `index`, and waits until it is ready with every certifiable blob that it signed.
+async fn replace_disk(world: &Arc<World>, index: ValidatorIndex) {
+    assert!(inject_fault(world, Fault::Wipe, index, Duration::ZERO));
+    let is_recovered = || !world.cluster.lock().get_node(index).is_faulty();
+    let timeout = Duration::from_secs(240);
+    assert!(
+        world.wait_until(timeout, is_recovered).await,
+        "validator {index} has not recovered: {:?}",
+        world.take_results().0
+    );
 }
 
 fn restart_target(world: &World) {
