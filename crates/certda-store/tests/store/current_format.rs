@@ -8,7 +8,7 @@ use crate::model::{check_store, check_usage};
 use crate::portable_disk::open_portable_disk;
 use crate::stored_formats::{Content, WRITE_TIME, copy_data_directory, create_records};
 use certda_core::*;
-use certda_store::open_directory;
+use certda_store::{OpenedStore, open_directory};
 use std::collections::BTreeSet;
 use std::{path::Path, time::Duration};
 
@@ -89,14 +89,14 @@ fn write_fixture() {
     dircpy::copy_dir(directory.path(), FIXTURE_PATH).unwrap();
 }
 
-fn copy_fixture() -> tempfile::TempDir {
+pub fn copy_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
     directory
 }
 
 #[test]
-fn the_fixture_has_every_table_and_every_record_kind() {
+fn the_fixture_has_every_table_and_every_record_kind_of_version_2() {
     let directory = copy_fixture();
     let disk = open_directory(directory.path()).unwrap();
     let entries = disk
@@ -110,16 +110,10 @@ fn the_fixture_has_every_table_and_every_record_kind() {
     let mut tags = BTreeSet::from_iter(records.iter().map(|record| encode(record)[0]));
     // `LockV1` is in the segments of version 1.
     tags.insert(2);
-    let is_tag = |tag: &u8| {
-        let error = borsh::from_slice::<Record>(&[*tag]).unwrap_err();
-        !error.to_string().contains("Unexpected variant tag")
-    };
-    assert_eq!(tags, (0..=u8::MAX).filter(is_tag).collect());
+    assert_eq!(tags, (0..=9).collect());
 }
 
-#[test]
-fn the_fixture_opens_whole_with_its_index_and_without() {
-    let content = Content::new();
+pub fn check_fixture_content(content: &Content, opened: &OpenedStore) {
     let new_chains = create_new_chains(&content.network);
     let (mut records, mut apps) = (content.list_intact_records(), content.compute_apps());
     for record in new_chains
@@ -135,6 +129,14 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
         let (ancestors, blobs) = (&app.unresolved.ancestors, &app.unresolved.blobs);
         assert_eq!((app.locks.len(), ancestors.len(), blobs.len()), (3, 1, 3));
     }
+    assert_eq!(opened.apps, apps);
+    check_store(&opened.store, &chains, &records);
+    check_usage(&opened.store, &chains, &records);
+}
+
+#[test]
+fn the_fixture_opens_whole_with_its_index_and_without() {
+    let content = Content::new();
     for has_index in [true, false] {
         let directory = copy_fixture();
         let disk = open_portable_disk(directory.path());
@@ -142,11 +144,7 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
             disk.remove_index().unwrap();
         }
         let opened = content.open_store(disk);
-        assert_eq!(
-            (opened.lock_loss.is_none(), &opened.apps),
-            (has_index, &apps)
-        );
-        check_store(&opened.store, &chains, &records);
-        check_usage(&opened.store, &chains, &records);
+        assert_eq!(opened.lock_loss.is_none(), has_index);
+        check_fixture_content(&content, &opened);
     }
 }

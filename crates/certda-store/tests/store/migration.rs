@@ -1,5 +1,6 @@
-//! The migration of `tests/vectors/store-v1`, interrupted at every write.
+//! The migrations of `tests/vectors/store-v1` and `store-v2`, interrupted at every write.
 
+use crate::current_format::{check_fixture_content, copy_fixture};
 use crate::fixture::*;
 use crate::model::{check_store, check_usage};
 use crate::portable_disk::wrap_portable_disk;
@@ -10,7 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 fn load_version_1_disk() -> MemoryDisk {
-    let (directory, disk) = (copy_data_directory(), MemoryDisk::new());
+    load_disk(&copy_data_directory())
+}
+
+fn load_disk(directory: &tempfile::TempDir) -> MemoryDisk {
+    let disk = MemoryDisk::new();
     let source = open_directory(directory.path()).unwrap();
     for name in source.list_files().unwrap() {
         if name != "index" {
@@ -76,10 +81,10 @@ fn interrupt_migration(content: &Content, start: &MemoryDisk, check: impl Fn(&Me
 fn a_crash_at_any_write_of_the_migration_loses_nothing() {
     let content = Content::new();
     let write_count = interrupt_migration(&content, &load_version_1_disk(), |disk| {
-        // Version 1 checks the mark first, so it never meets any other part of version 2.
-        let has_new_part = read_index_version(disk) == 2
+        // Version 1 checks the mark first, so it never meets any other part of version 3.
+        let has_new_part = read_index_version(disk) == 3
             || disk.get_file_content("segment-0000000004.log").is_some();
-        assert!(read_mark_version(disk) == 2 || !has_new_part);
+        assert!(read_mark_version(disk) == 3 || !has_new_part);
 
         let opened = try_open_store(&content, disk).unwrap();
         assert_eq!(opened.lock_loss, None);
@@ -90,12 +95,35 @@ fn a_crash_at_any_write_of_the_migration_loses_nothing() {
             &content.chains,
             &content.list_intact_records(),
         );
-        assert_eq!((read_mark_version(disk), read_index_version(disk)), (2, 2));
+        assert_eq!((read_mark_version(disk), read_index_version(disk)), (3, 3));
         assert!(
             disk.list_index_entries()
                 .iter()
                 .all(|(key, _)| key[0] != b'u')
         );
+    });
+    assert!(write_count > 20, "{write_count}");
+}
+
+#[test]
+fn a_crash_at_any_write_of_the_migration_from_version_2_loses_nothing() {
+    let (content, start) = (Content::new(), load_disk(&copy_fixture()));
+    assert_eq!(
+        (read_mark_version(&start), read_index_version(&start)),
+        (2, 2)
+    );
+    let write_count = interrupt_migration(&content, &start, |disk| {
+        // Version 2 checks the mark first, so it never meets any other part of version 3.
+        let has_new_part = read_index_version(disk) == 3
+            || disk.get_file_content("segment-0000000005.log").is_some();
+        assert!(read_mark_version(disk) == 3 || !has_new_part);
+
+        let opened = try_open_store(&content, disk).unwrap();
+        assert_eq!(opened.lock_loss, None);
+        let statistics = opened.store.get_statistics();
+        assert_eq!((statistics.is_restored, statistics.damage_count), (true, 0));
+        check_fixture_content(&content, &opened);
+        assert_eq!((read_mark_version(disk), read_index_version(disk)), (3, 3));
     });
     assert!(write_count > 20, "{write_count}");
 }
@@ -186,7 +214,7 @@ fn a_full_disk_serves_reads_and_migrates_once_it_has_space() {
     disk.set_capacity(None);
     maintain_once(&store).unwrap();
     drop(store);
-    assert_eq!(read_index_version(&disk), 2);
+    assert_eq!(read_index_version(&disk), 3);
     let opened = try_open_store(&content, &disk).unwrap();
     assert_eq!(opened.lock_loss, None);
     check_content(&content, &opened);
