@@ -55,6 +55,8 @@ content might then be a retry, which must not post twice, or a second identical 
 | Mark each certificate at once | A write for every block; a crash before the app records the result posts twice |
 | **Mark in `flush`** | None while posting. After a crash the last post counts as unknown, which it may be |
 
+That could drop an equal block, so a call without a sequence now [syncs a mark too](bugs/exit-without-flush.md).
+
 ## Stale logs
 
 A log cannot show that it is current, so every start asks the validators. The first version took a

@@ -10,6 +10,7 @@ use super::dispersal::{Dispersal, Upload};
 use super::log::{LogEntry, LogState, WriteAheadLog};
 use super::state_post::{Call, CallId, CallQueue};
 use super::submission::start_submission;
+use super::unreturned::ReturnStatus;
 use super::vote_request::VoteRequests;
 use certda_core::{
     Certificate, Denials, EncodedBlob, LOCK_WINDOW, StateHeader, StateProposal, Verified,
@@ -29,8 +30,6 @@ pub(super) struct Chain {
     pub calls: VecDeque<Call>,
     pub log: WriteAheadLog,
     pub is_log_loaded: bool,
-    /// `head` is later than the one in the last record that a flush wrote.
-    is_log_behind: bool,
     /// The highest state certificate known.
     pub head: Option<Verified<Certificate>>,
     /// Consecutive headers, the first of which follows `head`.
@@ -98,7 +97,6 @@ impl Chain {
             calls: VecDeque::new(),
             log,
             is_log_loaded: false,
-            is_log_behind: false,
             head: None,
             window: VecDeque::new(),
             replacement_end: 0,
@@ -160,18 +158,15 @@ impl Chain {
         }
     }
 
-    pub fn append_entry(&mut self, entry: Entry, call_id: CallId) {
-        let (header, unreturned) = (entry.header, &self.queue.unreturned);
-        unreturned.lock().insert(header.sequence, (header, call_id));
+    pub fn append_entry(&mut self, entry: Entry, call_id: CallId, status: ReturnStatus) {
+        (self.context.unreturned.lock()).insert_header(&entry.header, call_id, status);
         self.window.push_back(entry);
     }
 
     /// Discards headers that another one has superseded. Their calls keep their sequences.
     pub fn clear_window(&mut self) {
-        let unreturned = &mut self.queue.unreturned.lock();
-        for entry in self.window.drain(..) {
-            unreturned.remove(&entry.header.sequence);
-        }
+        (self.context.unreturned.lock()).truncate_records(self.next_sequence());
+        self.window.clear();
     }
 
     /// Returns and submits the certificates at the start of the window, in order.
@@ -193,7 +188,7 @@ impl Chain {
     }
 
     pub fn advance_head(&mut self, certificate: Verified<Certificate>) {
-        (self.head, self.is_log_behind) = (Some(certificate), true);
+        self.head = Some(certificate);
         let next_sequence = self.next_sequence();
         (self.locks).retain(|lock| lock.header().sequence >= next_sequence);
         self.contention = Contention::default();
@@ -223,21 +218,22 @@ impl Chain {
         };
         let new_entries = self.window.iter().filter(|entry| !entry.is_logged);
         let end_sequence = self.end_sequence();
-        let write = self.log.write_record(LogState {
+        let state = LogState {
             head: self.head.as_deref().cloned(),
             end_sequence,
             replacement_end: self.replacement_end,
             entries: new_entries.map(create_log_entry).collect(),
-        });
-        async move { write.await.map(|()| end_sequence) }
+            ..LogState::default()
+        };
+        let log = self.log.clone();
+        async move { log.write_state(state).await.map(|()| end_sequence) }
     }
 
-    /// Records that the callers have every state, so that after a restart the same content is a
-    /// new state and not a retry. Between two posts, the next record makes this unnecessary.
+    /// Records which states the callers have, so that after a restart the same content is a new
+    /// state. Between two posts, the next record makes this unnecessary.
     pub async fn log_returned_head(&mut self) -> Result<(), WriteError> {
-        if self.is_log_behind && self.window.is_empty() && self.queue.unreturned.lock().is_empty() {
+        if self.is_log_loaded {
             self.write_log().await?;
-            self.is_log_behind = false;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
+use super::unreturned::UnreturnedStates;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
@@ -31,6 +32,7 @@ pub(super) struct Context {
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
     pub blob_cache: BlobCache,
+    pub unreturned: Mutex<UnreturnedStates>,
 }
 
 /// What earlier dispersals showed about the validators. It affects only timing and cost.
@@ -57,6 +59,7 @@ impl Context {
             observations: Mutex::default(),
             submissions: Submissions::new(),
             blob_cache: BlobCache::new(client.environment.clone()),
+            unreturned: Mutex::default(),
             client,
             key,
         }

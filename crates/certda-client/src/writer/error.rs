@@ -75,6 +75,18 @@ pub enum WriteError {
         /// The first sequence without a state.
         next_sequence: u64,
     },
+    /// A call without a sequence may be either a retry or a new state. Nothing was signed.
+    #[error(
+        "this post needs a sequence: {}; for a new state, pass sequence {next_sequence}",
+        describe_possible_retry(*equal_sequence)
+    )]
+    SequenceRequired {
+        /// Of a state with equal content, which an earlier process may have returned. `None` if the
+        /// writer had too many posts of unknown outcome to record them all.
+        equal_sequence: Option<u64>,
+        /// The sequence that a new state would get.
+        next_sequence: u64,
+    },
     /// The certificate of a state's blob is not a blob certificate of this app.
     #[error(
         "expected a blob certificate of app {app_id}, found {}",
@@ -148,6 +160,18 @@ impl WriteError {
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)
                 | Self::PendingUnrecoverable { .. }
         )
+    }
+}
+
+fn describe_possible_retry(equal_sequence: Option<u64>) -> String {
+    match equal_sequence {
+        Some(sequence) => format!(
+            "an earlier process posted the same blob and state root, and may have received the \
+             certificate; for a retry, pass sequence {sequence}"
+        ),
+        None => "too many posts since the last synchronize() have an unknown outcome to recognize \
+                 a retry"
+            .to_owned(),
     }
 }
 

@@ -22,11 +22,13 @@ mod replacement;
 mod send_order;
 mod state_post;
 mod submission;
+mod unreturned;
 mod vote_request;
 
 pub use error::WriteError;
 pub use log::{
     LOG_FILES, LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog,
+    UnreturnedState,
 };
 
 use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
@@ -108,6 +110,9 @@ impl Writer {
 
     /// Asks the validators for the head, finishes the pending proposals, and returns the next
     /// sequence. The first state post does this itself.
+    ///
+    /// The result reports the outcome of all earlier posts: no later call without a sequence is a
+    /// retry of one.
     pub async fn synchronize(&self) -> Result<u64, WriteError> {
         let deadline = self.context.compute_deadline();
         self.chain.synchronize_chain(deadline).await
@@ -129,7 +134,8 @@ impl Writer {
     /// Certifies the next state over a blob that this app has posted.
     ///
     /// With `sequence`, a repeated call returns the same state, and other content is a conflict.
-    /// Without it, only the retry of a call with an unknown outcome returns the same state.
+    /// Without it, only the retry of a call with an unknown outcome returns the same state, and
+    /// a call that may or may not be one is [`WriteError::SequenceRequired`].
     pub async fn post_state(
         &self,
         blob_certificate: &Verified<Certificate>,

@@ -4,6 +4,7 @@
 use super::WriteError;
 use super::chain::{Chain, Progress, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
+use super::log::LOG_STAGE;
 use super::preparation::Preparation;
 use super::state_post::Call;
 use certda_core::{Certificate, Refusal, Subject, Verified};
@@ -227,7 +228,7 @@ impl Chain {
     fn create_timeout_error(&self) -> WriteError {
         let stage = match self.window.front().map(|entry| &entry.progress) {
             Some(Progress::InFlight(requests)) => return requests.create_error(None),
-            Some(_) => "the write-ahead log's disk",
+            Some(_) => LOG_STAGE,
             None => "the app's earlier state posts",
         };
         WriteError::Timeout { stage }

@@ -8,6 +8,7 @@ use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
 use super::replacement::{describe_denial_error, prepare_replacement};
 use super::state_post::{BlobSource, Call, CallId, Content};
+use super::unreturned::ReturnStatus;
 use certda_core::{Denials, EncodedBlob, StateHeader, StateRoot};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -95,28 +96,27 @@ impl Chain {
         let previous = (self.window.back().map(|entry| &entry.header)).or(self.head_header());
         let (app_id, blob_id) = (self.context.app_id, prepared.blob.blob_id());
         let header = StateHeader::new_successor(app_id, previous, blob_id, prepared.state_root);
-        let next_sequence = self.next_sequence();
+        if let Some(first_call) = self.calls.front() {
+            (self.context.unreturned.lock()).remove_reported(first_call.index);
+        }
         let Some(call) = self.calls.iter_mut().find(|call| call.id.ptr_eq(&call_id)) else {
             return;
         };
         if let Some(Content { reservation, .. }) = &mut call.content {
             *reservation = None;
         }
-        let mut unreturned = self.queue.unreturned.lock();
-        let is_retried = |(earlier, waiting_call): &&mut (StateHeader, CallId)| {
-            (earlier.blob_id, earlier.state_root) == (blob_id, header.state_root)
-                && waiting_call.strong_count() == 0
-        };
-        if call.sequence.is_none()
-            && let Some((earlier, waiting_call)) = unreturned.values_mut().find(is_retried)
-        {
-            (call.sequence, *waiting_call) = (Some(earlier.sequence), call_id);
-            return;
+        let mut status = ReturnStatus::Sequenced;
+        if call.sequence.is_none() {
+            let first_attempt = (self.context.unreturned.lock()).claim_first_attempt(call, &header);
+            match first_attempt {
+                Ok(None) => status = ReturnStatus::Withheld,
+                Ok(Some(sequence)) => {
+                    call.sequence = Some(sequence);
+                    return;
+                }
+                Err(error) => return self.fail_calls(&error, |call| call.id.ptr_eq(&call_id)),
+            }
         }
-        unreturned.retain(|sequence, (_, waiting_call)| {
-            *sequence >= next_sequence || waiting_call.strong_count() > 0
-        });
-        drop(unreturned);
         call.sequence = Some(header.sequence);
         if prepared.denials.is_some() {
             self.shorten_replacement_range(&header);
@@ -126,7 +126,7 @@ impl Chain {
             permits: Some(prepared.permits),
             ..Entry::new(header, prepared.denials, Some(prepared.blob))
         };
-        self.append_entry(entry, call_id);
+        self.append_entry(entry, call_id, status);
     }
 
     /// Refused denials show a header that recovery has yet to finish, so the call keeps waiting.

@@ -16,9 +16,11 @@
 use super::WriteError;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
+use super::log::LOG_STAGE;
 use super::replacement::{describe_denial_error, prepare_replacement};
 use super::state_post::CallId;
 use super::submission::submit_certificate;
+use super::unreturned::ReturnStatus;
 use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
 use certda_core::{BlobId, Denials, EncodedBlob, StateHeader, StateProposal, Verified};
@@ -82,23 +84,21 @@ impl Chain {
     }
 
     async fn load_log(&mut self, deadline: Instant) -> Result<(), WriteError> {
-        let stage = "the write-ahead log's disk";
         let state = tokio::time::timeout_at(deadline, self.log.read_state()).await;
-        let state = state.map_err(|_| WriteError::Timeout { stage })??;
+        let state = state.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })??;
         let mut entries = Vec::new();
-        for logged in state.entries {
-            let mut entry = Entry::new(logged.header, logged.denials, None);
+        for logged in &state.entries {
+            let mut entry = Entry::new(logged.header, logged.denials.clone(), None);
             entry.is_logged = true;
-            if let Some(block) = logged.block {
+            if let Some(block) = logged.block.clone() {
                 entry.blob = Some(self.context.encode_blob(block).await?);
             }
             entries.push(entry);
         }
+        self.context.unreturned.lock().load_records(&state);
         // The head was verified before it was logged, under a checksum and the network id.
         self.head = state.head.map(Verified::new_unchecked);
-        for entry in entries {
-            self.append_entry(entry, CallId::new());
-        }
+        self.window.extend(entries);
         (self.replacement_end, self.is_log_loaded) = (state.replacement_end, true);
         Ok(())
     }
@@ -142,8 +142,12 @@ impl Chain {
                 self.remove_first_entry();
             }
             if !is_log_current {
-                self.clear_window();
-                self.queue.unreturned.lock().clear();
+                // The headers below `header` may be its ancestors, so their records stay.
+                self.window.clear();
+                let mut unreturned = self.context.unreturned.lock();
+                unreturned.truncate_records(header.sequence);
+                unreturned.mark_returns_unknown();
+                unreturned.insert_header(&header, CallId::new(), ReturnStatus::Unknown);
             }
             self.advance_head(head);
             self.release_certified_entries();
@@ -223,7 +227,8 @@ impl Chain {
         match self.find_blob(header.blob_id, retrieval_deadline).await {
             Ok(blob) => {
                 self.clear_window();
-                self.append_entry(Entry::new(header, denials, Some(blob)), CallId::new());
+                let entry = Entry::new(header, denials, Some(blob));
+                self.append_entry(entry, CallId::new(), ReturnStatus::Withheld);
                 Ok(())
             }
             Err(WriteError::Read(_)) if is_replaceable => {

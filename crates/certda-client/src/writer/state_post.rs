@@ -7,13 +7,13 @@ use super::WriteError;
 use super::admission::Reservation;
 use super::chain::Chain;
 use super::context::Context;
-use certda_core::{BlobId, Certificate, EncodedBlob, StateHeader, StateRoot, Subject, Verified};
+use super::log::{LOG_STAGE, WriteAheadLog};
+use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Verified};
 use futures::future::{BoxFuture, Shared};
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::{Arc, Weak};
 use tokio::sync::{oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 /// Encodes or retrieves the blob when it is first polled, so a refused call costs neither.
 pub(super) type LazyBlob = Shared<BoxFuture<'static, Result<EncodedBlob, WriteError>>>;
@@ -39,6 +39,8 @@ pub(super) enum BlobSource {
 
 pub(super) struct Call {
     pub id: CallId,
+    /// Counts the calls in their order of arrival.
+    pub index: u64,
     /// `None` for `synchronize`.
     pub content: Option<Content>,
     /// The caller's, or the one that the chain has assigned.
@@ -54,9 +56,6 @@ pub(super) struct Call {
 #[derive(Default)]
 pub(super) struct CallQueue {
     pub state: watch::Sender<QueueState>,
-    /// The states that no caller has received, by sequence, and the calls that wait for them. Once
-    /// such a call has ended, the same content without a sequence is its retry.
-    pub unreturned: Mutex<BTreeMap<u64, (StateHeader, CallId)>>,
 }
 
 #[derive(Default)]
@@ -70,6 +69,7 @@ pub(super) struct QueueState {
 pub(super) struct ChainHandle {
     context: Arc<Context>,
     queue: Arc<CallQueue>,
+    log: WriteAheadLog,
     chain: Arc<tokio::sync::Mutex<Chain>>,
 }
 
@@ -86,13 +86,16 @@ impl ChainHandle {
         Self {
             context: chain.context.clone(),
             queue: chain.queue.clone(),
+            log: chain.log.clone(),
             chain: Arc::new(chain.into()),
         }
     }
 
     pub async fn synchronize_chain(&self, deadline: Instant) -> Result<u64, WriteError> {
-        let answer = self.send_call(&Arc::new(()), None, None, deadline).await;
-        answer.map(|(next_sequence, _)| next_sequence)
+        let (next_sequence, _) = self.send_call(&Arc::new(()), None, None, deadline).await?;
+        self.log_returns(..next_sequence, deadline).await?;
+        self.context.unreturned.lock().finish_report(next_sequence);
+        Ok(next_sequence)
     }
 
     pub async fn post_state(
@@ -101,9 +104,23 @@ impl ChainHandle {
         sequence: Option<u64>,
         deadline: Instant,
     ) -> Result<Verified<Certificate>, WriteError> {
-        let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
         let call_token = Arc::new(());
-        let answer = self.send_call(&call_token, Some(content), sequence, deadline);
+        let result = (self.obtain_certificate(&call_token, content, sequence, deadline)).await;
+        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+            (self.context.unreturned.lock()).remove_call(&Arc::downgrade(&call_token));
+        }
+        result
+    }
+
+    async fn obtain_certificate(
+        &self,
+        call_token: &Arc<()>,
+        content: Content,
+        sequence: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Verified<Certificate>, WriteError> {
+        let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
+        let answer = self.send_call(call_token, Some(content), sequence, deadline);
         let (sequence, certificate) = answer.await?;
         let certificate = match certificate {
             Some(certificate) => certificate,
@@ -122,8 +139,22 @@ impl ChainHandle {
             let existing = Box::new(existing);
             return Err(WriteError::Conflict { existing });
         }
-        self.queue.unreturned.lock().remove(&sequence);
+        self.log_returns(sequence..=sequence, deadline).await?;
+        self.context.unreturned.lock().finish_return(sequence);
         Ok(certificate)
+    }
+
+    /// Without this, a restart would take the next equal block for a retry, and drop it.
+    async fn log_returns(
+        &self,
+        sequences: impl RangeBounds<u64>,
+        deadline: Instant,
+    ) -> Result<(), WriteError> {
+        if !self.context.unreturned.lock().begin_return(sequences) {
+            return Ok(());
+        }
+        let result = timeout_at(deadline, self.log.sync_returns()).await;
+        result.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })?
     }
 
     /// Does nothing during a post, which writes a newer record itself.
@@ -149,6 +180,7 @@ impl ChainHandle {
             state.caller_count += 1;
             state.new_calls.push(Call {
                 id: Arc::downgrade(call_token),
+                index: self.context.unreturned.lock().allocate_call_index(),
                 content,
                 sequence,
                 arrived_at: Instant::now(),

@@ -25,6 +25,13 @@ fn create_record() -> (LogRecord, Vec<u8>) {
                 denials: None,
                 block: Some(Bytes::from_static(b"block")),
             }],
+            unreturned: vec![UnreturnedState {
+                sequence: 8,
+                blob_id: header.blob_id,
+                state_root: header.state_root,
+                may_be_returned: true,
+            }],
+            evicted_sequence: Some(9),
         },
     };
     let bytes = record.encode_parts().concat();
@@ -34,8 +41,8 @@ fn create_record() -> (LogRecord, Vec<u8>) {
 #[test]
 fn the_layout_is_stable_and_stale_bytes_after_a_record_are_ignored() {
     let (record, mut bytes) = create_record();
-    let payload: [&[u8]; 10] = [
-        &[2, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
+    let payload: [&[u8]; 13] = [
+        &[3, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
         &[1; 32],
         &[2; 32],
         &[0],
@@ -44,6 +51,9 @@ fn the_layout_is_stable_and_stale_bytes_after_a_record_are_ignored() {
         &[1, 0, 0, 0],
         &encode(&record.state.entries[0].header),
         &[0, 1, 5, 0, 0, 0, 0, 0, 0, 0],
+        &[1, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0],
+        &[[3; 32], [4; 32]].concat(),
+        &[1, 1, 9, 0, 0, 0, 0, 0, 0, 0],
         b"block",
     ];
     let payload = payload.concat();
@@ -71,9 +81,29 @@ fn every_truncation_and_bit_flip_reads_as_no_record() {
 #[test]
 fn a_newer_version_is_an_error() {
     let mut payload = create_record().1.split_off(ENVELOPE_BYTES);
-    payload[0] = 3;
+    payload[0] = 4;
     let result = LogRecord::decode_payload(payload.into());
-    assert_matches!(result, Err(LogRecordError::UnsupportedVersion(3)));
+    assert_matches!(result, Err(LogRecordError::UnsupportedVersion(4)));
+}
+
+#[test]
+fn a_version_2_record_has_no_unreturned_states() {
+    let (mut expected, _) = create_record();
+    (expected.state.unreturned, expected.state.evicted_sequence) = (Vec::new(), None);
+    let payload: [&[u8]; 10] = [
+        &[2, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
+        &[1; 32],
+        &[2; 32],
+        &[0],
+        &[6; 32],
+        &encode(&(1_u64, 7_u64)),
+        &[1, 0, 0, 0],
+        &encode(&expected.state.entries[0].header),
+        &[0, 1, 5, 0, 0, 0, 0, 0, 0, 0],
+        b"block",
+    ];
+    let record = LogRecord::decode_payload(payload.concat().into());
+    assert_eq!(record.unwrap(), expected);
 }
 
 /// A record of format version 1 with a pending proposal.

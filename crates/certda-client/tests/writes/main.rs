@@ -8,6 +8,7 @@ mod log_format;
 mod overload;
 mod recovery;
 mod replacement;
+mod retries;
 mod sequences;
 mod submission;
 mod validator;

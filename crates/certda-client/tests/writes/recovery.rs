@@ -24,8 +24,8 @@ async fn a_restart_finishes_a_proposal_that_reached_any_number_of_validators() {
 
 #[tokio::test(start_paused = true)]
 async fn a_torn_log_write_sends_nothing_and_blocks_nothing() {
-    // A record has 7 sectors. The two earlier posts leave valid records in both slots.
-    for sector_mask in [0, 1, 0b111_1110, 0b011_1111, 0b101_0101, 0b111_1111] {
+    // A record has 8 sectors. The two earlier posts leave valid records in both slots.
+    for sector_mask in [0, 1, 0b1111_1110, 0b0111_1111, 0b0101_0101, 0b1111_1111] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
         let writer = cluster.open_writer(&log);
         post_block(&writer, 0).await.unwrap();
@@ -36,29 +36,9 @@ async fn a_torn_log_write_sends_nothing_and_blocks_nothing() {
         assert_eq!(cluster.list_signed_headers().len(), 2);
 
         let header = get_header(post_block(&cluster.open_writer(&log.create_copy()), 3).await);
-        let is_complete = sector_mask == 0b111_1111;
+        let is_complete = sector_mask == 0b1111_1111;
         assert_eq!(header.sequence, 2 + u64::from(is_complete));
         cluster.assert_no_equivocation();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_same_content_after_a_restart_is_a_retry_unless_the_writer_was_flushed() {
-    for (delay, is_flushed) in [(Duration::ZERO, false), (TIMEOUT, false), (TIMEOUT, true)] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = cluster.open_writer(&log);
-        post_block(&writer, 0).await.unwrap();
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        if is_flushed {
-            writer.flush().await;
-        }
-        cluster.kill_writers();
-        let writer = cluster.open_writer(&log);
-        assert_eq!(writer.synchronize().await.unwrap(), 1);
-        let header = get_header(post_block(&writer, 0).await);
-        assert_eq!(header.sequence, u64::from(is_flushed));
     }
 }
 

@@ -151,13 +151,24 @@ async fn a_certificate_waits_for_that_of_its_predecessor() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backlog_shares_log_syncs() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    *cluster.log_delay.lock() = Duration::from_millis(20);
-    cluster.log_job_count.store(0, Ordering::Relaxed);
-    let results = offer_blocks(&writer, false, 100, Duration::from_millis(1)).await;
-    assert!(results.iter().all(|(result, _)| result.is_ok()));
-    assert_eq!(cluster.log_job_count.load(Ordering::Relaxed), 6);
+    // Calls without a sequence also share the syncs that precede their returns.
+    for (has_sequence, expected_count) in [(true, 6), (false, 10)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        *cluster.log_delay.lock() = Duration::from_millis(20);
+        cluster.log_job_count.store(0, Ordering::Relaxed);
+        let post_later = async |block_number: u8| {
+            sleep(Duration::from_millis(block_number.into())).await;
+            let sequence = has_sequence.then_some(block_number.into());
+            (writer.post_block(create_block(block_number), ROOT, sequence)).await
+        };
+        let results = join_all((0..100).map(post_later)).await;
+        assert!(results.iter().all(Result::is_ok));
+        assert_eq!(
+            cluster.log_job_count.load(Ordering::Relaxed),
+            expected_count
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -150,6 +150,7 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
                 denials: None,
                 block: Some(read_exported_file("000000000002.blob").into()),
             }],
+            ..LogState::default()
         },
     };
     let completion = LogRecord {
@@ -157,7 +158,7 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
         state: LogState {
             head: completion_head,
             entries: Vec::new(),
-            ..proposal.state
+            ..proposal.state.clone()
         },
         ..proposal
     };

@@ -11,7 +11,7 @@ mod record;
 pub(super) use file::FileLog;
 pub use file::LOG_FILES;
 pub use memory::MemoryLog;
-pub use record::{LogEntry, LogRecord, LogRecordError, LogState};
+pub use record::{LogEntry, LogRecord, LogRecordError, LogState, UnreturnedState};
 
 use super::WriteError;
 use super::chain::WINDOW_LENGTH;
@@ -22,8 +22,10 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, Weak};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
+/// The `stage` of a timeout behind a log job.
+pub(super) const LOG_STAGE: &str = "the write-ahead log's disk";
 /// No write touches a page of an earlier record that is still needed.
 const PAGE_BYTES: u64 = 4096;
 
@@ -50,6 +52,7 @@ pub trait LogStorage: Send + 'static {
 /// A job holds the guard, so the write of a dropped future ends before the next one starts.
 pub(super) type SharedSlots = Arc<Mutex<Slots>>;
 
+#[derive(Clone)]
 pub(super) struct WriteAheadLog {
     context: Arc<Context>,
     slots: Weak<Mutex<Slots>>,
@@ -63,6 +66,8 @@ pub(super) struct Slots {
     end: Position,
     /// Which slot has the entry of each pending sequence.
     entry_slots: BTreeMap<u64, LogSlot>,
+    /// Of the latest record, without its entries.
+    state: LogState,
 }
 
 #[derive(Clone, Copy)]
@@ -93,22 +98,54 @@ impl WriteAheadLog {
             next_generation: 0,
             end: Position::new(LogSlot::Second, None),
             entry_slots: BTreeMap::new(),
+            state: LogState::default(),
         }));
         let slots = Arc::downgrade(&shared_slots);
         (Self { context, slots }, shared_slots)
     }
 
     /// The latest state with all its pending entries. Must succeed before the first write.
-    pub fn read_state(&self) -> impl Future<Output = Result<LogState, WriteError>> + use<> {
+    pub async fn read_state(&self) -> Result<LogState, WriteError> {
         let (network_id, app_id) = (self.context.client.network.id(), self.context.app_id);
-        self.run_log_job(move |slots| slots.read_state(network_id, app_id))
+        let mut slots = self.lock_slots().await?;
+        let job = move || slots.read_state(network_id, app_id);
+        let result = self.run_log_job(job).await;
+        result.map_err(|cause| WriteError::Log { cause })
     }
 
     /// `state` has the entries that are new. Returns once the record is on stable storage.
-    pub fn write_record(
+    pub async fn write_state(&self, mut state: LogState) -> Result<(), WriteError> {
+        let slots = self.lock_slots().await?;
+        // Under the lock, so that no record has older unreturned states than its predecessor.
+        self.context.unreturned.lock().store_records(&mut state);
+        if state == slots.state {
+            return Ok(());
+        }
+        self.write_record(slots, state).await
+    }
+
+    /// Returns once the log denies the return of no state that is being returned. Concurrent calls
+    /// share one sync.
+    pub async fn sync_returns(&self) -> Result<(), WriteError> {
+        let slots = self.lock_slots().await?;
+        let mut state = slots.state.clone();
+        self.context.unreturned.lock().store_records(&mut state);
+        let is_current = |logged: &UnreturnedState| {
+            let index =
+                (state.unreturned).binary_search_by_key(&logged.sequence, |own| own.sequence);
+            logged.may_be_returned || index.is_ok_and(|index| state.unreturned[index] == *logged)
+        };
+        if slots.state.unreturned.iter().all(is_current) {
+            return Ok(());
+        }
+        self.write_record(slots, state).await
+    }
+
+    async fn write_record(
         &self,
+        mut slots: OwnedMutexGuard<Slots>,
         state: LogState,
-    ) -> impl Future<Output = Result<(), WriteError>> + use<> {
+    ) -> Result<(), WriteError> {
         let client = &self.context.client;
         let record = LogRecord {
             generation: 0,
@@ -117,24 +154,24 @@ impl WriteAheadLog {
             salt: Some(client.environment.generate_seed()),
             state,
         };
-        self.run_log_job(move |slots| slots.write_record(record))
+        let result = self.run_log_job(move || slots.write_record(record)).await;
+        result.map_err(|cause| WriteError::Log { cause })
     }
 
-    fn run_log_job<T, F>(&self, job: F) -> impl Future<Output = Result<T, WriteError>> + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce(&mut Slots) -> LogResult<T> + Send + 'static,
-    {
-        let (slots, environment) = (self.slots.clone(), self.context.client.environment.clone());
-        async move {
-            let create_error = |cause| WriteError::Log { cause };
-            let slots = slots.upgrade();
-            let slots = slots.ok_or_else(|| create_error("the writer was dropped".to_owned()))?;
-            let mut slots = slots.lock_owned().await;
-            let job = move || job(&mut slots).map_err(|error| error.to_string());
-            let result = environment.run_job(JobClass::Commit, job).await;
-            result.map_err(create_error)
-        }
+    async fn lock_slots(&self) -> Result<OwnedMutexGuard<Slots>, WriteError> {
+        let slots = self.slots.upgrade().ok_or_else(|| WriteError::Log {
+            cause: "the writer was dropped".to_owned(),
+        })?;
+        Ok(slots.lock_owned().await)
+    }
+
+    async fn run_log_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> LogResult<T> + Send + 'static,
+    ) -> Result<T, String> {
+        let job = move || job().map_err(|error| error.to_string());
+        let environment = &self.context.client.environment;
+        environment.run_job(JobClass::Commit, job).await
     }
 }
 
@@ -231,5 +268,9 @@ impl Slots {
         (self.entry_slots).extend(sequences.map(|sequence| (sequence, end.slot)));
         let pending_sequences = state.next_sequence()..state.end_sequence;
         (self.entry_slots).retain(|sequence, _| pending_sequences.contains(sequence));
+        self.state = LogState {
+            entries: Vec::new(),
+            ..state.clone()
+        };
     }
 }

@@ -3,21 +3,26 @@
 //! ```text
 //! envelope:  "certdwal" | payload length: u64 | BLAKE3 of the payload: 32 bytes
 //! payload:   version: u32 | generation: u64 | network id | app id | optional head certificate | body
-//! version 2: salt: 32 bytes | end sequence: u64 | replacement end: u64
-//!            | list of (header, optional denials, optional block length: u64) | the blocks
+//! version 3: salt: 32 bytes | end sequence: u64 | replacement end: u64
+//!            | list of (header, optional denials, optional block length: u64)
+//!            | list of (sequence: u64, blob id, state root, may be returned: bool)
+//!            | optional evicted sequence: u64 | the blocks
+//! version 2: as version 3, without the second list and the evicted sequence
 //! version 1: optional pending header | has block: bool | block, to the end
 //! ```
 //!
 //! Fields are in Borsh. The envelope is the same in every version, so a torn record is never
 //! mistaken for a newer format, nor a newer format for a torn record.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use certda_core::{AppId, Certificate, Denials, NetworkId, StateHeader, decode, encode};
+use certda_core::{
+    AppId, BlobId, Certificate, Denials, NetworkId, StateHeader, StateRoot, decode, encode,
+};
 use std::io;
 
 const MAGIC: [u8; 8] = *b"certdwal";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 pub(super) const ENVELOPE_BYTES: usize = size_of::<Envelope>();
 
 /// The magic, the payload's length and its checksum.
@@ -52,6 +57,24 @@ pub struct LogState {
     pub replacement_end: u64,
     /// The logged headers after `head`.
     pub entries: Vec<LogEntry>,
+    /// The states that no caller had received. A header after `head` that is not listed may have
+    /// been returned since.
+    pub unreturned: Vec<UnreturnedState>,
+    /// `unreturned` is incomplete up to this sequence.
+    pub evicted_sequence: Option<u64>,
+}
+
+/// A state whose post had an unknown outcome when the record was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UnreturnedState {
+    /// The state's sequence.
+    pub sequence: u64,
+    /// The state's blob.
+    pub blob_id: BlobId,
+    /// The state's root.
+    pub state_root: StateRoot,
+    /// If `false`, no caller receives the state before a later record is synced.
+    pub may_be_returned: bool,
 }
 
 /// A header that may have been signed and sent.
@@ -69,7 +92,7 @@ pub struct LogEntry {
 #[derive(Debug, thiserror::Error)]
 pub enum LogRecordError {
     /// The record has this format version, which this build cannot read.
-    #[error("expected format version 1 or {VERSION}, found {0}")]
+    #[error("expected format version 1 to {VERSION}, found {0}")]
     UnsupportedVersion(u32),
     /// The payload does not decode.
     #[error("malformed record: {0}")]
@@ -77,7 +100,7 @@ pub enum LogRecordError {
 }
 
 impl LogState {
-    pub(super) fn next_sequence(&self) -> u64 {
+    pub(in crate::writer) fn next_sequence(&self) -> u64 {
         let header = (self.head.as_ref()).and_then(|head| head.subject.state_header());
         header.map_or(0, |header| header.sequence.saturating_add(1))
     }
@@ -96,6 +119,7 @@ impl LogRecord {
             (&state.head, self.salt.unwrap_or_default()),
             (state.end_sequence, state.replacement_end),
             Vec::from_iter(state.entries.iter().map(get_fields)),
+            (&state.unreturned, state.evicted_sequence),
         ));
         let blocks = state.entries.iter().filter_map(|entry| entry.block.clone());
         let mut hasher = blake3::Hasher::new();
@@ -140,6 +164,10 @@ impl LogRecord {
         } else {
             salt = Some(BorshDeserialize::deserialize(&mut remaining)?);
             (state.end_sequence, state.replacement_end, entries) =
+                BorshDeserialize::deserialize(&mut remaining)?;
+        }
+        if version >= 3 {
+            (state.unreturned, state.evicted_sequence) =
                 BorshDeserialize::deserialize(&mut remaining)?;
         }
         for (header, denials, block_length) in entries {

@@ -1,0 +1,196 @@
+//! The states that no caller has received. They decide whether a call without a sequence is a retry.
+//!
+//! See journal/bugs/retry-without-sequence.md.
+
+use super::WriteError;
+use super::log::{LogState, UnreturnedState};
+use super::state_post::{Call, CallId};
+use certda_core::{BlobId, StateHeader, StateRoot};
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+const MAX_RECORD_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct UnreturnedStates {
+    /// By sequence.
+    records: BTreeMap<u64, Record>,
+    /// The highest sequence whose record was evicted before `synchronize` reported it.
+    evicted_sequence: Option<u64>,
+    call_count: u64,
+}
+
+struct Record {
+    content: (BlobId, StateRoot),
+    /// The call that waits for the state. Once it has ended, equal content is its retry.
+    call_id: CallId,
+    status: ReturnStatus,
+    /// `synchronize` has reported the state, so only a call with a lower index can be its retry.
+    end_call_index: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReturnStatus {
+    /// Logged as not returned, so the log must be synced again before it is.
+    Withheld,
+    /// That sync has been requested.
+    Returning,
+    /// Posted with a sequence. Logged as possibly returned from the start, which saves that sync.
+    Sequenced,
+    /// Another process may have returned it.
+    Unknown,
+}
+
+impl Record {
+    fn has_call(&self) -> bool {
+        self.call_id.strong_count() > 0
+    }
+}
+
+fn get_content(header: &StateHeader) -> (BlobId, StateRoot) {
+    (header.blob_id, header.state_root)
+}
+
+impl UnreturnedStates {
+    pub fn allocate_call_index(&mut self) -> u64 {
+        self.call_count += 1;
+        self.call_count - 1
+    }
+
+    pub fn insert_header(&mut self, header: &StateHeader, call_id: CallId, status: ReturnStatus) {
+        self.insert_record(header.sequence, get_content(header), call_id, status);
+    }
+
+    fn insert_record(
+        &mut self,
+        sequence: u64,
+        content: (BlobId, StateRoot),
+        call_id: CallId,
+        status: ReturnStatus,
+    ) {
+        let record = Record {
+            content,
+            call_id,
+            status,
+            end_call_index: None,
+        };
+        self.records.insert(sequence, record);
+        if self.records.len() > MAX_RECORD_COUNT {
+            let evicted_sequence = self.records.pop_first().map(|(sequence, _)| sequence);
+            self.evicted_sequence = self.evicted_sequence.max(evicted_sequence);
+        }
+    }
+
+    /// Removes the headers that are not going to be certified.
+    pub fn truncate_records(&mut self, end_sequence: u64) {
+        self.records.split_off(&end_sequence);
+    }
+
+    /// Another copy of the app has continued the chain, and may have returned any of these states.
+    pub fn mark_returns_unknown(&mut self) {
+        for record in self.records.values_mut().filter(|own| !own.has_call()) {
+            record.status = ReturnStatus::Unknown;
+        }
+    }
+
+    /// Removes the reported states that no call from `first_call_index` on can retry.
+    pub fn remove_reported(&mut self, first_call_index: u64) {
+        (self.records).retain(|_, own| own.end_call_index.is_none_or(|end| end > first_call_index));
+    }
+
+    /// The sequence of the state that `call` repeats, which then belongs to `call`.
+    pub fn claim_first_attempt(
+        &mut self,
+        call: &Call,
+        header: &StateHeader,
+    ) -> Result<Option<u64>, WriteError> {
+        let first_attempt = self.records.iter_mut().find(|(_, record)| {
+            record.content == get_content(header)
+                && !record.has_call()
+                && record.end_call_index.is_none_or(|end| call.index < end)
+        });
+        let ambiguous_sequence = match first_attempt {
+            Some((sequence, record)) if record.status != ReturnStatus::Unknown => {
+                record.call_id = call.id.clone();
+                return Ok(Some(*sequence));
+            }
+            Some((sequence, _)) => Some(*sequence),
+            None if self.evicted_sequence.is_some() => None,
+            None => return Ok(None),
+        };
+        Err(WriteError::SequenceRequired {
+            equal_sequence: ambiguous_sequence,
+            next_sequence: header.sequence,
+        })
+    }
+
+    /// Returns whether the log must be synced before a caller learns of the states at `sequences`.
+    pub fn begin_return(&mut self, sequences: impl RangeBounds<u64>) -> bool {
+        let mut needs_sync = false;
+        for (_, record) in self.records.range_mut(sequences) {
+            if let ReturnStatus::Withheld | ReturnStatus::Returning = record.status {
+                (record.status, needs_sync) = (ReturnStatus::Returning, true);
+            }
+        }
+        needs_sync
+    }
+
+    /// A caller has the outcome of the post at `sequence`. By choosing that sequence, it has also
+    /// shown that it had the outcome of any earlier equal state.
+    pub fn finish_return(&mut self, sequence: u64) {
+        let content = self.records.remove(&sequence).map(|record| record.content);
+        self.records.retain(|other_sequence, record| {
+            *other_sequence > sequence
+                || record.status != ReturnStatus::Unknown
+                || Some(record.content) != content
+        });
+    }
+
+    /// The call has got a final error, so no retry follows.
+    pub fn remove_call(&mut self, call_id: &CallId) {
+        (self.records).retain(|_, record| !record.call_id.ptr_eq(call_id));
+    }
+
+    /// `synchronize` has returned `next_sequence`.
+    pub fn finish_report(&mut self, next_sequence: u64) {
+        self.evicted_sequence.take_if(|own| *own < next_sequence);
+        for (_, record) in self.records.range_mut(..next_sequence) {
+            if !record.has_call() {
+                record.end_call_index.get_or_insert(self.call_count);
+            }
+        }
+    }
+
+    /// Omits a pending header that may have been returned, since [`Self::load_records`] assumes that.
+    pub fn store_records(&self, state: &mut LogState) {
+        let next_sequence = state.next_sequence();
+        state.evicted_sequence = self.evicted_sequence;
+        state.unreturned = (self.records.range(..state.end_sequence))
+            .filter(|(_, record)| record.end_call_index.is_none())
+            .map(|(sequence, record)| UnreturnedState {
+                sequence: *sequence,
+                blob_id: record.content.0,
+                state_root: record.content.1,
+                may_be_returned: record.status != ReturnStatus::Withheld,
+            })
+            .filter(|logged| logged.sequence < next_sequence || !logged.may_be_returned)
+            .collect();
+    }
+
+    pub fn load_records(&mut self, state: &LogState) {
+        self.evicted_sequence = state.evicted_sequence;
+        for entry in &state.entries {
+            self.insert_header(&entry.header, CallId::new(), ReturnStatus::Unknown);
+        }
+        for logged in &state.unreturned {
+            let status = match logged.may_be_returned {
+                true => ReturnStatus::Unknown,
+                false => ReturnStatus::Withheld,
+            };
+            let content = (logged.blob_id, logged.state_root);
+            self.insert_record(logged.sequence, content, CallId::new(), status);
+        }
+        // A damaged log has lost the later headers.
+        self.truncate_records((state.next_sequence()).saturating_add(state.entries.len() as u64));
+    }
+}

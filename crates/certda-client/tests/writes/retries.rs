@@ -1,0 +1,165 @@
+//! Whether a call without a sequence is a retry or a new state.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::{MemoryLog, WriteError, Writer};
+use futures::future::{join, join_all};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+async fn drop_post_in_flight(writer: &Writer, block_number: u8) {
+    let post = post_block(writer, block_number);
+    timeout(ROUND_TRIP / 2, post).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_in_an_outage_above_the_timeout_put_each_block_in_the_chain_once() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(0..3, Fault::Unreachable);
+    let post_with_retries = async |block_number: u8| loop {
+        match post_block(&writer, block_number).await {
+            Err(error) if error.is_retryable() => {}
+            result => break get_header(result),
+        }
+    };
+    let post_later = async |block_number: u8| {
+        sleep(Duration::from_secs(block_number.into())).await;
+        post_with_retries(block_number).await
+    };
+    let end_outage = async {
+        sleep(TIMEOUT + Duration::from_secs(3)).await;
+        cluster.clear_faults();
+    };
+    let (mut headers, ()) = join(join_all((0..10).map(post_later)), end_outage).await;
+    headers.sort();
+    assert_eq!(cluster.list_signed_headers(), headers);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_finds_its_first_attempt_after_later_posts_and_a_restart() {
+    for is_restarted in [false, true] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let mut writer = start_writer_with_one_state(&cluster, &log).await;
+        drop_post_in_flight(&writer, 1).await;
+        for block_number in 2..80 {
+            post_block(&writer, block_number).await.unwrap();
+        }
+        sleep(TIMEOUT).await;
+        if is_restarted {
+            cluster.kill_writers();
+            writer = cluster.open_writer(&log);
+        }
+        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 80);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_records_the_returned_state_beside_an_unreturned_one() {
+    for (returned_number, dropped_number) in [(2, 1), (1, 2)] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        for block_number in [1, 2] {
+            match block_number == dropped_number {
+                true => drop_post_in_flight(&writer, block_number).await,
+                false => drop(post_block(&writer, block_number).await.unwrap()),
+            }
+        }
+        writer.flush().await;
+        cluster.kill_writers();
+        let writer = cluster.open_writer(&log);
+        let new_header = get_header(post_block(&writer, returned_number).await);
+        assert_eq!(new_header.sequence, 3);
+        let retried_header = get_header(post_block(&writer, dropped_number).await);
+        assert_eq!(retried_header.sequence, u64::from(dropped_number));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_an_earlier_process_may_have_returned_needs_a_sequence() {
+    for (delay, is_log_lost) in [(Duration::ZERO, false), (TIMEOUT, false), (TIMEOUT, true)] {
+        for sequence in [0, 1] {
+            let (cluster, mut log) = (Cluster::new(), MemoryLog::default());
+            let writer = cluster.open_writer(&log);
+            post_block(&writer, 0).await.unwrap();
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            cluster.kill_writers();
+            if is_log_lost {
+                log = MemoryLog::default();
+            }
+            let writer = cluster.open_writer(&log);
+            assert_matches!(
+                post_block(&writer, 0).await,
+                Err(WriteError::SequenceRequired {
+                    equal_sequence: Some(0),
+                    next_sequence: 1
+                })
+            );
+            let post = writer.post_block(create_block(0), ROOT, Some(sequence));
+            assert_eq!(get_header(post.await).sequence, sequence);
+            let header = get_header(post_block(&writer, 0).await);
+            assert_eq!(header.sequence, sequence + 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_that_synchronize_has_reported_is_retried_only_by_an_earlier_call() {
+    for is_retry_queued in [false, true] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        crash_during_posts(&cluster, writer, 1..2, ALL).await;
+        let writer = cluster.open_writer(&log);
+        let (next_sequence, result) = match is_retry_queued {
+            true => join(writer.synchronize(), post_block(&writer, 1)).await,
+            false => (writer.synchronize().await, post_block(&writer, 1).await),
+        };
+        assert_eq!(next_sequence.unwrap(), 2);
+        assert_eq!(get_header(result).sequence, 2 - u64::from(is_retry_queued));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_than_1024_unknown_outcomes_need_a_sequence_until_a_synchronization() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    drop_post_in_flight(&writer, 1).await;
+    // These calls are answered, and never polled again.
+    let mut posts = Vec::from_iter((0..1024).map(|_| Box::pin(post_block(&writer, 2))));
+    for post in &mut posts {
+        assert!(futures::poll!(post).is_pending());
+    }
+    sleep(TIMEOUT).await;
+    drop(posts);
+    cluster.kill_writers();
+    let writer = cluster.open_writer(&log);
+    assert_matches!(
+        post_block(&writer, 1).await,
+        Err(WriteError::SequenceRequired {
+            equal_sequence: None,
+            next_sequence: 1026
+        })
+    );
+    assert_eq!(writer.synchronize().await.unwrap(), 1026);
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1026);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_call_without_a_sequence_takes_a_second_sync() {
+    for (sequence, expected_count) in [(Some(0), 1), (None, 2)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.log_job_count.store(0, Ordering::Relaxed);
+        let post = writer.post_block(create_block(0), ROOT, sequence);
+        post.await.unwrap();
+        assert_eq!(
+            cluster.log_job_count.load(Ordering::Relaxed),
+            expected_count
+        );
+    }
+}
