@@ -99,6 +99,12 @@ pub enum Request {
     },
     /// `Usage`, for each of `app_ids`. Needs no authentication. Refused unless the validator is `ready`.
     GetUsage { app_ids: List<AppId> },
+    /// `Vote`, at the timestamp of a state's `completion`, for the certified proof that its blob is
+    /// an invalid encoding. Needs a validator's authentication.
+    RenewProof {
+        completion: Box<Completion>,
+        proof_blob_id: BlobId,
+    },
 }
 
 impl Request {

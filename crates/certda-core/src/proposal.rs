@@ -124,7 +124,8 @@ impl StateProposal {
 /// What shows that the app posted a blob at a timestamp.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Authorization {
-    /// For a promise in a data directory of format version 1. Only `k` holders' claims show it.
+    /// For the blob of a proof, or a promise in a data directory of format version 1.
+    /// Only `k` holders' claims show it.
     Unsigned,
     Blob(Ed25519Signature),
     /// A header that names the blob.
@@ -201,6 +202,10 @@ pub enum ProposalBody {
 }
 
 impl ProposalBody {
+    pub fn is_unsigned(&self) -> bool {
+        matches!(self, Self::Blob(blob) if blob.authorization == Authorization::Unsigned)
+    }
+
     /// Whether verifying it costs a pairing.
     pub fn has_denials(&self) -> bool {
         match self {

@@ -25,6 +25,7 @@ impl UnresolvedVotes {
 
     pub(crate) fn apply_certificate(&mut self, certificate: &Certificate) {
         self.remove_blob_vote(certificate.subject.blob_id(), certificate.timestamp);
+        self.remove_blob_vote(certificate.subject.stored_blob_id(), certificate.timestamp);
         if let Subject::State(certified) = certificate.subject {
             let latest = self.ancestors.remove(&certified);
             (self.ancestors).retain(|header, _| header.sequence != certified.sequence);

@@ -24,7 +24,7 @@ impl Validator {
         timestamp: Timestamp,
         fragment: Option<Fragment>,
     ) -> Result<Promise, Refusal> {
-        let blob_id = subject.blob_id();
+        let blob_id = subject.stored_blob_id();
         let is_extendable =
             |stored: &FragmentInfo| self.store.can_extend_promise(stored, timestamp);
         let recent = (self.store.get_recent_fragment(blob_id)).filter(is_extendable);

@@ -92,7 +92,7 @@ impl Session for ValidatorSession {
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
         let is_completion = matches!(
             request,
-            Request::Complete(_) | Request::SubmitCertificate { .. }
+            Request::Complete(_) | Request::RenewProof { .. } | Request::SubmitCertificate { .. }
         );
         Box::pin(async move {
             self.dispatch_request(request, is_one_way, &reservation)
@@ -224,7 +224,14 @@ impl ValidatorSession {
                 (validator.handle_denial(&account, denial, timestamp).await).map(Response::Vote)
             }
             Request::Complete(completion) => {
-                (validator.handle_completion(self.get_peer().await?, *completion)).await
+                (validator.handle_completion(self.get_peer().await?, *completion, None)).await
+            }
+            Request::RenewProof {
+                completion,
+                proof_blob_id,
+            } => {
+                let peer = self.get_peer().await?;
+                (validator.handle_completion(peer, *completion, Some(proof_blob_id))).await
             }
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;

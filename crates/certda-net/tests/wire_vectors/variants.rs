@@ -68,7 +68,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::Complete(Box::new(Completion {
             grant: create_grant(),
             proposal: Proposal {
-                body: state_body,
+                body: state_body.clone(),
                 fragment: None,
             },
             timestamp: LATER_TIMESTAMP,
@@ -88,6 +88,18 @@ pub fn list_requests() -> Vec<Request> {
         },
         Request::GetUsage {
             app_ids: List(vec![DENIAL.app_id]),
+        },
+        Request::RenewProof {
+            completion: Box::new(Completion {
+                grant: create_grant(),
+                proposal: Proposal {
+                    body: state_body,
+                    fragment: None,
+                },
+                timestamp: LATER_TIMESTAMP,
+                receipts: None,
+            }),
+            proof_blob_id: PROOF_BLOB_ID,
         },
     ]
 }

@@ -30,7 +30,7 @@ pub(super) enum Loss {
 pub(super) struct RunningValidator {
     pub process: Arc<Process>,
     pub validator: Arc<Validator>,
-    service: Arc<dyn Service>,
+    pub service: Arc<dyn Service>,
 }
 
 pub(super) struct Node {
@@ -155,7 +155,7 @@ pub(super) async fn supervise_validator(world: Arc<World>, index: ValidatorIndex
     }
 }
 
-fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
+pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     let (disk, recover, is_faulty) = {
         let mut cluster = world.cluster.lock();
         let node = cluster.get_node(index);

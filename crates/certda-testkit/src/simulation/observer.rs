@@ -26,6 +26,16 @@ impl World {
                     self.report_violation("honest_app_equivocated", detail);
                 }
             }
+            // No app signs the blob of a proof, so these bound the timestamp of its completion.
+            Request::ProposeInvalidEncoding {
+                proof_blob_id,
+                timestamp,
+                ..
+            } => self.proposals.lock().add_blob(*proof_blob_id, *timestamp),
+            Request::RenewProof {
+                completion,
+                proof_blob_id,
+            } => (self.proposals.lock()).add_blob(*proof_blob_id, completion.timestamp),
             // A validator sends each of these to itself too, so this counts rounds.
             Request::Complete(completion) if is_own_request => match completion.receipts {
                 None => self.count_event("completion/round"),

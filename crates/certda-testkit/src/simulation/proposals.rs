@@ -30,9 +30,12 @@ impl Proposals {
     }
 
     pub fn add_signature(&mut self, body: &ProposalBody) {
-        let latest = self.blob_timestamps.entry(body.subject().blob_id());
-        let latest = latest.or_default();
-        *latest = body.timestamp().max(*latest);
+        self.add_blob(body.subject().blob_id(), body.timestamp());
+    }
+
+    pub fn add_blob(&mut self, blob_id: BlobId, timestamp: Timestamp) {
+        let latest = self.blob_timestamps.entry(blob_id).or_default();
+        *latest = timestamp.max(*latest);
     }
 
     pub fn find_latest_timestamp(&self, blob_id: BlobId) -> Option<Timestamp> {

@@ -6,7 +6,7 @@ use crate::tuning::{COMPLETION_CALL_TIMEOUT, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES
 use crate::validator::Validator;
 use certda_core::{
     BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
-    Refusal, Request, Response, Statement, ValidatorIndex, Verified, VoteAggregator,
+    Refusal, Request, Response, Statement, Timestamp, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -169,6 +169,13 @@ impl Validator {
                 {
                     self.broadcast_certificate(neighbor);
                 }
+                let status = self.read_blob_status(subject.blob_id()).await?;
+                if let Some(proof) = self.read_proof_certificate(&status).await?
+                    && !self.publish_current_proof(proof, &completion).await
+                {
+                    // The holders of the blob's own fragments may still be a quorum.
+                    completion.timestamp = body.timestamp().max(self.environment.now());
+                }
             }
             ProposalBody::Blob(proposal) => {
                 let timeout = compute_timeout(blob.map_or(0, |blob| blob.header().size));
@@ -190,6 +197,25 @@ impl Validator {
         Ok(self.run_round(subject, &completion, blob, &holders).await)
     }
 
+    /// Sends all validators a certificate of the subject of `proof` that lasts as long as a vote
+    /// for `completion`. Returns whether there is one.
+    async fn publish_current_proof(&self, proof: Certificate, completion: &Completion) -> bool {
+        let (subject, proven_at, timestamp) =
+            (proof.subject, proof.timestamp, completion.timestamp);
+        self.broadcast_certificate(proof);
+        if super::is_kept_from(self.network.parameters(), Some(proven_at), timestamp) {
+            return true;
+        }
+        let create_request = |_| Request::RenewProof {
+            completion: Box::new(completion.clone()),
+            proof_blob_id: subject.stored_blob_id(),
+        };
+        let round = self.request_votes(subject, timestamp, compute_timeout(0), create_request);
+        (round.await)
+            .map(|renewed| self.broadcast_certificate(renewed.into_inner()))
+            .is_ok()
+    }
+
     async fn run_round<S: Statement + Send + 'static>(
         &self,
         statement: S,
@@ -197,20 +223,32 @@ impl Validator {
         blob: Option<&EncodedBlob>,
         holders: &[ValidatorIndex],
     ) -> Result<Verified<Certificate<S>>, Shortfall> {
-        let thresholds = self.network.thresholds();
-        let ask_voter = |voter| {
+        let create_request = |voter| {
             let blob = blob.filter(|_| !holders.contains(&voter));
             let mut completion = Box::new(completion.clone());
             completion.proposal.fragment = blob.map(|blob| blob.get_fragment(voter));
-            let request = Request::Complete(completion);
-            let response = self.transport.call(voter, &request);
+            Request::Complete(completion)
+        };
+        let timeout = compute_timeout(blob.map_or(0, |blob| blob.header().size));
+        (self.request_votes(statement, completion.timestamp, timeout, create_request)).await
+    }
+
+    async fn request_votes<S: Statement + Send + 'static>(
+        &self,
+        statement: S,
+        timestamp: Timestamp,
+        timeout: Duration,
+        create_request: impl Fn(ValidatorIndex) -> Request,
+    ) -> Result<Verified<Certificate<S>>, Shortfall> {
+        let thresholds = self.network.thresholds();
+        let ask_voter = |voter| {
+            let response = self.transport.call(voter, &create_request(voter));
             async move { (voter, response.await) }
         };
         let mut responses: FuturesUnordered<_> =
             thresholds.validator_indexes().map(ask_voter).collect();
-        let deadline = Instant::now() + compute_timeout(blob.map_or(0, |blob| blob.header().size));
-        let mut aggregator =
-            VoteAggregator::new(self.network.clone(), statement, completion.timestamp);
+        let deadline = Instant::now() + timeout;
+        let mut aggregator = VoteAggregator::new(self.network.clone(), statement, timestamp);
         let (mut available_count, mut missing_count, mut unclaimed_count) = (0, 0, 0);
         while let Ok(Some((voter, response))) = timeout_at(deadline, responses.next()).await {
             available_count += usize::from(!is_unavailable(&response));

@@ -61,16 +61,15 @@ impl Validator {
         claims.holders.iter().any(|holders| is_proven(holders))
     }
 
-    /// Polls for the holders of any promise on each blob.
-    pub(super) async fn poll_holders(&self, blob_ids: &[BlobId]) -> Claims {
+    /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
+    pub(super) async fn poll_holders(&self, blobs: &[(BlobId, Option<Timestamp>)]) -> Claims {
         let suspects = &self.completion.suspects;
         let required_count = self.network.thresholds().data_fragment_count();
         let is_proven =
             |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
-        let blobs = Vec::from_iter(blob_ids.iter().map(|blob_id| (*blob_id, None)));
-        let claims = (self.collect_claims(&blobs, is_proven, POLL_GRACE_PERIOD)).await;
+        let claims = (self.collect_claims(blobs, is_proven, POLL_GRACE_PERIOD)).await;
         let mut probes = BTreeMap::new();
-        for (blob_id, holders) in blob_ids.iter().zip(&claims.holders) {
+        for ((blob_id, _), holders) in blobs.iter().zip(&claims.holders) {
             if holders.len() >= required_count && !is_proven(holders) {
                 let due = holders
                     .iter()

@@ -198,11 +198,11 @@ impl Validator {
         if polled.is_empty() {
             return (findings, None);
         }
-        let blob_ids = Vec::from_iter(polled.iter().map(|task| task.goal.blob_id()));
-        let (claims, thresholds) = (
-            self.poll_holders(&blob_ids).await,
-            self.network.thresholds(),
-        );
+        // Only claims from its own timestamp can complete an unsigned vote, or be in a certificate with it.
+        let blobs = Vec::from_iter(polled.iter().map(|Task { goal, body, .. }| {
+            (goal.blob_id(), body.is_unsigned().then(|| body.timestamp()))
+        }));
+        let (claims, thresholds) = (self.poll_holders(&blobs).await, self.network.thresholds());
         let has_quorum = claims.answer_count >= thresholds.quorum();
         for (task, holders) in polled.into_iter().zip(claims.holders) {
             // Its proof may stand for the blob, however few hold it.

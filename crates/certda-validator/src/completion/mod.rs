@@ -8,6 +8,7 @@ mod attempt;
 mod claims;
 mod driver;
 mod goals;
+mod proof_renewal;
 mod schedule;
 mod voter;
 
@@ -85,7 +86,7 @@ impl CompletionState {
 
     /// A vote at a later timestamp than the app's may join other signers than the earlier ones did,
     /// so what polls have shown so far does not resolve it.
-    fn record_repeated_vote(&self, blob_id: BlobId, timestamp: Timestamp) {
+    pub fn record_repeated_vote(&self, blob_id: BlobId, timestamp: Timestamp) {
         let mut votes = self.repeated_votes.lock();
         let latest = votes.entry(blob_id).or_default();
         *latest = timestamp.max(*latest);
@@ -121,7 +122,7 @@ impl CompletionState {
 }
 
 /// Whether a promise from `promised` lasts as long as one from `timestamp`.
-fn is_kept_from(
+pub(crate) fn is_kept_from(
     parameters: &Parameters,
     promised: Option<Timestamp>,
     timestamp: Timestamp,

@@ -35,10 +35,12 @@ pub(super) enum Position {
 }
 
 impl Validator {
+    /// With `renewed_proof`, votes for the proof in that blob instead of the completion's subject.
     pub(crate) async fn handle_completion(
         &self,
         peer: ValidatorIndex,
         completion: Completion,
+        renewed_proof: Option<BlobId>,
     ) -> Result<Response, Refusal> {
         let completer = self.completion.get_completer(peer)?;
         drop(completer.certificate_order.lock().await);
@@ -78,19 +80,27 @@ impl Validator {
         if let Some(receipts) = receipts {
             self.verify_receipts(receipts, receipt).await?;
         }
+        // Only a blob that a correct validator has stored passes without a signature, and that of a
+        // proof may exceed the limit.
+        if !body.is_unsigned() {
+            self.check_blob_size(fragment.as_ref())?;
+        }
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
+        if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob) {
+            let vote = self.renew_proof(completer, &account, &status, proof_blob_id, timestamp);
+            return vote.await;
+        }
         if let Some(fragment) = &fragment
             && status.promised.is_none()
             && account.get_debt() > MAX_UNCHECKED_DEBT
         {
-            let (blob_id, size) = (subject.blob_id(), self.check_blob_size(Some(fragment))?);
+            let (blob_id, size) = (subject.blob_id(), fragment.header.size);
             (self.admit_blob_in_debt(completer, &account, blob_id, size)).await?;
         }
         let promise = self.prepare_completion_promise(&subject, kept_from, fragment, &status);
         let promise = promise.await?;
-        let size = promise.as_ref().map_or(0, |promise| promise.header.size);
-        completer.charge_cost(size / BYTES_PER_COST_UNIT);
+        completer.charge_cost(promise.header.size / BYTES_PER_COST_UNIT);
         let (parameters, blob_id) = (self.network.parameters(), subject.blob_id());
         let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.
@@ -107,9 +117,6 @@ impl Validator {
             if timestamp > signed_at && !is_ancestor {
                 self.completion.record_repeated_vote(blob_id, timestamp);
             }
-            let Some(promise) = promise else {
-                return Ok(());
-            };
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
             let is_new_promise =
                 is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
@@ -248,22 +255,17 @@ impl Validator {
         Ok(())
     }
 
-    /// The promise, if the vote needs one. No fragment of an invalid encoding
-    /// can be rebuilt, so its certified proof stands for it (S12).
+    /// No fragment of an invalid encoding can be rebuilt, so one of its certified proof stands for it (S12).
     async fn prepare_completion_promise(
         &self,
         subject: &Subject,
         timestamp: Timestamp,
         fragment: Option<Fragment>,
         status: &BlobStatus,
-    ) -> Result<Option<Promise>, Refusal> {
-        let is_proven_invalid = status.invalid_encoding.is_some() && status.promised.is_none();
-        if is_proven_invalid && subject.state_header().is_some() {
-            return Ok(None);
-        }
-        let fragment = fragment.filter(|_| status.promised.is_none());
-        self.check_blob_size(fragment.as_ref())?;
-        (self.create_promise(subject, timestamp, fragment).await).map(Some)
+    ) -> Result<Promise, Refusal> {
+        let promised = (self.select_promised_subject(subject, timestamp, status)).await?;
+        let fragment = fragment.filter(|_| status.promised.is_none() && promised == *subject);
+        self.create_promise(&promised, timestamp, fragment).await
     }
 
     pub(super) async fn locate_header(&self, header: &StateHeader) -> Result<Position, Refusal> {

@@ -3,14 +3,17 @@
 //! A proof is as large as its blob, so it is not part of the proposal. The voter downloads it from
 //! the proposer, however long that takes, and then votes at any timestamp in the vote window.
 
+use crate::completion::is_kept_from;
+use crate::promises::Promise;
 use crate::validator::Validator;
 use certda_core::{
-    BlobHeader, BlobId, Certificate, CodecError, Fragment, FragmentAnswer, InvalidEncodingProof,
-    List, Reconstruction, Record, Refusal, Request, Response, Subject, Thresholds, Timestamp,
-    ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
+    AppId, Authorization, BlobHeader, BlobId, BlobProposal, Certificate, CodecError, Fragment,
+    FragmentAnswer, InvalidEncodingProof, List, Reconstruction, Record, Refusal, Request, Response,
+    Subject, Thresholds, Timestamp, ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
 };
 use certda_net::{CallError, JobClass};
-use certda_store::{BlobStatus, Store};
+use certda_store::BlobStatus;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -103,18 +106,67 @@ impl Validator {
             self.download_proof(proposer, header, subject, timestamp)
                 .await?;
         }
-        check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
+        self.fetch_missing_grant(header.app_id).await?;
         // The proposer can withhold the certificate and ask again, which must not store a copy.
-        let renew = move |store: &Store| store.create_renewal(proof_blob_id, timestamp);
-        let renewal = self.run_on_fragment(proof_blob_id, renew).await?;
-        let (record, proof_header) = renewal.ok_or(Refusal::MissingFragment {
-            blob_id: proof_blob_id,
-        })?;
-        let fragment_bytes = (self.network.codec()).compute_fragment_length(proof_header.size);
+        let promise = self.create_promise(&subject, timestamp, None).await?;
+        let fragment_bytes = (self.network.codec()).compute_fragment_length(promise.header.size);
         self.admission.charge_peer_vote(proposer, fragment_bytes);
-        let position = self.log.append(&mut self.log.lock_apps(), &[record])?;
+        self.vote_for_proof(subject, timestamp, promise).await
+    }
+
+    /// The proposer can hide the certificate, so the vote for the proof's blob stays unresolved
+    /// until a certificate covers that blob (S15).
+    pub(crate) async fn vote_for_proof(
+        &self,
+        subject: Subject,
+        timestamp: Timestamp,
+        promise: Promise,
+    ) -> Result<Response, Refusal> {
+        let vote = BlobProposal {
+            app_id: subject.app_id(),
+            blob_id: subject.stored_blob_id(),
+            timestamp,
+            authorization: Authorization::Unsigned,
+        };
+        let position = {
+            let mut apps = self.log.lock_apps();
+            check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
+            let earlier = (apps.get_state(vote.app_id).unresolved.blobs).get(&vote.blob_id);
+            let voted_at = earlier.map(|earlier| earlier.timestamp);
+            let mut records = vec![promise.record];
+            match is_kept_from(self.network.parameters(), voted_at, timestamp) {
+                true => (self.completion).record_repeated_vote(vote.blob_id, timestamp),
+                false => records.push(Record::BlobVote(vote)),
+            }
+            self.log.append(&mut apps, &records)?
+        };
         let signed = self.sign_after_sync(position, &subject, timestamp).await?;
         Ok(Response::Vote(signed.vote))
+    }
+
+    /// The completion of a vote needs the app's grant, and the app may never have connected here.
+    async fn fetch_missing_grant(&self, app_id: AppId) -> Result<(), Refusal> {
+        if self.log.lock_apps().get_state(app_id).grant.is_some() {
+            return Ok(());
+        }
+        let request = Request::GetStates {
+            app_id,
+            from: 0,
+            count: 0,
+        };
+        let peers = self.network.thresholds().validator_indexes();
+        let mut responses: FuturesUnordered<_> =
+            peers.map(|peer| self.call_peer(peer, &request)).collect();
+        while let Some(response) = responses.next().await {
+            if let Ok(Response::States(answer)) = response
+                && let Some(grant) = answer.app_state.grant
+                && grant.app_id == app_id
+                && grant.verify(&self.network).is_ok()
+            {
+                return self.log.write(&[Record::Grant(grant)]).await;
+            }
+        }
+        Err(Refusal::UnknownApp { app_id })
     }
 
     /// The latest timestamp from which this validator must keep the blob, if it knows of it, and

@@ -137,7 +137,7 @@ async fn a_completion_that_renews_a_blob_is_charged_to_its_app() {
     finish_test(&world);
 }
 
-fn count_overdue_votes(world: &World) -> f64 {
+pub(super) fn count_overdue_votes(world: &World) -> f64 {
     let running = world.cluster.lock().get_node(TARGET).running.clone();
     let metrics = running.unwrap().validator.encode_metrics();
     let mut lines = metrics.lines();

@@ -4,10 +4,12 @@ mod abandoned_uploads;
 mod chains;
 mod completion_load;
 mod late_completions;
+mod proof_retention;
 mod proofs;
 mod quotas;
 mod recovery;
 mod repeated_proposals;
+mod scripted_responses;
 mod unresolved_votes;
 
 use super::cluster::supervise_validator;
