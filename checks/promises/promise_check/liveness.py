@@ -156,17 +156,23 @@ def may_stay_pending(history: History, read: Call) -> bool:
 
 
 def is_audit_complete(history: History, audit: Call) -> bool:
-    """Rival locks keep a header pending, so an audit may list dishonest apps and exit with 3."""
-    if audit.outcome != "unavailable" or not audit.detail.startswith("{"):
+    """Rival headers are their app's result: exit code 5 with a proof, and otherwise 6."""
+    if audit.outcome == "ok" or not audit.detail.startswith("{"):
         return audit.outcome == "ok"
     summary = json.loads(audit.detail)
-    pending_apps = {state["app_id"] for state in summary["pending_states"]}
-    has_unexpected_app = any(
-        not may_stay_pending(history, replace(audit, app_id=app_id))
-        for app_id in pending_apps & history.honest_apps
+    pending_states, contested_states = summary["pending_states"], summary["contested_states"]
+    accused_apps = {state["app_id"] for state in contested_states if state["has_equivocation"]}
+    waiting_apps = {state["app_id"] for state in contested_states} & history.honest_apps
+    waiting_apps |= {state["app_id"] for state in pending_states}
+    contested_outcome = "invalid_encoding" if accused_apps else "exit_6"
+    return bool(
+        (pending_states or contested_states)
+        and audit.outcome == ("unavailable" if pending_states else contested_outcome)
+        and summary["is_listing_complete"]
+        and not summary["unavailable_count"]
+        and not accused_apps & history.honest_apps
+        and all(may_stay_pending(history, replace(audit, app_id=app_id)) for app_id in waiting_apps)
     )
-    is_available = summary["is_listing_complete"] and not summary["unavailable_count"]
-    return bool(is_available and pending_apps and not has_unexpected_app)
 
 
 def check_read_availability(history: History) -> Iterator[Violation]:
@@ -188,7 +194,7 @@ def check_read_availability(history: History) -> Iterator[Violation]:
             # The command line reports a pending state, which a dishonest app can cause, likewise.
             is_unavailable &= read.app_id in history.honest_apps
         elif read.operation == "availability":
-            is_unavailable &= not is_audit_complete(history, read)
+            is_unavailable = not is_audit_complete(history, read)
         if is_unavailable:
             yield Violation("unavailable with at most f faulty validators", read)
         elif read.outcome == "pending" and read.app_id in history.honest_apps:

@@ -49,14 +49,19 @@ def build_replay(outcome: str, end_ms: int, *sequences: int) -> dict[str, Call]:
     return blocks | {"replay": replace(replay, outcome=outcome)}
 
 
-def build_audit(operation: str, *pending_apps: str, **changes: int) -> dict[str, Call]:
+def build_audit(
+    operation: str, *equivocating_apps: str, outcome: str = "invalid_encoding", **changes: object
+) -> dict[str, Call]:
     summary = {
         "min_holder_count": 4,
         "is_listing_complete": True,
         "unavailable_count": 0,
-        "pending_states": [{"app_id": app_id} for app_id in pending_apps],
+        "pending_states": [],
+        "contested_states": [
+            {"app_id": app_id, "has_equivocation": True} for app_id in equivocating_apps
+        ],
     }
-    return {"audit": Call(operation, outcome="unavailable", detail=json.dumps(summary | changes))}
+    return {"audit": Call(operation, outcome=outcome, detail=json.dumps(summary | changes))}
 
 
 DISHONEST_APP_ID = "08" * 32
@@ -154,6 +159,18 @@ VIOLATING_CASES: list[Case] = [
     (
         liveness.check_read_availability,
         build_audit("availability", DISHONEST_APP_ID, is_listing_complete=False),
+        [],
+    ),
+    (
+        liveness.check_read_availability,
+        build_audit("availability", DISHONEST_APP_ID, outcome="unavailable"),
+        [],
+    ),
+    (
+        liveness.check_read_availability,
+        build_audit(
+            "availability", outcome="unavailable", pending_states=[{"app_id": DISHONEST_APP_ID}]
+        ),
         [],
     ),
     (liveness.check_recovery, build_audit("final_availability", APP_ID), []),

@@ -1,24 +1,30 @@
 //! Asks every validator for its fragment of certified blobs, and counts the verified ones.
 
 use super::Auditor;
+use super::chain::compute_range_length;
 use super::inventory::{KeyPages, read_certificates, sample_keys, wait_for_complete_inventories};
-use super::pending::{PendingState, list_pending_states};
+use super::listed_states::ListedStates;
+use super::pending::{ContestedState, PendingState, wait_for_heads};
 use crate::ReadError;
 use crate::reader::{
-    CheckedAnswer, check_fragment_answer, count_fragment_bytes, is_full_response,
-    parse_fragments_response,
+    CheckedAnswer, StateRange, check_fragment_answer, count_fragment_bytes, is_full_response,
+    parse_fragments_response, retry_read,
 };
 use certda_core::{
     AppId, BlobId, Bucket, Certificate, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
     Request, ValidatorIndex, Verified,
 };
 use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 const BLOBS_PER_REQUEST: usize = 64;
+/// The apps whose unlisted states are read at once.
+const MAX_CONCURRENT_APPS: usize = 32;
 /// The length of [`AvailabilityReport::least_held_blobs`].
 const MAX_LISTED_BLOBS: usize = 10;
 
@@ -39,6 +45,8 @@ pub struct AvailabilityReport {
     pub is_listing_complete: bool,
     /// By app id. The blobs of these states may be certified, and were not checked.
     pub pending_states: Vec<PendingState>,
+    /// Likewise, where the app itself has caused that by signing rival headers.
+    pub contested_states: Vec<ContestedState>,
     /// The blobs that were checked, apart from those below.
     pub blob_count: u64,
     /// Blobs that are certified as invalid encodings. Their proofs are checked as blobs of their own.
@@ -109,39 +117,78 @@ impl Auditor {
     ) -> Result<AvailabilityReport, ReadError> {
         let thresholds = self.reader.client().network.thresholds();
         let inventories = wait_for_complete_inventories(&self.reader);
-        let (inventories, pending_states) =
-            join(inventories, list_pending_states(&self.reader)).await;
+        let (inventories, heads) = join(inventories, wait_for_heads(&self.reader)).await;
+        let is_listing_complete = inventories.is_ok() && heads.is_ok();
+        let heads = heads.unwrap_or_default();
         // Every later judgement of expiry extrapolates this sample.
         self.reader.get_validator_time().await?;
         let mut holder_check = HolderCheck {
             auditor: self,
             response_timeout: options.response_timeout,
             report: AvailabilityReport {
-                is_listing_complete: inventories.is_ok() && pending_states.is_ok(),
-                pending_states: pending_states.unwrap_or_default(),
+                is_listing_complete,
+                pending_states: heads.pending_states,
+                contested_states: heads.contested_states,
                 validators: vec![ValidatorService::default(); thresholds.validator_count()],
                 ..AvailabilityReport::default()
             },
             previous_blob_ids: BTreeSet::new(),
+            listed_states: ListedStates::default(),
             report_progress,
         };
         if let Some(sample_count) = options.sample_count {
-            let mut keys = sample_keys(&self.reader, sample_count).await?;
+            let (mut keys, is_whole_inventory) =
+                sample_keys(&self.reader, sample_count, options.response_timeout).await?;
             keys.sort_unstable();
             for page in keys.chunks(MAX_LIST_LENGTH) {
                 holder_check.check_keys(page).await?;
+            }
+            if !is_whole_inventory {
+                return Ok(holder_check.report);
             }
         } else {
             // Ends at the present, or a busy network would never let it end.
             let client = self.reader.client();
             let until =
                 self.reader.estimate_validator_time() + client.network.parameters().clock_allowance;
-            let mut pages = KeyPages::new(&self.reader, Bucket::ROOT.time_range().start..until);
+            let mut pages = KeyPages::new(&self.reader, Bucket::ROOT.time_range().start..until)
+                .with_minority_keys(options.response_timeout);
             while let Some(page) = pages.read_page().await? {
                 holder_check.check_keys(&page).await?;
             }
         }
+        if is_listing_complete {
+            holder_check.check_unlisted_states(heads.state_counts).await;
+        }
         Ok(holder_check.report)
+    }
+
+    /// The unexpired certificates in `gaps`, and the first sequence that could not be read.
+    async fn read_gaps(
+        &self,
+        app_id: AppId,
+        gaps: Vec<Range<u64>>,
+    ) -> (Vec<Verified<Certificate>>, Option<PendingState>) {
+        let (reader, mut certificates) = (&self.reader, Vec::new());
+        for mut gap in gaps {
+            while !gap.is_empty() {
+                let sequence = gap.start;
+                let count = compute_range_length(sequence, gap.end);
+                let read = |attempt| reader.read_states(app_id, sequence, count, attempt);
+                match retry_read(reader.client().timeout, read).await {
+                    Ok(StateRange::Certified(mut states)) => {
+                        gap.start += states.len() as u64;
+                        states.retain(|state| !reader.is_expired(state.timestamp));
+                        certificates.extend(states);
+                    }
+                    Ok(StateRange::Expired { last_sequence, .. }) => {
+                        gap.start = last_sequence.saturating_add(1)
+                    }
+                    Err(_) => return (certificates, Some(PendingState { app_id, sequence })),
+                }
+            }
+        }
+        (certificates, None)
     }
 
     /// One observation for each of `blob_ids`.
@@ -226,13 +273,39 @@ struct HolderCheck<'a, F> {
     report: AvailabilityReport,
     /// A blob's certificate and that of its state are close in time, so on the same or adjacent pages.
     previous_blob_ids: BTreeSet<BlobId>,
+    listed_states: ListedStates,
     report_progress: F,
 }
 
 impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
     async fn check_keys(&mut self, keys: &[CertificateKey]) -> Result<(), ReadError> {
+        let certificates = read_certificates(&self.auditor.reader, keys).await?;
+        let headers = certificates
+            .iter()
+            .filter_map(|certificate| certificate.subject.state_header());
+        headers.for_each(|header| self.listed_states.insert_state(header));
+        self.check_certificates(certificates).await;
+        Ok(())
+    }
+
+    /// A state below a head is final, although its own certificate may follow later.
+    async fn check_unlisted_states(&mut self, state_counts: Vec<(AppId, u64)>) {
+        let (auditor, listed_states) = (self.auditor, &self.listed_states);
+        let reads = stream::iter(state_counts).map(|(app_id, state_count)| {
+            auditor.read_gaps(app_id, listed_states.list_gaps(app_id, state_count))
+        });
+        let results: Vec<_> = reads.buffered(MAX_CONCURRENT_APPS).collect().await;
+        for (certificates, pending_state) in results {
+            self.check_certificates(certificates).await;
+            self.report.pending_states.extend(pending_state);
+        }
+        self.report
+            .pending_states
+            .sort_by_key(|state| (state.app_id, state.sequence));
+    }
+
+    async fn check_certificates(&mut self, mut certificates: Vec<Verified<Certificate>>) {
         let auditor = self.auditor;
-        let mut certificates = read_certificates(&auditor.reader, keys).await?;
         let mut page_blob_ids = BTreeSet::new();
         certificates.retain(|certificate| {
             let blob_id = certificate.subject.stored_blob_id();
@@ -259,7 +332,6 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
             }
             (self.report_progress)(&self.report);
         }
-        Ok(())
     }
 
     fn record_blob(&mut self, certificate: &Verified<Certificate>, observations: &[Observation]) {

@@ -6,7 +6,7 @@ use crate::{ReadError, Reader};
 use certda_core::{AppId, Certificate, StateHeader, Verified};
 use futures::future::{join, join_all};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Certificates in one request and one batch check.
 const RANGE_LENGTH: u16 = 512;
@@ -42,6 +42,14 @@ pub(super) enum ChainEvent {
     Item(Box<ReplayItem>),
 }
 
+/// What the consumer already knows, from an earlier replay of the same follower too.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reported {
+    pub has_equivocation: bool,
+    /// The value of the latest [`ReplayItem::PendingSequence`].
+    pub pending_sequence: Option<u64>,
+}
+
 pub(super) struct ChainCursor {
     reader: Reader,
     app_id: AppId,
@@ -54,17 +62,21 @@ pub(super) struct ChainCursor {
     /// The number of certified states in the latest quorum's answers.
     state_count: u64,
     quorum_asked_at: Option<Instant>,
-    has_reported_equivocation: bool,
+    reported: Reported,
     /// The sequence after the last one that was locked in those answers, and is not ruled out (S17).
     locked_end_sequence: u64,
-    /// The value of the latest [`ReplayItem::PendingSequence`].
-    pending_sequence: Option<u64>,
     /// Ends the replay once the states before it are delivered.
     broken_link: Option<BrokenLink>,
 }
 
 impl ChainCursor {
-    pub fn new(reader: Reader, app_id: AppId, options: ReplayOptions, core_count: usize) -> Self {
+    pub fn new(
+        reader: Reader,
+        app_id: AppId,
+        options: ReplayOptions,
+        reported: Reported,
+        core_count: usize,
+    ) -> Self {
         Self {
             concurrent_range_count: core_count
                 .div_ceil(CORES_PER_RANGE)
@@ -77,9 +89,8 @@ impl ChainCursor {
             options,
             state_count: 0,
             quorum_asked_at: None,
-            has_reported_equivocation: false,
+            reported,
             locked_end_sequence: 0,
-            pending_sequence: None,
             broken_link: None,
         }
     }
@@ -90,8 +101,16 @@ impl ChainCursor {
             return Err(link.into());
         }
         let is_locked = self.next_sequence < self.locked_end_sequence;
-        let is_resolved = |sequence: &mut u64| *sequence < self.next_sequence || !is_locked;
-        if self.pending_sequence.take_if(is_resolved).is_some() {
+        let is_ruled_out = !is_locked && self.quorum_asked_at.is_some();
+        let is_resolved = |sequence: &mut u64| {
+            *sequence < self.next_sequence || (is_ruled_out && *sequence >= self.end_sequence)
+        };
+        if self
+            .reported
+            .pending_sequence
+            .take_if(is_resolved)
+            .is_some()
+        {
             return Ok(Some(create_events([ReplayItem::PendingSequence(None)])));
         }
         let is_following = self.options.follow && self.next_sequence < self.get_sequence_limit();
@@ -102,11 +121,16 @@ impl ChainCursor {
                 self.read_head().await
             }
             Some(_) if is_locked => self.read_locked_range().await,
-            Some(_) if is_following => self.probe_range().await,
+            Some(asked_at) if is_following => self.probe_range(asked_at + QUORUM_INTERVAL).await,
             Some(_) => return Ok(None),
         };
         match result {
-            Err(error) if self.options.follow && error.is_transient() => {
+            Err(
+                error @ ReplayError::Read {
+                    cause: ReadError::Pending,
+                    ..
+                },
+            ) if self.options.follow => {
                 tracing::warn!(app_id = %self.app_id, "{error}; retrying");
                 sleep(PROBE_INTERVAL).await;
                 Ok(Some(Vec::new()))
@@ -138,9 +162,9 @@ impl ChainCursor {
         let mut items = vec![ReplayItem::EndSequence(self.end_sequence)];
         if let Some(proof) = view
             .equivocation
-            .filter(|_| !self.has_reported_equivocation)
+            .filter(|_| !self.reported.has_equivocation)
         {
-            self.has_reported_equivocation = true;
+            self.reported.has_equivocation = true;
             items.push(ReplayItem::Equivocation(Box::new(proof)));
         }
         Ok(create_events(items))
@@ -186,8 +210,10 @@ impl ChainCursor {
                 self.locked_end_sequence = from;
                 Ok(Vec::new())
             }
-            Err(ReadError::Pending) if self.options.follow && self.pending_sequence.is_none() => {
-                self.pending_sequence = Some(from);
+            Err(ReadError::Pending)
+                if self.options.follow && self.reported.pending_sequence.is_none() =>
+            {
+                self.reported.pending_sequence = Some(from);
                 Ok(create_events([ReplayItem::PendingSequence(Some(from))]))
             }
             Err(error) => Err(self.locate_error(error)),
@@ -197,27 +223,30 @@ impl ChainCursor {
     fn append_range(&mut self, range: StateRange) -> Vec<ChainEvent> {
         match range {
             StateRange::Certified(states) => self.append_states(states),
-            StateRange::Expired(certificate) => {
-                let first_sequence = self.next_sequence;
-                self.previous = certificate.subject.state_header().copied();
-                self.next_sequence = self.previous.map_or(first_sequence, |last| last.sequence) + 1;
-                create_events([ReplayItem::Expired {
-                    first_sequence,
-                    certificate,
-                }])
+            StateRange::Expired {
+                last_sequence,
+                certificate,
+            } => {
+                let item = ReplayItem::Expired {
+                    first_sequence: self.next_sequence,
+                    last_sequence,
+                    certificate: *certificate,
+                };
+                self.previous = item.get_last_state().and_then(|(_, header)| header);
+                self.next_sequence = last_sequence.saturating_add(1);
+                create_events([item])
             }
         }
     }
 
-    async fn probe_range(&mut self) -> Result<Vec<ChainEvent>, ReplayError> {
-        sleep(PROBE_INTERVAL).await;
+    async fn probe_range(&mut self, deadline: Instant) -> Result<Vec<ChainEvent>, ReplayError> {
         let count = compute_range_length(self.next_sequence, self.get_sequence_limit());
-        let probe = self
-            .reader
-            .probe_states(self.app_id, self.next_sequence, count);
-        match probe.await {
-            Some(states) => Ok(self.append_states(states)),
-            None => Ok(Vec::new()),
+        let probes =
+            self.reader
+                .wait_for_states(self.app_id, self.next_sequence, count, PROBE_INTERVAL);
+        match timeout_at(deadline, probes).await {
+            Ok(states) => Ok(self.append_states(states)),
+            Err(_) => Ok(Vec::new()),
         }
     }
 
@@ -257,7 +286,7 @@ fn create_events(items: impl IntoIterator<Item = ReplayItem>) -> Vec<ChainEvent>
     items.map(ChainEvent::Item).collect()
 }
 
-fn compute_range_length(from: u64, end_sequence: u64) -> u16 {
+pub(super) fn compute_range_length(from: u64, end_sequence: u64) -> u16 {
     let length = u16::try_from(end_sequence.saturating_sub(from));
     length.map_or(RANGE_LENGTH, |length| length.min(RANGE_LENGTH))
 }

@@ -1,14 +1,15 @@
 //! Lists and samples the unexpired certificates in the validators' inventories.
 //!
-//! A key or a count is accepted once `f + 1` validators report it, so faulty ones can neither invent
-//! entries nor hide those that the honest validators hold. Validators that have lost their disks
-//! report nothing either, so a listing is complete only if a quorum has compared its inventory.
+//! A key or a count is accepted once `f + 1` validators report it, so faulty ones cannot invent
+//! entries. `minority_keys` keeps them from hiding one. Validators that have lost their disks
+//! report nothing, so a listing is complete only if a quorum has compared its inventory.
 
+use super::minority_keys::MinorityKeys;
 use crate::reader::{Attempt, Poll, retry_read};
 use crate::{ReadError, Reader};
 use certda_core::{
     AppId, Bucket, Certificate, CertificateKey, List, MAX_LIST_LENGTH, Request, Response,
-    SubjectHash, Timestamp, Verified,
+    SubjectHash, Timestamp, ValidatorIndex, Verified,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,7 @@ pub(super) struct KeyPages<'a> {
     /// `None` after the last page.
     after: Option<CertificateKey>,
     until: Timestamp,
+    minority_keys: Option<MinorityKeys>,
 }
 
 impl<'a> KeyPages<'a> {
@@ -49,6 +51,16 @@ impl<'a> KeyPages<'a> {
             reader,
             after: Some(after),
             until: range.end,
+            minority_keys: None,
+        }
+    }
+
+    /// Also lists the keys that `f` or fewer validators report. A sample does without them.
+    pub fn with_minority_keys(self, response_timeout: Duration) -> Self {
+        let minority_keys = Some(MinorityKeys::new(response_timeout));
+        Self {
+            minority_keys,
+            ..self
         }
     }
 
@@ -57,30 +69,52 @@ impl<'a> KeyPages<'a> {
             return Ok(None);
         };
         let request = Request::ListCertificateKeys { after, until };
-        let mut report_counts = BTreeMap::<_, usize>::new();
-        for response in ask_all_validators(self.reader, request).await? {
-            if let Response::CertificateKeys(keys) = response {
-                for key in BTreeSet::from_iter(keys.0) {
-                    *report_counts.entry(key).or_default() += 1;
+        let (mut pages, mut report_counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        for (validator, response) in ask_all_validators(self.reader, request).await? {
+            if let Response::CertificateKeys(List(mut keys)) = response {
+                keys.retain(|key| after < *key && key.timestamp <= until);
+                for key in pages
+                    .entry(validator)
+                    .or_insert(BTreeSet::from_iter(keys))
+                    .iter()
+                {
+                    *report_counts.entry(*key).or_default() += 1;
                 }
             }
         }
         let max_faulty = self.reader.client().network.thresholds().max_faulty();
-        report_counts.retain(|key, report_count| *report_count > max_faulty && after < *key);
-        let keys: Vec<_> = report_counts.into_keys().take(KEYS_PER_PAGE).collect();
+        report_counts.retain(|_, report_count| *report_count > max_faulty);
+        let mut keys = BTreeSet::from_iter(report_counts.into_keys());
+        if let Some(minority_keys) = &mut self.minority_keys {
+            if let Some(&last_key) = keys.iter().nth(KEYS_PER_PAGE - 1) {
+                pages
+                    .values_mut()
+                    .for_each(|page| page.retain(|key| *key <= last_key));
+            }
+            minority_keys
+                .confirm_keys(self.reader, &pages, &mut keys)
+                .await;
+        }
+        let keys: Vec<_> = keys.into_iter().take(KEYS_PER_PAGE).collect();
         self.after = keys.get(KEYS_PER_PAGE - 1).copied();
         Ok(Some(keys))
     }
 }
 
 /// Up to `sample_count` distinct keys, drawn uniformly by descending the tree of time buckets.
+/// Also returns whether they are known to be all keys.
 pub(super) async fn sample_keys(
     reader: &Reader,
     sample_count: usize,
-) -> Result<Vec<CertificateKey>, ReadError> {
+    response_timeout: Duration,
+) -> Result<(Vec<CertificateKey>, bool), ReadError> {
     // Summaries trail the keys by about a second, which would hide most of a short history.
-    let mut pages = KeyPages::new(reader, Bucket::ROOT.time_range());
+    let mut pages =
+        KeyPages::new(reader, Bucket::ROOT.time_range()).with_minority_keys(response_timeout);
     let first_page = pages.read_page().await?.unwrap_or_default();
+    if pages.after.is_none() && first_page.len() <= sample_count {
+        return Ok((first_page, true));
+    }
     let mut strata = vec![Stratum {
         bucket: Bucket::ROOT,
         certificate_count: first_page.len() as u64,
@@ -104,7 +138,7 @@ pub(super) async fn sample_keys(
             .try_concat()
             .await?;
     }
-    Ok(keys)
+    Ok((keys, false))
 }
 
 async fn sample_leaf(reader: &Reader, leaf: Stratum) -> Result<Vec<CertificateKey>, ReadError> {
@@ -141,7 +175,7 @@ async fn split_stratum(reader: &Reader, parent: Stratum) -> Result<Vec<Stratum>,
 
 async fn read_children(reader: &Reader, parent: Bucket) -> Result<Vec<Stratum>, ReadError> {
     let mut reported_counts = BTreeMap::<_, Vec<_>>::new();
-    for response in ask_all_validators(reader, Request::GetSummaries { parent }).await? {
+    for (_, response) in ask_all_validators(reader, Request::GetSummaries { parent }).await? {
         if let Response::Summaries(summaries) = response {
             let summaries = summaries.0.into_iter();
             let counts = summaries.map(|summary| (summary.bucket, summary.certificate_count));
@@ -244,7 +278,10 @@ fn get_expiry_cutoff(reader: &Reader) -> Timestamp {
 }
 
 /// The responses of a quorum, and of the validators that are not much slower.
-async fn ask_all_validators(reader: &Reader, request: Request) -> Result<Vec<Response>, ReadError> {
+async fn ask_all_validators(
+    reader: &Reader,
+    request: Request,
+) -> Result<Vec<(ValidatorIndex, Response)>, ReadError> {
     let quorum = reader.client().network.thresholds().quorum();
     retry_read(reader.client().timeout, |attempt| {
         let mut poll = Poll::new_broadcast(reader, request.clone(), attempt);
@@ -252,13 +289,13 @@ async fn ask_all_validators(reader: &Reader, request: Request) -> Result<Vec<Res
             let mut responses = Vec::new();
             while responses.len() < quorum {
                 match poll.receive_answer().await {
-                    Some(answer) => responses.push(answer.response),
+                    Some(answer) => responses.push((answer.validator, answer.response)),
                     None => return Err(poll.describe_missing_quorum(responses.len())),
                 }
             }
             let grace_end = Instant::now() + GRACE_PERIOD;
             while let Ok(Some(answer)) = timeout_at(grace_end, poll.receive_answer()).await {
-                responses.push(answer.response);
+                responses.push((answer.validator, answer.response));
             }
             Ok(responses)
         }

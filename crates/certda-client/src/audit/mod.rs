@@ -2,13 +2,16 @@
 
 mod availability;
 mod chain;
+mod follower;
 mod inventory;
+mod listed_states;
+mod minority_keys;
 mod pending;
 mod replay;
 
 pub use availability::{AvailabilityOptions, AvailabilityReport, BlobHolders, ValidatorService};
 pub use chain::{BrokenLink, check_link};
-pub use pending::PendingState;
+pub use pending::{ContestedState, PendingState};
 pub use replay::{ReplayError, ReplayItem, ReplayOptions};
 
 use crate::Reader;

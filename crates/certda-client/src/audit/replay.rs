@@ -4,7 +4,8 @@
 //! reserves its bytes in the auditor's buffer, and runs as a task of its own. The stream drains the
 //! batches in order.
 
-use super::chain::{BrokenLink, ChainCursor, ChainEvent};
+use super::chain::{BrokenLink, ChainCursor, ChainEvent, Reported};
+use super::follower::Follower;
 use super::{Auditor, BATCH_BYTES};
 use crate::reader::decode_blob;
 use crate::{FetchOutcome, ReadError, Reader};
@@ -15,14 +16,12 @@ use certda_core::{
 use futures::future::join;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 /// Bounds the batches ahead of the consumer when blobs are too small to fill the buffer.
 const MAX_QUEUED_BATCHES: usize = 64;
 /// Charged to each blob on top of its size: the certificate, and the padding and paths of `k` fragments.
 const BLOB_OVERHEAD_BYTES: usize = 16 << 10;
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The range of a replay. The default is from sequence 0 to the head.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,11 +56,14 @@ pub enum ReplayItem {
         /// The fragments that show the inconsistency.
         proof: Verified<InvalidEncodingProof>,
     },
-    /// The blobs from `first_sequence` up to and including that of `certificate` are past their retention.
+    /// The blobs from `first_sequence` to `last_sequence` are past their retention.
     Expired {
         /// The first expired sequence.
         first_sequence: u64,
-        /// The certificate of the last expired sequence.
+        /// The last expired sequence.
+        last_sequence: u64,
+        /// The expired certificate of `last_sequence`, or of a later one if the state after
+        /// `last_sequence` is retained longer than its successors.
         certificate: Verified<Certificate>,
     },
     /// The app signed two headers with one predecessor. Reported once, whatever the range.
@@ -69,8 +71,32 @@ pub enum ReplayItem {
     /// Only with `follow`, which keeps waiting: the state at this sequence may be certified, and its
     /// certificate did not arrive within the timeout. `None` once it has arrived or is ruled out.
     PendingSequence(Option<u64>),
+    /// Only with `follow`, which keeps retrying: the block at this sequence, or the head that shows
+    /// whether it exists, could not be read within the timeout. `None` once it has been read.
+    UnavailableSequence(Option<u64>),
     /// For progress displays: the sequence after the last one that the replay now expects.
     EndSequence(u64),
+}
+
+impl ReplayItem {
+    /// The last sequence that this item accounts for, with its header if that is known. A later
+    /// replay continues with `from` one above it, and the header as `previous`.
+    pub fn get_last_state(&self) -> Option<(u64, Option<StateHeader>)> {
+        let (certificate, sequence) = match self {
+            Self::Block { certificate, .. } | Self::InvalidEncoding { certificate, .. } => {
+                (certificate, None)
+            }
+            Self::Expired {
+                certificate,
+                last_sequence,
+                ..
+            } => (certificate, Some(*last_sequence)),
+            _ => return None,
+        };
+        let header = *certificate.subject.state_header()?;
+        let sequence = sequence.unwrap_or(header.sequence);
+        Some((sequence, (header.sequence == sequence).then_some(header)))
+    }
 }
 
 /// Ends a replay. Every item before `sequence` has been delivered.
@@ -101,17 +127,34 @@ impl ReplayError {
     }
 }
 
-type ReplayResult = Result<ReplayItem, ReplayError>;
-type ItemStream = BoxStream<'static, ReplayResult>;
+pub(super) type ReplayResult = Result<ReplayItem, ReplayError>;
+pub(super) type ItemStream = BoxStream<'static, ReplayResult>;
 
 impl Auditor {
     /// Verifies the chain of `app_id` and every blob, in order. Dropping the stream ends its tasks.
     pub fn replay_app(&self, app_id: AppId, options: ReplayOptions) -> ItemStream {
+        match options.follow {
+            true => Follower::follow_app(self.clone(), app_id, options),
+            false => self.start_replay(app_id, options, Reported::default()),
+        }
+    }
+
+    /// Ends at the first read that stays unavailable, with `follow` too.
+    pub(super) fn start_replay(
+        &self,
+        app_id: AppId,
+        options: ReplayOptions,
+        reported: Reported,
+    ) -> ItemStream {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
-        let cursor = ChainCursor::new(self.reader.clone(), app_id, options, self.core_count);
-        let walk = self
-            .clone()
-            .walk_chain(cursor, options.follow, sender.clone());
+        let cursor = ChainCursor::new(
+            self.reader.clone(),
+            app_id,
+            options,
+            reported,
+            self.core_count,
+        );
+        let walk = self.clone().walk_chain(cursor, sender.clone());
         self.spawn_producer(sender, walk);
         // Dropping the items at the first error releases the buffer of the batches after it.
         let items = receive_all(receiver).flatten().boxed();
@@ -142,12 +185,11 @@ impl Auditor {
     async fn walk_chain(
         self,
         mut cursor: ChainCursor,
-        follow: bool,
         sender: mpsc::Sender<ItemStream>,
     ) -> Option<()> {
         let mut events = Vec::new();
         loop {
-            let sending = self.send_events(events, follow, &sender);
+            let sending = self.send_events(events, &sender);
             let (sent, next_events) = join(sending, cursor.read_events()).await;
             sent?;
             events = match next_events {
@@ -160,7 +202,6 @@ impl Auditor {
     async fn send_events(
         &self,
         events: Vec<ChainEvent>,
-        follow: bool,
         sender: &mpsc::Sender<ItemStream>,
     ) -> Option<()> {
         for event in events {
@@ -171,7 +212,7 @@ impl Auditor {
                 ChainEvent::States(mut states) => {
                     while !states.is_empty() {
                         let slot = sender.reserve().await.ok()?;
-                        slot.send(self.start_batch(&mut states, follow).await?);
+                        slot.send(self.start_batch(&mut states).await?);
                     }
                 }
             }
@@ -181,11 +222,7 @@ impl Auditor {
 
     /// Starts fetching the first of `states`, and removes them. Until a blob's size is known, one
     /// blob takes half of the buffer.
-    async fn start_batch(
-        &self,
-        states: &mut Vec<Verified<Certificate>>,
-        follow: bool,
-    ) -> Option<ItemStream> {
+    async fn start_batch(&self, states: &mut Vec<Verified<Certificate>>) -> Option<ItemStream> {
         let estimate = self.reader.get_blob_size_estimate();
         let blob_bytes = estimate.map_or(self.buffer_bytes / 2, |size| size + BLOB_OVERHEAD_BYTES);
         let blob_count = (BATCH_BYTES / blob_bytes).clamp(1, states.len());
@@ -196,7 +233,6 @@ impl Auditor {
             reader: self.reader.clone(),
             states: states.drain(..blob_count).collect(),
             max_bytes: reserved_bytes,
-            follow,
         };
         let (sender, receiver) = mpsc::channel(1);
         self.spawn_producer(sender.clone(), batch.read_all(sender));
@@ -220,7 +256,6 @@ struct Batch {
     reader: Reader,
     states: Vec<Verified<Certificate>>,
     max_bytes: usize,
-    follow: bool,
 }
 
 impl Batch {
@@ -255,7 +290,7 @@ impl Batch {
                 let item = match decoded {
                     Some(item) => Ok(item),
                     // One at a time, since their sizes are unknown.
-                    None => self.read_block(state).await,
+                    None => create_item(&state, self.reader.get_certified_blob(&state).await),
                 };
                 let has_failed = item.is_err();
                 sender.send(item).await.ok()?;
@@ -265,18 +300,6 @@ impl Batch {
             }
         }
         Some(())
-    }
-
-    async fn read_block(&self, state: Verified<Certificate>) -> ReplayResult {
-        loop {
-            match create_item(&state, self.reader.get_certified_blob(&state).await) {
-                Err(error) if self.follow && error.is_transient() => {
-                    tracing::warn!(app_id = %state.subject.app_id(), "{error}; retrying");
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-                result => return result,
-            }
-        }
     }
 }
 
@@ -294,6 +317,7 @@ fn create_item(state: &Verified<Certificate>, result: Result<Bytes, ReadError>) 
         }),
         Err(ReadError::Expired { .. }) => Ok(ReplayItem::Expired {
             first_sequence: sequence,
+            last_sequence: sequence,
             certificate,
         }),
         Err(cause) => Err(ReplayError::Read { sequence, cause }),

@@ -3,6 +3,7 @@
 use certda_core::{AppId, Certificate, Network, StateProposal, ValidatorIndex, Verified};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// A value, and the validator that sent it.
@@ -35,6 +36,23 @@ impl ClaimVerifier {
         self.find_valid(&certificates, |network, certificate| {
             get_sequence(app_id, certificate)?;
             certificate.clone().verify(network).ok()
+        })
+    }
+
+    /// The lowest sequence in `range` with a valid state certificate of `app_id`.
+    pub fn find_lowest_sequence(
+        &mut self,
+        app_id: AppId,
+        mut certificates: Vec<Claim<&Certificate>>,
+        range: RangeInclusive<u64>,
+    ) -> Option<u64> {
+        certificates.retain(|(_, certificate)| {
+            get_sequence(app_id, certificate).is_some_and(|sequence| range.contains(&sequence))
+        });
+        certificates.sort_by_key(|(_, certificate)| get_sequence(app_id, certificate));
+        self.find_valid(&certificates, |network, certificate| {
+            certificate.clone().verify(network).ok()?;
+            get_sequence(app_id, certificate)
         })
     }
 

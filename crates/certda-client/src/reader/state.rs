@@ -21,12 +21,18 @@ use std::time::Duration;
 
 /// One certificate is enough; the second request hides a slow validator.
 const FIRST_WAVE_SIZE: usize = 2;
+/// Bounds the probes that one wait has in flight.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) enum StateRange {
     /// Not empty, and consecutive from the requested sequence.
     Certified(Vec<Verified<Certificate>>),
-    /// The retention of this state, at the requested sequence or a later one, has ended.
-    Expired(Verified<Certificate>),
+    /// No state up to `last_sequence` is retained. `certificate` has expired, and is at that
+    /// sequence or a later one.
+    Expired {
+        last_sequence: u64,
+        certificate: Box<Verified<Certificate>>,
+    },
 }
 
 impl Reader {
@@ -50,7 +56,7 @@ impl Reader {
     ) -> Result<Verified<Certificate>, ReadError> {
         match self.read_states(app_id, sequence, 1, attempt).await? {
             StateRange::Certified(mut certificates) => Ok(certificates.swap_remove(0)),
-            StateRange::Expired(certificate) => Err(ReadError::Expired {
+            StateRange::Expired { certificate, .. } => Err(ReadError::Expired {
                 timestamp: certificate.timestamp,
             }),
         }
@@ -140,7 +146,7 @@ impl Reader {
             from,
             count,
         };
-        let attempt = Attempt::new(self.client.timeout, Duration::ZERO);
+        let attempt = Attempt::new(self.client.timeout, PROBE_TIMEOUT);
         let answer = Poll::new_single(self, request, attempt)
             .receive_answer()
             .await?;
@@ -189,7 +195,8 @@ impl Reader {
 }
 
 /// The certificates of `answer` for `from` and the sequences that directly follow it. The head and
-/// the last expired state are among the candidates, since they outlive the history.
+/// the last expired state are among the candidates, since they outlive the history. The first
+/// certificate of the history stays in `answer`.
 fn take_consecutive_states(
     answer: &mut StatesAnswer,
     app_id: AppId,
@@ -197,6 +204,7 @@ fn take_consecutive_states(
     count: u16,
 ) -> Vec<Certificate> {
     let history = std::mem::take(&mut answer.certificates.0);
+    answer.certificates.0.extend(history.first().cloned());
     let kept_states = answer.last_expired.iter().chain(&answer.app_state.head);
     let mut run = Vec::new();
     for certificate in history.into_iter().chain(kept_states.cloned()) {
@@ -222,8 +230,8 @@ struct Absence {
     app_id: AppId,
     sequence: u64,
     evidence: HeadEvidence,
-    /// The head and the last expired state of each answer, current or not.
-    kept_states: BTreeMap<ValidatorIndex, [Option<Certificate>; 2]>,
+    /// The head, the last expired state and the next stored one of each answer, current or not.
+    kept_states: BTreeMap<ValidatorIndex, [Option<Certificate>; 3]>,
     /// The validators whose complete history reaches past `sequence` and lacks it.
     deniers: BTreeSet<ValidatorIndex>,
 }
@@ -247,7 +255,11 @@ impl Absence {
         {
             self.deniers.insert(validator);
         }
-        let kept_states = [answer.app_state.head.clone(), answer.last_expired.take()];
+        let kept_states = [
+            answer.app_state.head.clone(),
+            answer.last_expired.take(),
+            answer.certificates.0.pop(),
+        ];
         self.kept_states.insert(validator, kept_states);
         self.evidence.add_answer(validator, answer)
     }
@@ -277,21 +289,25 @@ impl Absence {
 
     /// A state can have a later timestamp than its successor: its app can date it so, and a
     /// completion does (S15). So an expired later state counts only if a quorum of answers, current
-    /// or not, lack the requested one.
+    /// or not, lack the requested one, and the range ends before the first retained state.
     fn find_expired_range(&mut self, network: &Network, now: Timestamp) -> Option<StateRange> {
         if self.kept_states.len() < network.thresholds().quorum() {
             return None;
         }
-        let candidates = (self.kept_states.iter())
+        let (expired, retained) = (self.kept_states.iter())
             .flat_map(|(validator, states)| {
                 states.iter().flatten().map(|state| (*validator, state))
             })
-            .filter(|(_, certificate)| {
-                get_sequence(self.app_id, certificate) >= Some(self.sequence)
-                    && network.parameters().is_expired(certificate.timestamp, now)
-            });
+            .filter(|(_, state)| get_sequence(self.app_id, state) >= Some(self.sequence))
+            .partition(|(_, state)| network.parameters().is_expired(state.timestamp, now));
         let verifier = &mut self.evidence.verifier;
-        let certificate = verifier.find_highest_state(self.app_id, candidates.collect());
-        certificate.map(StateRange::Expired)
+        let certificate = verifier.find_highest_state(self.app_id, expired)?;
+        let expired_sequence = get_sequence(self.app_id, &certificate)?;
+        let candidates = self.sequence.saturating_add(1)..=expired_sequence;
+        let retained_sequence = verifier.find_lowest_sequence(self.app_id, retained, candidates);
+        Some(StateRange::Expired {
+            last_sequence: retained_sequence.map_or(expired_sequence, |sequence| sequence - 1),
+            certificate: Box::new(certificate),
+        })
     }
 }

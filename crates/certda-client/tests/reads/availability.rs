@@ -3,7 +3,10 @@
 use crate::heads::COMPLETION_DELAY;
 use crate::scripted_network::{RETENTION, ScriptedNetwork};
 use crate::scripted_validator::{Behavior, FAULTS};
-use certda_client::{Auditor, AvailabilityOptions, AvailabilityReport, PendingState, Reader};
+use certda_client::{
+    Auditor, AvailabilityOptions, AvailabilityReport, ContestedState, PendingState, Reader,
+};
+use certda_core::{Denial, LockKind, StateProposal, Subject};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -109,7 +112,7 @@ async fn census_is_complete_after_a_late_recovery_despite_a_silent_validator() {
     assert_eq!((report.blob_count, report.is_listing_complete), (1, true));
 }
 
-/// The two holders are too few to rebuild the blob, and also too few to get it listed.
+/// The two holders are too few to rebuild the blob. Other blobs may have no holder to list them.
 #[tokio::test(start_paused = true)]
 async fn census_is_incomplete_when_most_validators_have_lost_their_disks() {
     let network = ScriptedNetwork::new(7);
@@ -117,7 +120,14 @@ async fn census_is_incomplete_when_most_validators_have_lost_their_disks() {
     network.set_behavior(0..5, Behavior::CatchingUp);
     for sample_count in [None, Some(10)] {
         let report = check_availability(&network, sample_count).await;
-        assert_eq!((report.blob_count, report.is_listing_complete), (0, false));
+        assert_eq!(
+            (
+                report.blob_count,
+                report.unavailable_count,
+                report.is_listing_complete
+            ),
+            (1, 1, false)
+        );
     }
 }
 
@@ -150,4 +160,80 @@ async fn census_waits_for_locked_states_and_reports_those_that_stay_pending() {
     let (app_id, sequence) = (hiding.app_id(), 1);
     assert_eq!(report.pending_states, [PendingState { app_id, sequence }]);
     assert_eq!((report.blob_count, report.is_listing_complete), (2, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn census_waits_for_a_final_state_below_the_head_that_lacks_its_certificate() {
+    for sample_count in [None, Some(100)] {
+        let network = ScriptedNetwork::new(4);
+        let key = network.add_app();
+        let (app_id, sequence) = (key.app_id(), 1);
+        network.append_block(app_id, 10);
+        let ancestor = network.lock_chain(0..4, &key, 1)[0];
+        let mut head = network.create_successor(&ancestor);
+        head.blob_id = network.store_blob(app_id, 10).0;
+        network.submit_state(head);
+        let report = check_availability(&network, sample_count).await;
+        assert_eq!(report.pending_states, [PendingState { app_id, sequence }]);
+
+        network.update_validators(0..3, |validator| {
+            drop(validator.fragments.remove(&ancestor.blob_id))
+        });
+        let (report, _) = tokio::join!(check_availability(&network, sample_count), async {
+            sleep(COMPLETION_DELAY).await;
+            network.submit_state(ancestor)
+        });
+        assert_eq!(report.pending_states, []);
+        assert_eq!((report.blob_count, report.unavailable_count), (3, 1));
+    }
+}
+
+/// The quorum consists of the liar, the only holder, and a validator that has missed the writes.
+#[tokio::test(start_paused = true)]
+async fn census_finds_the_blobs_that_one_validator_of_its_quorum_lists() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    network.set_behavior(0..1, Behavior::Deny);
+    network.set_behavior(1..2, Behavior::Slow);
+    for _ in 0..1100 {
+        let (blob_id, _) = network.store_blob(app_id, 10);
+        let certificate = network.certify_subject(Subject::Blob { app_id, blob_id });
+        network.update_validators(0..3, |validator| validator.store_certificate(&certificate));
+        network.update_validators(3..4, |validator| validator.fragments.clear());
+    }
+    let report = check_availability(&network, None).await;
+    assert_eq!(report.holder_counts, BTreeMap::from([(1, 1100)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn census_reports_rival_headers_as_the_result_of_their_app() {
+    for has_equivocation in [true, false] {
+        let network = ScriptedNetwork::new(4);
+        network.append_block(network.add_app().app_id(), 10);
+        let key = network.add_app();
+        let (app_id, sequence) = (key.app_id(), 0);
+        let rival = network.create_header(app_id, network.lock_chain(0..2, &key, 1)[0].blob_id);
+        let denials = network
+            .certify_subject(Denial { app_id, sequence })
+            .into_inner();
+        let timestamp = denials.timestamp + Duration::from_millis(1);
+        let denials = (!has_equivocation).then_some(denials);
+        let proposal = StateProposal::sign(&key, network.network.id(), rival, timestamp, denials);
+        network.lock_proposal(2..4, proposal, LockKind::Own);
+        let started_at = Instant::now();
+        let report = check_availability(&network, None).await;
+        assert_eq!(
+            report.contested_states,
+            [ContestedState {
+                app_id,
+                sequence,
+                has_equivocation
+            }]
+        );
+        assert_eq!((report.pending_states.len(), report.blob_count), (0, 1));
+        assert_eq!(
+            started_at.elapsed() < Duration::from_secs(1),
+            has_equivocation
+        );
+    }
 }

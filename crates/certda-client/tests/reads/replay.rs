@@ -37,9 +37,10 @@ async fn describe_replay(
         }
         Ok(ReplayItem::Expired {
             first_sequence,
-            certificate,
+            last_sequence,
+            ..
         }) => {
-            format!("expired:{first_sequence}-{}", get_sequence(certificate))
+            format!("expired:{first_sequence}-{last_sequence}")
         }
         Ok(ReplayItem::Equivocation(proof)) => {
             format!("equivocation:{}", proof.first.header.sequence)
@@ -64,6 +65,14 @@ async fn describe_replay(
     let words = start_replay(network, app_id, options).map(describe_item);
     words.collect::<Vec<_>>().await.join(" ")
 }
+
+const FOLLOW: ReplayOptions = ReplayOptions {
+    from: 0,
+    to: None,
+    stop_at_head: false,
+    follow: true,
+    previous: None,
+};
 
 fn select_range(from: u64, to: Option<u64>) -> ReplayOptions {
     ReplayOptions {
@@ -363,10 +372,22 @@ async fn following_replay_outlasts_an_outage_and_stops_asking_when_dropped() {
         assert!(timeout(Duration::from_secs(3), items.next()).await.is_err());
         network.set_behavior(3..10, Behavior::Unreachable);
         let (_, expected) = network.append_block(app_id, 10);
-        sleep(outage).await;
+        let outage_items: Vec<_> = items.by_ref().take_until(sleep(outage)).collect().await;
         network.set_behavior(3..10, Behavior::Honest);
         let item = timeout(Duration::from_secs(2), items.next()).await.unwrap();
         assert_matches!(item, Some(Ok(ReplayItem::Block { bytes, .. })) if bytes == expected);
+        if outage.is_zero() {
+            assert_matches!(outage_items[..], []);
+        } else {
+            assert_matches!(
+                outage_items[..],
+                [Ok(ReplayItem::UnavailableSequence(Some(1)))]
+            );
+            assert_matches!(
+                items.next().await,
+                Some(Ok(ReplayItem::UnavailableSequence(None)))
+            );
+        }
     }
     drop(items);
     sleep(Duration::from_secs(1)).await;
@@ -394,4 +415,124 @@ async fn replay_reads_ahead_of_its_consumer_only_within_the_buffer() {
         "{fetched_blob_count}"
     );
     assert_eq!(items.filter(|item| ready(item.is_ok())).count().await, 36);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_reports_a_lost_block_and_leaves_the_buffer_to_other_apps() {
+    let network = ScriptedNetwork::new(4);
+    let (app_id, other_app_id) = (network.add_app().app_id(), network.add_app().app_id());
+    let (blob_id, _) = network.store_blob(app_id, 4 << 20);
+    let lost_blob = network
+        .network
+        .codec()
+        .encode_blob(app_id, network.generate_bytes(4 << 20))
+        .unwrap();
+    for sequence in 0..40 {
+        network.append_state(
+            app_id,
+            if sequence == 4 {
+                lost_blob.blob_id()
+            } else {
+                blob_id
+            },
+        );
+    }
+    let auditor = Auditor::new(network.create_reader(), 1);
+    let follow_app = |app_id| {
+        let items = auditor.replay_app(app_id, FOLLOW).map(Result::unwrap);
+        items.filter(|item| ready(!matches!(item, ReplayItem::EndSequence(_))))
+    };
+    let mut items = follow_app(app_id);
+    let first_items: Vec<_> = items
+        .by_ref()
+        .take_until(sleep(TIMEOUT * 3))
+        .collect()
+        .await;
+    assert_matches!(first_items[4..], [ReplayItem::UnavailableSequence(Some(4))]);
+
+    let (_, expected) = network.append_block(other_app_id, 4 << 20);
+    let item = timeout(Duration::from_secs(1), follow_app(other_app_id).next()).await;
+    assert_matches!(item, Ok(Some(ReplayItem::Block { bytes, .. })) if bytes == expected);
+
+    network.store_encoding(&lost_blob);
+    let later_items: Vec<_> = items.take_until(sleep(TIMEOUT)).collect().await;
+    assert_matches!(later_items[1], ReplayItem::UnavailableSequence(None));
+    let sequences = later_items
+        .iter()
+        .filter_map(|item| Some(item.get_last_state()?.0));
+    assert_eq!(Vec::from_iter(sequences), Vec::from_iter(4..40));
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_keeps_a_pending_state_through_an_outage_and_repeats_no_finding() {
+    let network = ScriptedNetwork::new(4);
+    let key = network.add_app();
+    network.lock_chain(0..2, &key, 1);
+    network.lock_chain(2..4, &key, 1);
+    let mut items = start_replay(&network, key.app_id(), FOLLOW).map(Result::unwrap);
+    let mut receive_items = async || {
+        items
+            .by_ref()
+            .take_until(sleep(TIMEOUT * 5))
+            .collect::<Vec<_>>()
+            .await
+    };
+    assert_matches!(
+        receive_items().await[..],
+        [
+            ReplayItem::Equivocation(_),
+            ReplayItem::PendingSequence(Some(0))
+        ]
+    );
+    network.set_behavior(0..4, Behavior::Unreachable);
+    assert_matches!(
+        receive_items().await[..],
+        [ReplayItem::UnavailableSequence(Some(0))]
+    );
+    network.set_behavior(0..4, Behavior::Honest);
+    assert_matches!(
+        receive_items().await[..],
+        [ReplayItem::UnavailableSequence(None)]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_range_ends_before_a_state_that_is_dated_after_its_successor() {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let states = [(); 5].map(|()| network.append_block(app_id, 10).0);
+    sleep(RETENTION * 2).await;
+    network.submit_state(*states[2].subject.state_header().unwrap());
+    network.append_block(app_id, 10);
+    network.update_all(|validator| {
+        [0, 1, 3, 4]
+            .into_iter()
+            .for_each(|index| validator.drop_block(&states[index]));
+        validator.last_expired = Some(states[4].clone().into_inner());
+    });
+    for fault in FAULTS {
+        network.set_behavior(0..1, fault);
+        assert_eq!(
+            describe_replay(&network, app_id, ReplayOptions::default()).await,
+            "expired:0-1 block:2 expired:3-4 block:5",
+            "{fault:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_a_state_end_on_distant_validators() {
+    for round_trip in [300, 1500].map(Duration::from_millis) {
+        let network = ScriptedNetwork::new(4);
+        let app_id = network.add_app().app_id();
+        network.set_behavior(0..1, Behavior::Silent);
+        network.set_behavior(1..4, Behavior::Distant { round_trip });
+        let reader = network.create_reader();
+        let wait = timeout(TIMEOUT + round_trip * 2, reader.wait_for_state(app_id, 0));
+        let (state, expected) = tokio::join!(wait, async {
+            sleep(TIMEOUT).await;
+            network.append_block(app_id, 10).0
+        });
+        assert_eq!(state, Ok(expected), "{round_trip:?}");
+    }
 }

@@ -258,6 +258,7 @@ impl Transport for ScriptedNetwork {
             .unwrap();
         let delay = match validator.behavior {
             Behavior::Honest => ROUND_TRIP,
+            Behavior::Distant { round_trip } => round_trip,
             Behavior::Slow => Duration::from_secs(5),
             Behavior::SlowCorruptPrefix => Duration::from_millis(900),
             // A faulty validator answers first, which gives its answer the most weight.

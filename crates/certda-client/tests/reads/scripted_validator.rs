@@ -3,6 +3,7 @@
 use certda_core::*;
 use certda_net::CallError;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Behavior {
@@ -10,6 +11,9 @@ pub enum Behavior {
     Honest,
     Silent,
     Slow,
+    Distant {
+        round_trip: Duration,
+    },
     Unreachable,
     WrongResponseType,
     /// Denies every blob and knows no app.

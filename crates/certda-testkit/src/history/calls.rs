@@ -105,12 +105,13 @@ impl History {
                         Err(ReadError::InvalidEncoding { blob_id, proof }),
                     ))
                 }
-                Some(Ok(ReplayItem::Expired { certificate, .. })) => {
+                Some(Ok(ReplayItem::Expired {
+                    certificate,
+                    last_sequence,
+                    ..
+                })) => {
                     let timestamp = certificate.timestamp;
-                    sequence = certificate
-                        .subject
-                        .state_header()
-                        .map_or(sequence, |last| last.sequence);
+                    sequence = last_sequence;
                     Ok((certificate, Err(ReadError::Expired { timestamp })))
                 }
                 Some(Ok(_)) => continue,

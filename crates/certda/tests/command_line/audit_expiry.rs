@@ -117,3 +117,27 @@ fn the_local_clock_does_not_decide_an_offline_verdict() {
     assert_exit_code(&output, 0);
     assert!(String::from_utf8_lossy(&output.stderr).contains("by the local clock"));
 }
+
+/// The first export begins before the app's first block, and the second after that has expired.
+#[test]
+fn from_oldest_accepts_no_block_that_was_posted_after_the_first_run() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    let run_replay = |directory: &str, exit_code| {
+        let replay = format!("audit replay --all --from oldest --output-dir {directory}");
+        run_lines(&workspace, &replay, exit_code).pop().unwrap()["missed_count"].take()
+    };
+    assert_eq!(run_replay("first", 0), 0);
+    post_blocks(&workspace, 0..1);
+    wait_until_expired(&workspace, 0);
+    assert_eq!(run_replay("second", 0), 0);
+    post_blocks(&workspace, 1..2);
+    wait_until_expired(&workspace, 1);
+    for (directory, missed_count) in [("first", 2), ("second", 1)].repeat(2) {
+        assert_eq!(run_replay(directory, 4), missed_count);
+        run_lines(
+            &workspace,
+            &format!("audit verify-export {directory} --from oldest"),
+            4,
+        );
+    }
+}

@@ -1,7 +1,7 @@
 //! The parts of an export: kills, archiving, tampering, and exports of format version 1.
 
-use crate::audit::{post_blocks, run_lines};
-use crate::harness::{Workspace, wait_until};
+use crate::audit::{post_blocks, post_invalid_block, run_lines};
+use crate::harness::{Workspace, format_root, get_text, wait_until};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
@@ -58,7 +58,15 @@ pub fn extract_part(workspace: &Workspace, name: &str, directory: &str) {
 
 #[track_caller]
 fn assert_verified_range(workspace: &Workspace, arguments: &str, first: u64, last: u64) {
-    let app = &workspace.run_json(&format!("audit verify-export {arguments}"))[0];
+    assert_range(
+        &workspace.run_json(&format!("audit verify-export {arguments}"))[0],
+        first,
+        last,
+    );
+}
+
+#[track_caller]
+fn assert_range(app: &Value, first: u64, last: u64) {
     assert_eq!(app["first_sequence"], first);
     assert_eq!(app["last_sequence"], last);
     assert_eq!(app["block_count"], last - first + 1);
@@ -124,7 +132,10 @@ fn export_survives_repeated_kills_while_it_seals_parts() {
         }
         replay.kill().unwrap();
         replay.wait().unwrap();
-        assert_verified_range(&workspace, "export", 0, get_open_index().unwrap() - 2);
+        let last_sequence = get_open_index().unwrap() - 2;
+        let exit_code = if last_sequence < 39 { 3 } else { 0 };
+        let lines = run_lines(&workspace, "audit verify-export export", exit_code);
+        assert_range(&lines[0][0], 0, last_sequence);
     }
     assert_eq!(workspace.run_json(export)["block_count"], 0);
 }
@@ -199,7 +210,7 @@ fn verification_reveals_tampering_offline() {
     let signature_index = forged_certificate.len() - 48;
     forged_certificate[signature_index] ^= 0x20;
     let forgery = (format_name(3, "certificate"), Some(forged_certificate));
-    let later_version = Some(r#"{"format_version": 3}"#.into());
+    let later_version = Some(r#"{"format_version": 4}"#.into());
     for ((name, replacement), message) in [
         (forgery, "sequence 3"),
         (
@@ -220,7 +231,7 @@ fn verification_reveals_tampering_offline() {
         ((format_name(1, "certificate"), None), "sequence 1"),
         (
             ("manifest.json".into(), later_version),
-            "format_version 1 or 2",
+            "format_version 1 to 3",
         ),
     ] {
         let mut edited_files = files.clone();
@@ -277,4 +288,75 @@ fn export_of_version_1_resumes_and_its_files_are_archived() {
     assert_verified_range(&workspace, "archive", 0, 2);
     assert_verified_range(&workspace, "archive export", 0, 4);
     assert_verified_range(&workspace, "export --from oldest", 3, 4);
+}
+
+#[test]
+fn an_archive_that_lost_its_first_part_exits_with_4() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    post_blocks(&workspace, 0..2);
+    workspace.run_json("audit replay --all --output-dir export --part-size 1B");
+    let name = format_part_name("export", 2);
+    move_file(&workspace, &name, &format_part_name("archive", 2));
+    run_lines(&workspace, "audit verify-export archive", 4);
+    assert_verified_range(&workspace, "archive --from 1", 1, 1);
+    assert_verified_range(&workspace, "archive --from oldest", 1, 1);
+}
+
+#[test]
+fn a_range_before_the_start_of_an_export_fails() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    post_blocks(&workspace, 0..3);
+    let export = "audit replay --all --output-dir export";
+    workspace.run_json(&format!("{export} --from 2"));
+    run_lines(&workspace, "audit verify-export export --from 0", 4);
+    workspace.assert_failure(&format!("{export} --to 1"), 2, "starts at sequence 2");
+    workspace.run_json(&format!("{export} --to 2"));
+    assert_verified_range(&workspace, "export", 2, 2);
+}
+
+#[test]
+fn each_of_several_exports_is_checked_against_its_own_manifest() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    post_blocks(&workspace, 0..3);
+    let post = format!(
+        "post block-1 --app-dir net/apps/app-1 --state-root {}",
+        format_root(0)
+    );
+    let other_state = workspace.run_json(&post);
+    let replay = format!("audit replay --app-id {}", workspace.get_app_id());
+    workspace.run_json(&format!("{replay} --to 1 --part-size 1 --output-dir first"));
+    workspace.run_json(&format!("{replay} --from 2 --output-dir second"));
+    let other_app_id = get_text(&other_state, "app_id");
+    workspace.run_json(&format!(
+        "audit replay --app-id {other_app_id} --output-dir other"
+    ));
+    assert_verified_range(&workspace, "first second", 0, 2);
+    let apps = workspace.run_json("audit verify-export first other second");
+    assert_eq!(apps.as_array().unwrap().len(), 2);
+
+    fs::remove_file(workspace.resolve_path(&format_part_name("first", 1))).unwrap();
+    run_lines(&workspace, "audit verify-export first second", 4);
+}
+
+#[tokio::test]
+async fn an_export_with_an_older_manifest_or_without_its_finding_fails() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(export);
+    let older_manifest = workspace.read_file("export/manifest.json");
+    post_invalid_block(&workspace).await;
+    run_lines(&workspace, export, 5);
+    workspace.write_file("export/manifest.json", older_manifest);
+    workspace.assert_failure("audit verify-export export", 5, "ends before part 2");
+
+    fs::remove_file(workspace.resolve_path(&format_part_name("export", 2))).unwrap();
+    let lines = run_lines(&workspace, "audit verify-export export", 5);
+    assert_eq!(lines[0][0]["has_equivocation"], true);
+
+    fs::remove_file(workspace.resolve_path(&format_part_name("export", 1))).unwrap();
+    let mut manifest = read_manifest(&workspace);
+    manifest["apps"] = json!({});
+    workspace.write_file("export/manifest.json", manifest.to_string());
+    workspace.assert_failure("audit verify-export export", 5, "omits that app");
 }

@@ -6,6 +6,7 @@ mod app_list;
 mod audit;
 mod audit_expiry;
 mod audit_export;
+mod audit_follower;
 mod bad_input;
 mod bench;
 mod environment;

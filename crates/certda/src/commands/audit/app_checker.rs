@@ -122,8 +122,10 @@ impl AppChecker {
                 }
             }
             file_count += if let Entry::Expired(_) = entry { 1 } else { 2 };
-            let previous = checked.last_header.replace(header);
-            check_link(previous.as_ref().filter(|_| sequence_count == 1), &header)?;
+            let previous = std::mem::replace(&mut checked.last_header, header);
+            if let Some(header) = &header {
+                check_link(previous.as_ref().filter(|_| sequence_count == 1), header)?;
+            }
             checked.bytes += size;
             progress_bar.inc(sequence_count);
         }
@@ -170,13 +172,13 @@ impl AppChecker {
         verify_all_certificates(&self.network, certificates, seed).ok()
     }
 
-    /// Returns the certified header, and the size of its blob file.
+    /// Returns the header at `sequence` if the certificate is its own, and the size of its blob file.
     fn check_entry(
         &self,
         sequence: u64,
         entry: Entry,
         certificate: Option<Verified<Certificate>>,
-    ) -> Result<(StateHeader, u64)> {
+    ) -> Result<(Option<StateHeader>, u64)> {
         let name = AppFileNames(self.app_id).format_certificate_name(sequence);
         let certificate = match certificate {
             Some(certificate) => certificate,
@@ -187,7 +189,11 @@ impl AppChecker {
         };
         let header = certificate.subject.state_header();
         let header = *header
-            .filter(|header| (header.app_id, header.sequence) == (self.app_id, sequence))
+            .filter(|header| header.app_id == self.app_id)
+            .filter(|header| match entry {
+                Entry::Expired(_) => header.sequence >= sequence,
+                _ => header.sequence == sequence,
+            })
             .with_context(|| format!("{name} certifies another subject"))?;
         let mut size = 0;
         match entry {
@@ -195,7 +201,7 @@ impl AppChecker {
             Entry::InvalidEncoding => self.check_proof(&header)?,
             Entry::Expired(_) => self.check_expiry(sequence, certificate.timestamp)?,
         }
-        Ok((header, size))
+        Ok(((header.sequence == sequence).then_some(header), size))
     }
 
     /// No validator's clock is available offline, and the local one must not decide the result.
@@ -243,7 +249,7 @@ impl AppChecker {
         }
     }
 
-    fn check_equivocation(&self) -> Result<()> {
+    pub fn check_equivocation(&self) -> Result<()> {
         let name = AppFileNames(self.app_id).format_equivocation_name();
         match self.read_artifact(&name)? {
             VerifiedArtifact::EquivocationProof(proof)

@@ -5,7 +5,9 @@ use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::{print_result, write_standard_output};
 use anyhow::{Context, Result};
-use certda_client::{AvailabilityOptions, AvailabilityReport, Reader, ValidatorService};
+use certda_client::{
+    AvailabilityOptions, AvailabilityReport, ContestedState, Reader, ValidatorService,
+};
 use serde::Serialize;
 use serde_json::json;
 use std::time::Duration;
@@ -54,7 +56,10 @@ pub async fn run_availability(
     progress_bar.finish_and_clear();
     print_report(options.json, &report, required_count)?;
     match report.unavailable_count {
-        0 if report.is_listing_complete => super::check_no_pending_states(&report.pending_states),
+        0 if report.is_listing_complete => {
+            super::check_no_pending_states(&report.pending_states)?;
+            check_no_contested_states(&report.contested_states)
+        }
         0 => Err(ExitReason::Unavailable.to_error(
             "fewer than a quorum of validators have compared their inventories, so lost blobs may be unlisted",
         )),
@@ -63,6 +68,24 @@ pub async fn run_availability(
             report.blob_count
         ))),
     }
+}
+
+/// Turns a fault of one app into exit code 5 if it is proved, and otherwise into 6.
+fn check_no_contested_states(states: &[ContestedState]) -> Result<()> {
+    let Some(state) = states.iter().min_by_key(|state| !state.has_equivocation) else {
+        return Ok(());
+    };
+    let (reason, cause) = match state.has_equivocation {
+        true => (
+            ExitReason::Invalid,
+            "an equivocation, whose proof `audit replay` saves",
+        ),
+        false => (ExitReason::Conflict, "a header and its replacement"),
+    };
+    Err(reason.to_error(format!(
+        "no checked blob is unavailable. Apps with rival headers: {}; app {} is pending at sequence {} on {cause}",
+        states.len(), state.app_id, state.sequence
+    )))
 }
 
 fn print_report(is_json: bool, report: &AvailabilityReport, required_count: usize) -> Result<()> {
@@ -83,6 +106,7 @@ fn print_report(is_json: bool, report: &AvailabilityReport, required_count: usiz
     let lists = [
         ("least_held_blobs", json!(report.least_held_blobs)),
         ("pending_states", json!(report.pending_states)),
+        ("contested_states", json!(report.contested_states)),
         ("failed_validators", json!(failed_validators)),
     ];
     if is_json {

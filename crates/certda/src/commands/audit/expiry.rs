@@ -34,6 +34,12 @@ impl Start {
 }
 
 impl SequenceRange {
+    /// Whether `--from oldest` accepts this expired range, which no block precedes. It must have been
+    /// certified before the first run, and must leave a block up to `to`.
+    pub fn is_initial_gap(self, initial_state_count: u64, to: Option<u64>) -> bool {
+        self.last_sequence < initial_state_count.min(to.unwrap_or(u64::MAX))
+    }
+
     /// The number of its sequences in `from..=to`.
     pub fn count_overlap(self, from: u64, to: Option<u64>) -> u64 {
         let last_sequence = self.last_sequence.min(to.unwrap_or(u64::MAX));
@@ -43,11 +49,21 @@ impl SequenceRange {
 }
 
 /// The number of expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
-/// those before the first block.
-pub fn count_missed_blocks(app: &AppExport, start: Option<Start>, to: Option<u64>) -> u64 {
+/// the initial gap.
+pub fn count_missed_blocks(
+    app: &AppExport,
+    initial_state_count: u64,
+    start: Option<Start>,
+    to: Option<u64>,
+) -> u64 {
     let from = start.and_then(Start::get_sequence).unwrap_or(0);
+    let is_accepted = |range: &SequenceRange| {
+        start == Some(Start::Oldest)
+            && range.first_sequence == app.first_sequence
+            && range.is_initial_gap(initial_state_count, to)
+    };
     (app.expired_ranges.iter())
-        .filter(|range| start != Some(Start::Oldest) || range.first_sequence != app.first_sequence)
+        .filter(|range| !is_accepted(range))
         .map(|range| range.count_overlap(from, to))
         .fold(0, u64::saturating_add)
 }

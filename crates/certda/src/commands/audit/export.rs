@@ -5,7 +5,7 @@
 //! sealed name only after a manifest has moved on to the next one, so it may be moved at any time.
 
 use super::manifest::{
-    AppExport, AppFileNames, ExportPosition, MANIFEST_FILE, Manifest, SequenceRange,
+    AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, Manifest, SequenceRange,
     VERSION_1_MANIFEST_FILE,
 };
 use super::part::{
@@ -20,7 +20,7 @@ use certda_core::{AppId, Artifact, Certificate, Network};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -70,8 +70,9 @@ impl Export {
         create_directory(directory).context("cannot open --output-dir")?;
         let directory_handle = File::open(directory)
             .with_context(|| format!("cannot open --output-dir {}", directory.display()))?;
-        directory_handle
-            .try_lock()
+        // A shared lock is that of `is_replay_running`, which releases it at once.
+        (directory_handle.try_lock_shared().map_err(Into::into))
+            .and_then(|()| directory_handle.lock())
             .with_context(|| format!("another replay is writing to {}", directory.display()))?;
         let manifest_path = directory.join(MANIFEST_FILE);
         let manifest = match manifest_path.try_exists()? {
@@ -112,7 +113,7 @@ impl Export {
     }
 
     /// Moves the start of `options` to where the export of `app_id` ends. An export has no gaps, so
-    /// an explicit `from` must lie within it.
+    /// an explicit `from` must lie within it, and `options.to` cannot precede it.
     pub fn resume_app(
         &self,
         app_id: AppId,
@@ -123,9 +124,16 @@ impl Export {
             return Ok(());
         };
         let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
-        if let Some(from) = from.filter(|from| !(first_sequence..=next_sequence).contains(from)) {
+        let invalid_option = match (from, options.to) {
+            (Some(from), _) if !(first_sequence..=next_sequence).contains(&from) => {
+                Some(format!("--from {from}"))
+            }
+            (_, Some(to)) if to < first_sequence => Some(format!("--to {to}")),
+            _ => None,
+        };
+        if let Some(option) = invalid_option {
             return Err(ExitReason::Usage.to_error(format!(
-                "--from {from} does not continue the export of app {app_id} in {}, which starts at \
+                "{option} does not continue the export of app {app_id} in {}, which starts at \
                  sequence {first_sequence} and resumes at {next_sequence}; use another --output-dir",
                 self.directory.display()
             )));
@@ -135,12 +143,34 @@ impl Export {
         Ok(())
     }
 
-    /// Makes an app's export, which has no state yet, start after the state of `certificate`.
-    pub fn skip_states(&mut self, certificate: &Certificate) {
-        let app = self.apps.entry(certificate.subject.app_id()).or_default();
-        app.first_sequence = get_sequence(certificate).saturating_add(1);
-        app.next_sequence = app.first_sequence;
-        self.set_last_header(certificate);
+    /// The states that `app_id` had at the first run that included it, unless this is that run.
+    pub fn find_initial_state_count(&self, app_id: AppId) -> Option<u64> {
+        if let Some(request) = self.position.requests.get(&app_id) {
+            return Some(request.initial_state_count);
+        }
+        // Versions 1 and 2 have no requests.
+        let exported_count = self.get_app(app_id).map_or(0, |app| app.next_sequence);
+        (exported_count > 0 || self.position.has_all_apps).then_some(exported_count)
+    }
+
+    pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {
+        self.position.requests.insert(app_id, request);
+        self.has_changed = true;
+    }
+
+    pub fn mark_all_apps_requested(&mut self) {
+        self.position.has_all_apps = true;
+        self.has_changed = true;
+    }
+
+    /// Makes an app's export, which has no state yet, start after the states of `item`.
+    pub fn skip_item(&mut self, app_id: AppId, item: &ReplayItem) {
+        if let Some((last_sequence, _)) = item.get_last_state() {
+            let app = self.apps.entry(app_id).or_default();
+            app.first_sequence = last_sequence.saturating_add(1);
+            app.next_sequence = app.first_sequence;
+        }
+        self.set_last_header(app_id, item);
     }
 
     pub async fn add_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
@@ -149,7 +179,7 @@ impl Export {
             ReplayItem::Block { certificate, bytes } => {
                 let name = names.format_blob_name(get_sequence(certificate));
                 self.open_part_writer()?.append_file(&name, bytes)?;
-                self.append_certificate(certificate)?
+                self.append_certificate(get_sequence(certificate), certificate)?
             }
             ReplayItem::InvalidEncoding { certificate, proof } => {
                 let sequence = get_sequence(certificate);
@@ -157,19 +187,20 @@ impl Export {
                 self.append_artifact(&names.format_proof_name(sequence), &proof)?;
                 AppExport {
                     invalid_sequences: [sequence].into(),
-                    ..self.append_certificate(certificate)?
+                    ..self.append_certificate(sequence, certificate)?
                 }
             }
             ReplayItem::Expired {
                 first_sequence,
+                last_sequence,
                 certificate,
             } => AppExport {
                 first_sequence: *first_sequence,
                 expired_ranges: vec![SequenceRange {
                     first_sequence: *first_sequence,
-                    last_sequence: get_sequence(certificate),
+                    last_sequence: *last_sequence,
                 }],
-                ..self.append_certificate(certificate)?
+                ..self.append_certificate(*last_sequence, certificate)?
             },
             ReplayItem::Equivocation(proof) => {
                 if self.get_app(app_id).is_some_and(|app| app.has_equivocation) {
@@ -182,8 +213,11 @@ impl Export {
                     ..AppExport::default()
                 }
             }
-            ReplayItem::EndSequence(_) | ReplayItem::PendingSequence(_) => return Ok(()),
+            ReplayItem::EndSequence(_)
+            | ReplayItem::PendingSequence(_)
+            | ReplayItem::UnavailableSequence(_) => return Ok(()),
         };
+        self.set_last_header(app_id, item);
         let part_app = self.position.open_part_apps.entry(app_id).or_default();
         part_app.append_range(&addition);
         let app = self.apps.entry(app_id).or_default();
@@ -197,11 +231,13 @@ impl Export {
     }
 
     /// Returns the range of that one state.
-    fn append_certificate(&mut self, certificate: &Certificate) -> Result<AppExport> {
-        let sequence = get_sequence(certificate);
+    fn append_certificate(
+        &mut self,
+        sequence: u64,
+        certificate: &Certificate,
+    ) -> Result<AppExport> {
         let name = AppFileNames(certificate.subject.app_id()).format_certificate_name(sequence);
         self.append_artifact(&name, &Artifact::Certificate(certificate.clone()))?;
-        self.set_last_header(certificate);
         Ok(AppExport {
             first_sequence: sequence,
             next_sequence: sequence.saturating_add(1),
@@ -214,9 +250,12 @@ impl Export {
         self.open_part_writer()?.append_file(name, &bytes)
     }
 
-    fn set_last_header(&mut self, certificate: &Certificate) {
-        if let Some(header) = certificate.subject.state_header() {
-            self.position.last_headers.insert(header.app_id, *header);
+    fn set_last_header(&mut self, app_id: AppId, item: &ReplayItem) {
+        if let Some((_, header)) = item.get_last_state() {
+            match header {
+                Some(header) => self.position.last_headers.insert(app_id, header),
+                None => self.position.last_headers.remove(&app_id),
+            };
             self.has_changed = true;
         }
     }
@@ -302,7 +341,17 @@ impl Export {
     }
 }
 
-/// Continues an export of version 1, or an empty directory, in version 2. No file moves.
+/// Whether a replay holds the lock of `directory`.
+pub fn is_replay_running(directory: &Path) -> Result<bool> {
+    let directory_handle =
+        File::open(directory).with_context(|| format!("cannot read {}", directory.display()))?;
+    Ok(matches!(
+        directory_handle.try_lock_shared(),
+        Err(TryLockError::WouldBlock)
+    ))
+}
+
+/// Continues an export of version 1, or an empty directory, in parts. No file moves.
 fn upgrade_manifest(
     directory: &Path,
     network: &Network,

@@ -9,17 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
-/// Lists the files that an export had in format version 1, once it continues in version 2.
+/// Lists the files that an export had in format version 1, once it continues in parts.
 pub const VERSION_1_MANIFEST_FILE: &str = "manifest-v1.json";
 
-/// In version 1, it lists the files beside it, in a directory or in a part. In version 2, it
+/// In version 1, it lists the files beside it, in a directory or in a part. From version 2, it
 /// summarizes all parts of an export, the archived ones included.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     format_version: u32,
     network_id: NetworkId,
     pub apps: BTreeMap<AppId, AppExport>,
-    /// Present exactly in version 2.
+    /// Absent exactly in version 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<ExportPosition>,
 }
@@ -31,8 +31,23 @@ pub struct ExportPosition {
     /// The synced length of the open part. Later bytes do not belong to the export.
     pub open_part_bytes: u64,
     pub open_part_apps: BTreeMap<AppId, AppExport>,
-    /// The header before each app's `next_sequence`.
+    /// The header before each app's `next_sequence`, unless it had expired without a certificate.
     pub last_headers: BTreeMap<AppId, StateHeader>,
+    /// From version 3.
+    #[serde(default)]
+    pub requests: BTreeMap<AppId, AppRequest>,
+    /// From version 3: a run had `--all`, so an app without a request began after that run.
+    #[serde(default)]
+    pub has_all_apps: bool,
+}
+
+/// The blocks of one app that a replay was asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AppRequest {
+    /// The app's states at the first run. `--from oldest` accepts the expiry of no later one.
+    pub initial_state_count: u64,
+    /// The sequence after the last one that the latest run had to verify, or 0 if it had none.
+    pub end_sequence: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,7 +58,7 @@ pub struct AppExport {
     /// Sequences that have a proof file instead of a blob file.
     pub invalid_sequences: BTreeSet<u64>,
     /// Ascending ranges without blob files. The last sequence of each has a certificate file,
-    /// whose timestamp shows that the range has expired.
+    /// of that or a later state, whose timestamp shows that the range has expired.
     pub expired_ranges: Vec<SequenceRange>,
     pub has_equivocation: bool,
 }
@@ -66,7 +81,7 @@ impl Manifest {
         position: Option<ExportPosition>,
     ) -> Self {
         Self {
-            format_version: if position.is_some() { 2 } else { 1 },
+            format_version: if position.is_some() { 3 } else { 1 },
             network_id: network.id(),
             apps,
             position,
@@ -81,13 +96,13 @@ impl Manifest {
     pub fn from_json(json: &[u8], network: &Network) -> Result<Self> {
         let VersionField { format_version } = serde_json::from_slice(json)?;
         ensure!(
-            matches!(format_version, 1 | 2),
-            "expected format_version 1 or 2, found {format_version}"
+            matches!(format_version, 1..=3),
+            "expected format_version 1 to 3, found {format_version}"
         );
         let manifest: Self = serde_json::from_slice(json)?;
         ensure!(
-            manifest.position.is_some() == (format_version == 2),
-            "the field `position` must be present exactly in format_version 2"
+            manifest.position.is_none() == (format_version == 1),
+            "the field `position` must be absent exactly in format_version 1"
         );
         let (actual, expected) = (manifest.network_id, network.id());
         ensure!(

@@ -1,7 +1,9 @@
 //! `certda audit`.
 
 mod app_checker;
+mod app_selection;
 mod availability;
+mod coverage;
 mod expiry;
 mod export;
 mod manifest;

@@ -1,14 +1,16 @@
 //! `certda audit replay`.
 
+use super::app_selection::{select_apps, watch_apps};
+use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
-use super::manifest::{AppExport, AppFileNames, SequenceRange};
+use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
 use super::{create_auditor, create_progress_bar};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::{print_result, write_standard_output};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use certda_client::{
     Auditor, PendingState, ReadError, Reader, ReplayError, ReplayItem, ReplayOptions,
@@ -24,14 +26,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval};
 
 /// Hides the round trips at the start of each app. With `--follow` all apps run at once.
 const MAX_CONCURRENT_APPS: usize = 16;
 /// Bounds the work that a crash loses.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// How often `--all --follow` looks for new apps.
-const APP_LIST_INTERVAL: Duration = Duration::from_secs(30);
 /// The summary lists this many findings; each one is also logged.
 const MAX_LISTED_FINDINGS: usize = 1000;
 
@@ -50,6 +50,7 @@ struct ReplaySummary {
     megabytes_per_second: f64,
     findings: Vec<Value>,
     pending_states: Vec<PendingState>,
+    unverified_states: Vec<UnverifiedState>,
 }
 
 /// What happens next in any of the running replays.
@@ -67,11 +68,7 @@ struct Replay {
     export: Option<Export>,
     events: SelectAll<BoxStream<'static, Event>>,
     waiting_apps: VecDeque<(AppId, ReplayOptions)>,
-    /// For each app, the sequence up to which the progress bar's length counts its blocks.
-    end_sequences: BTreeMap<AppId, u64>,
-    /// The apps that `--from oldest` still advances, and the sequence where that must end: the
-    /// head at the start, or `--to`.
-    skip_limits: BTreeMap<AppId, Option<u64>>,
+    apps: BTreeMap<AppId, AppCoverage>,
     progress_bar: ProgressBar,
     started_at: Instant,
     summary: ReplaySummary,
@@ -98,62 +95,71 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         export: export.transpose()?,
         events: SelectAll::new(),
         waiting_apps: VecDeque::new(),
-        end_sequences: BTreeMap::new(),
-        skip_limits: BTreeMap::new(),
+        apps: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
         started_at: Instant::now(),
         summary: ReplaySummary::default(),
         first_error: None,
         arguments,
     };
-    match replay.arguments.app_id {
-        Some(app_id) => replay.add_app(app_id, None)?,
-        None => replay.add_apps(list_apps(&reader).await?)?,
+    let mut signals = listen_for_signals()?;
+    let apps = tokio::select! {
+        apps = select_apps(&reader, &replay.arguments) => apps,
+        _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
+    };
+    match apps {
+        Ok(apps) => {
+            replay.add_apps(apps, true)?;
+            if replay.arguments.all && replay.arguments.follow {
+                replay
+                    .events
+                    .push(watch_apps(reader).map(Event::AppsListed).boxed());
+            }
+            replay.handle_events(signals).await?;
+        }
+        Err(error) => {
+            replay.summary.failed_app_count = usize::from(!replay.arguments.all);
+            replay.first_error = Some(error);
+        }
     }
-    if replay.arguments.from == Some(Start::Oldest) {
-        replay.enable_skipping();
-    }
-    if replay.arguments.all && replay.arguments.follow {
-        replay.events.push(watch_apps(reader));
-    }
-    replay.handle_events().await?;
+    replay.record_unverified_states();
     if let Some(export) = &mut replay.export {
         export.close().await?;
     }
     replay.finish()
 }
 
-/// Each app, and its number of certified states.
-async fn list_apps(reader: &Reader) -> Result<Vec<(AppId, u64)>> {
-    let apps = reader.list_apps().await.context("cannot list the apps")?;
-    let apps = apps.into_iter();
-    Ok(apps
-        .map(|(app_id, view)| (app_id, view.next_sequence()))
-        .collect())
-}
-
-fn watch_apps(reader: Reader) -> BoxStream<'static, Event> {
-    let list_later = |reader| async {
-        sleep(APP_LIST_INTERVAL).await;
-        let apps = list_apps(&reader).await;
-        let apps = apps.inspect_err(|error| tracing::warn!("{error:#}"));
-        Some((Event::AppsListed(apps.unwrap_or_default()), reader))
+fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
+    let listen = |kind| {
+        signal(kind).map(|mut signal| stream::poll_fn(move |context| signal.poll_recv(context)))
     };
-    stream::unfold(reader, list_later).boxed()
+    Ok(stream::select(
+        listen(SignalKind::interrupt())?,
+        listen(SignalKind::terminate())?,
+    )
+    .boxed())
 }
 
 impl Replay {
-    fn add_apps(&mut self, apps: Vec<(AppId, u64)>) -> Result<()> {
+    /// An app that is not in the first listing had no state when the replay began.
+    fn add_apps(&mut self, apps: Vec<(AppId, u64)>, is_first_listing: bool) -> Result<()> {
         for (app_id, state_count) in apps {
-            if !self.end_sequences.contains_key(&app_id) {
-                self.add_app(app_id, Some(state_count))?;
+            if !self.apps.contains_key(&app_id) {
+                let recorded_count = self
+                    .export
+                    .as_ref()
+                    .and_then(|export| export.find_initial_state_count(app_id));
+                let listed_count = if is_first_listing { state_count } else { 0 };
+                self.add_app(app_id, recorded_count.unwrap_or(listed_count), state_count)?;
             }
+        }
+        if let Some(export) = self.export.as_mut().filter(|_| self.arguments.all) {
+            export.mark_all_apps_requested();
         }
         Ok(())
     }
 
-    /// `state_count` sizes the progress bar until the app's replay has started.
-    fn add_app(&mut self, app_id: AppId, state_count: Option<u64>) -> Result<()> {
+    fn add_app(&mut self, app_id: AppId, initial_state_count: u64, state_count: u64) -> Result<()> {
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
             from: arguments.get_from_sequence().unwrap_or(0),
@@ -163,15 +169,32 @@ impl Replay {
             follow: arguments.follow,
             previous: None,
         };
-        if let Some(export) = &self.export {
+        let limit = options.to.map_or(u64::MAX, |to| to.saturating_add(1));
+        let end_sequence = Some(state_count.min(limit)).filter(|end| *end > options.from);
+        let request = AppRequest {
+            initial_state_count,
+            end_sequence: end_sequence.unwrap_or(0),
+        };
+        let mut is_before_first_block = true;
+        if let Some(export) = &mut self.export {
             export.resume_app(app_id, arguments.get_from_sequence(), &mut options)?;
+            export.record_request(app_id, request);
             if let Some(app) = export.get_app(app_id) {
-                self.add_missed_blocks(count_missed_blocks(app, arguments.from, arguments.to));
+                is_before_first_block = app.is_empty();
+                let missed_count =
+                    count_missed_blocks(app, initial_state_count, arguments.from, arguments.to);
+                self.add_missed_blocks(missed_count);
             }
         }
-        self.end_sequences.insert(app_id, options.from);
-        let limit = options.to.map_or(u64::MAX, |to| to.saturating_add(1));
-        self.extend_progress(app_id, state_count.unwrap_or(0).min(limit));
+        let coverage = AppCoverage {
+            request,
+            next_sequence: options.from,
+            is_before_first_block,
+            is_unavailable: false,
+            counted_end_sequence: options.from,
+        };
+        self.apps.insert(app_id, coverage);
+        self.extend_progress(app_id, request.end_sequence);
         self.waiting_apps.push_back((app_id, options));
         if self.arguments.follow || self.events.len() < MAX_CONCURRENT_APPS {
             self.start_next_app();
@@ -179,34 +202,57 @@ impl Replay {
         Ok(())
     }
 
-    /// A resumed export has its start already, and an app that is listed later must be complete.
-    fn enable_skipping(&mut self) {
-        for &app_id in self.end_sequences.keys() {
-            let app = self.get_exported_app(app_id);
-            if app.is_none_or(|app| app.next_sequence == 0) {
-                self.skip_limits.insert(app_id, None);
+    /// Lists the apps whose range is not verified, in the summary and in the export.
+    fn record_unverified_states(&mut self) {
+        for (&app_id, app) in self.apps.iter().filter(|(_, app)| !app.is_complete()) {
+            let sequence = app.next_sequence;
+            self.summary
+                .unverified_states
+                .push(UnverifiedState { app_id, sequence });
+            if let Some(export) = &mut self.export {
+                let end_sequence = app.request.end_sequence.max(sequence.saturating_add(1));
+                export.record_request(
+                    app_id,
+                    AppRequest {
+                        end_sequence,
+                        ..app.request
+                    },
+                );
             }
         }
-    }
-
-    fn get_exported_app(&self, app_id: AppId) -> Option<&AppExport> {
-        self.export.as_ref()?.get_app(app_id)
     }
 
     fn add_missed_blocks(&mut self, block_count: u64) {
         self.summary.missed_count = self.summary.missed_count.saturating_add(block_count);
     }
 
-    /// Counts an expired range. Returns whether `--from oldest` skips it.
-    fn handle_expiry(&mut self, app_id: AppId, range: SequenceRange) -> bool {
+    /// Returns whether `--from oldest` skips `item`.
+    fn record_coverage(&mut self, app_id: AppId, item: &ReplayItem) -> bool {
+        let Some(app) = self.apps.get_mut(&app_id) else {
+            return false;
+        };
+        app.record_item(item);
+        let &ReplayItem::Expired {
+            first_sequence,
+            last_sequence,
+            ..
+        } = item
+        else {
+            app.is_before_first_block &= item.get_last_state().is_none();
+            return false;
+        };
+        let range = SequenceRange {
+            first_sequence,
+            last_sequence,
+        };
         let expired_count = range.count_overlap(0, None);
         self.summary.expired_count += expired_count;
         self.progress_bar.inc(expired_count);
-        let skip_limit = self.skip_limits.get(&app_id).copied().flatten();
-        if skip_limit.is_some_and(|limit| range.last_sequence < limit) {
+        app.is_before_first_block &= self.arguments.from == Some(Start::Oldest)
+            && range.is_initial_gap(app.request.initial_state_count, self.arguments.to);
+        if app.is_before_first_block {
             return true;
         }
-        self.skip_limits.remove(&app_id);
         self.add_missed_blocks(range.count_overlap(0, self.arguments.to));
         self.progress_bar.suspend(|| {
             tracing::warn!(%app_id, range.first_sequence, range.last_sequence, "missed expired blocks");
@@ -224,9 +270,7 @@ impl Replay {
     }
 
     /// Blocks its thread on proof files and output. The replays run on the runtime's other threads.
-    async fn handle_events(&mut self) -> Result<()> {
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let mut terminations = signal(SignalKind::terminate())?;
+    async fn handle_events(&mut self, mut signals: BoxStream<'static, ()>) -> Result<()> {
         let mut checkpoints = interval(CHECKPOINT_INTERVAL);
         checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -237,8 +281,7 @@ impl Replay {
                     checkpoints.reset();
                     continue;
                 }
-                _ = interrupts.recv() => break,
-                _ = terminations.recv() => break,
+                _ = signals.next() => break,
             };
             match event {
                 Some(Event::Item(app_id, item)) => match *item {
@@ -246,7 +289,7 @@ impl Replay {
                     Err(error) => self.handle_error(app_id, error),
                 },
                 Some(Event::AppFinished) => self.start_next_app(),
-                Some(Event::AppsListed(apps)) => self.add_apps(apps)?,
+                Some(Event::AppsListed(apps)) => self.add_apps(apps, false)?,
                 None => return Ok(()),
             }
         }
@@ -259,10 +302,7 @@ impl Replay {
 
     async fn handle_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
         let names = AppFileNames(app_id);
-        if let ReplayItem::Block { .. } | ReplayItem::InvalidEncoding { .. } = item {
-            self.skip_limits.remove(&app_id);
-        }
-        let mut skipped_state = None;
+        let is_skipped = self.record_coverage(app_id, item);
         let line = match item {
             ReplayItem::Block { certificate, bytes } => {
                 self.summary.block_count += 1;
@@ -297,14 +337,9 @@ impl Replay {
             }
             ReplayItem::Expired {
                 first_sequence,
-                certificate,
+                last_sequence,
+                ..
             } => {
-                let last_sequence = get_sequence(certificate);
-                let range = SequenceRange {
-                    first_sequence: *first_sequence,
-                    last_sequence,
-                };
-                skipped_state = self.handle_expiry(app_id, range).then_some(certificate);
                 json!({
                     "kind": "expired",
                     "app_id": app_id,
@@ -320,19 +355,19 @@ impl Replay {
                 (self.summary.pending_states).push(PendingState { app_id, sequence });
                 json!({"kind": "pending", "app_id": app_id, "sequence": sequence})
             }
+            ReplayItem::UnavailableSequence(None) => return Ok(()),
+            ReplayItem::UnavailableSequence(Some(sequence)) => {
+                json!({"kind": "unavailable", "app_id": app_id, "sequence": sequence})
+            }
             ReplayItem::EndSequence(end_sequence) => {
                 self.extend_progress(app_id, *end_sequence);
-                if let Some(limit) = self.skip_limits.get_mut(&app_id) {
-                    limit.get_or_insert(self.arguments.to.unwrap_or(u64::MAX).min(*end_sequence));
-                }
                 return Ok(());
             }
         };
-        if let Some(export) = &mut self.export {
-            match skipped_state {
-                Some(certificate) => export.skip_states(certificate),
-                None => export.add_item(app_id, item).await?,
-            }
+        match &mut self.export {
+            Some(export) if is_skipped => export.skip_item(app_id, item),
+            Some(export) => export.add_item(app_id, item).await?,
+            None => {}
         }
         if self.arguments.list || self.arguments.follow {
             self.print_line(&line)?;
@@ -403,7 +438,10 @@ impl Replay {
     }
 
     fn extend_progress(&mut self, app_id: AppId, end_sequence: u64) {
-        let counted = self.end_sequences.entry(app_id).or_default();
+        let Some(app) = self.apps.get_mut(&app_id) else {
+            return;
+        };
+        let counted = &mut app.counted_end_sequence;
         self.progress_bar
             .inc_length(end_sequence.saturating_sub(*counted));
         *counted = end_sequence.max(*counted);
@@ -422,7 +460,7 @@ impl Replay {
         self.progress_bar.finish_and_clear();
         let summary = &mut self.summary;
         let seconds = self.started_at.elapsed().as_secs_f64();
-        summary.app_count = self.end_sequences.len();
+        summary.app_count = self.apps.len().max(summary.failed_app_count);
         summary.seconds = (seconds * 1e3).round() / 1e3;
         summary.megabytes_per_second = (summary.bytes as f64 / seconds / 1e5).round() / 10.0;
         print_result(self.is_json, summary)?;
@@ -430,7 +468,7 @@ impl Replay {
             return Err(error);
         }
         let finding_count = match &self.export {
-            Some(export) => (self.end_sequences.into_keys())
+            Some(export) => (self.apps.into_keys())
                 .filter_map(|app_id| export.get_app(app_id))
                 .map(AppExport::count_findings)
                 .sum(),
@@ -439,6 +477,7 @@ impl Replay {
         let proof_directory = self.arguments.get_proof_directory();
         super::check_no_findings(finding_count, &proof_directory.to_string_lossy())?;
         super::check_no_pending_states(&summary.pending_states)?;
+        check_no_unverified_states(&summary.unverified_states)?;
         check_no_missed_blocks(summary.missed_count)
     }
 }

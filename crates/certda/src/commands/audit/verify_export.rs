@@ -1,15 +1,21 @@
 //! `certda audit verify-export`: repeats a replay's checks on its parts, with no validator.
 
 use super::app_checker::{AppChecker, CheckedApp};
+use super::coverage::{UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
-use super::manifest::{AppExport, MANIFEST_FILE, Manifest, VERSION_1_MANIFEST_FILE};
-use super::part::{ExportFiles, get_open_path, get_sealed_path, list_sealed_parts};
+use super::export::is_replay_running;
+use super::manifest::{
+    AppExport, AppFileNames, ExportPosition, MANIFEST_FILE, Manifest, VERSION_1_MANIFEST_FILE,
+};
+use super::part::{
+    ExportFiles, FIRST_PART_INDEX, get_open_path, get_sealed_path, list_sealed_parts,
+};
 use super::{check_no_findings, create_progress_bar, get_core_count};
 use crate::exit::ExitReason;
 use crate::input::MAX_TEXT_BYTES;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use certda_core::{AppId, Network, SubjectHash};
 use certda_net::get_system_environment;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,7 +36,7 @@ pub struct VerifyExportArguments {
     from: Option<Start>,
 }
 
-/// The last header is for comparison with `certda head`: no offline check can see a cut-off end.
+/// The last header is for comparison with `certda head`: no offline check knows of later states.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct AppSummary {
     app_id: AppId,
@@ -57,8 +63,17 @@ pub async fn run_verify_export(
     let finding_count = ranges().map(AppExport::count_findings).sum();
     let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
     check_no_findings(finding_count, &Vec::from_iter(paths).join(", "))?;
+    check_no_unverified_states(&export.list_unverified_states())?;
     export.check_no_absent_parts(arguments.from)?;
-    let missed_counts = ranges().map(|range| count_missed_blocks(range, arguments.from, None));
+    let missed_counts = export.apps.iter().map(|(app_id, app)| {
+        let initial_state_count = export.initial_state_counts.get(app_id);
+        count_missed_blocks(
+            &app.range,
+            *initial_state_count.unwrap_or(&u64::MAX),
+            arguments.from,
+            None,
+        )
+    });
     check_no_missed_blocks(missed_counts.fold(0, u64::saturating_add))
 }
 
@@ -68,7 +83,10 @@ pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<Ch
         network,
         progress_bar: create_progress_bar(0)?.with_message("blocks,"),
         apps: BTreeMap::new(),
-        listed_apps: BTreeMap::new(),
+        listed_apps: Vec::new(),
+        initial_state_counts: BTreeMap::new(),
+        end_sequences: BTreeMap::new(),
+        first_archived_index: None,
     };
     for path in paths {
         let metadata = path.metadata();
@@ -88,8 +106,14 @@ pub struct CheckedExport {
     progress_bar: ProgressBar,
     /// What the parts so far have proven.
     apps: BTreeMap<AppId, CheckedApp>,
-    /// What a manifest of version 2 lists, in archived parts too.
-    listed_apps: BTreeMap<AppId, AppExport>,
+    /// What each export's manifest lists, in archived parts too.
+    listed_apps: Vec<(AppId, AppExport)>,
+    /// From the first export that has a request for each app.
+    initial_state_counts: BTreeMap<AppId, u64>,
+    /// The sequence after the last one that a replay which has ended had to export.
+    end_sequences: BTreeMap<AppId, u64>,
+    /// The index of the first part, if the chain begins in a directory without a manifest.
+    first_archived_index: Option<u32>,
 }
 
 impl CheckedExport {
@@ -97,11 +121,11 @@ impl CheckedExport {
         let summarize_app = |(&app_id, app): (_, &CheckedApp)| AppSummary {
             app_id,
             first_sequence: app.range.first_sequence,
-            last_sequence: app.last_header.map(|header| header.sequence),
+            last_sequence: (!app.range.is_empty()).then(|| app.range.next_sequence - 1),
             block_count: app.block_count,
             bytes: app.bytes,
             invalid_encoding_count: app.range.invalid_sequences.len(),
-            expired_count: count_missed_blocks(&app.range, None, None),
+            expired_count: count_missed_blocks(&app.range, 0, None, None),
             has_equivocation: app.range.has_equivocation,
             last_header_hash: app.last_header.map(|header| header.compute_hash()),
         };
@@ -115,6 +139,10 @@ impl CheckedExport {
             let manifest = (path.try_exists()?).then(|| Manifest::read(&path, &self.network));
             manifest.transpose()
         };
+        // Both before the manifest is read. A part is sealed only after a manifest lists it.
+        let is_running = is_replay_running(directory)?;
+        let last_sealed_index = list_sealed_parts(directory)?.last().copied();
+        let earlier_ends = BTreeMap::from_iter(self.list_ends());
         let (position, listed_apps) = match read_manifest(MANIFEST_FILE)? {
             Some(manifest) if manifest.position.is_none() => {
                 return self.check_version_1_files(directory, &manifest).await;
@@ -124,6 +152,12 @@ impl CheckedExport {
         };
         let mut indexes = list_sealed_parts(directory)?;
         if let Some(position) = &position {
+            if let Some(index) =
+                last_sealed_index.filter(|index| *index >= position.open_part_index)
+            {
+                let error = anyhow!("it ends before part {index}");
+                return Err(reject_file(&directory.join(MANIFEST_FILE), &error));
+            }
             indexes.retain(|index| *index < position.open_part_index);
             let last_index = position.open_part_index.saturating_sub(1);
             // In this order, because a replay may rename it meanwhile.
@@ -140,6 +174,9 @@ impl CheckedExport {
             "{} has neither a {MANIFEST_FILE} nor a part",
             directory.display()
         );
+        if position.is_none() && self.apps.is_empty() {
+            self.first_archived_index = first_index;
+        }
         if let Some(manifest) = &version_1_manifest {
             self.check_version_1_files(directory, manifest).await?;
         }
@@ -161,22 +198,93 @@ impl CheckedExport {
             };
             check.await.map_err(|error| reject_file(&path, &error))?;
         }
-        let last_headers = self.apps.values().filter_map(|app| app.last_header);
-        for header in last_headers {
-            let listed_app = listed_apps.get(&header.app_id);
-            if position.last_headers.get(&header.app_id) != Some(&header)
-                || listed_app.map(|app| app.next_sequence) != header.sequence.checked_add(1)
-            {
-                return Err(ExitReason::Invalid.to_error(format!(
-                    "app {}: the parts end at sequence {}, and {} lists another end",
-                    header.app_id,
-                    header.sequence,
-                    directory.join(MANIFEST_FILE).display()
-                )));
+        let result = self.check_listed_ends(&earlier_ends, &listed_apps, &position);
+        result.map_err(|error| reject_file(&directory.join(MANIFEST_FILE), &error))?;
+        for &app_id in listed_apps.keys().chain(position.requests.keys()) {
+            let result = self.check_equivocation_copy(directory, app_id);
+            result.map_err(|error| reject_file(directory, &error))?;
+        }
+        for (app_id, request) in position.requests {
+            self.initial_state_counts
+                .entry(app_id)
+                .or_insert(request.initial_state_count);
+            let listed_end = listed_apps.get(&app_id).map_or(0, |app| app.next_sequence);
+            if !is_running && listed_end < request.end_sequence {
+                let end_sequence = self.end_sequences.entry(app_id).or_default();
+                *end_sequence = request.end_sequence.max(*end_sequence);
             }
         }
-        self.listed_apps = listed_apps;
+        self.listed_apps.extend(listed_apps);
         Ok(())
+    }
+
+    /// The sequence after each app's last one in the parts so far.
+    fn list_ends(&self) -> impl Iterator<Item = (AppId, u64)> {
+        let apps = self.apps.iter().filter(|(_, app)| !app.range.is_empty());
+        apps.map(|(app_id, app)| (*app_id, app.range.next_sequence))
+    }
+
+    /// Compares an export's manifest with the apps that it lists, or that its parts have extended.
+    fn check_listed_ends(
+        &self,
+        earlier_ends: &BTreeMap<AppId, u64>,
+        listed_apps: &BTreeMap<AppId, AppExport>,
+        position: &ExportPosition,
+    ) -> Result<()> {
+        for (app_id, end_sequence) in self.list_ends() {
+            let listed_end = listed_apps.get(&app_id).map_or(0, |app| app.next_sequence);
+            let is_of_another_export =
+                listed_end == 0 && earlier_ends.get(&app_id) == Some(&end_sequence);
+            let last_header = self.apps[&app_id].last_header;
+            ensure!(
+                is_of_another_export
+                    || (listed_end == end_sequence
+                        && position.last_headers.get(&app_id) == last_header.as_ref()),
+                "the parts end at sequence {} of app {app_id}, and it lists another end",
+                end_sequence - 1
+            );
+        }
+        for app_id in position.last_headers.keys() {
+            ensure!(
+                listed_apps.contains_key(app_id),
+                "it has a header of app {app_id}, and omits that app"
+            );
+        }
+        Ok(())
+    }
+
+    /// The copy beside the parts is written first, and stays when they are archived or lost.
+    fn check_equivocation_copy(&mut self, directory: &Path, app_id: AppId) -> Result<()> {
+        if directory
+            .join(AppFileNames(app_id).format_equivocation_name())
+            .try_exists()?
+        {
+            let files = Arc::new(ExportFiles::Directory(directory.to_owned()));
+            self.create_checker(app_id, files).check_equivocation()?;
+            self.apps.entry(app_id).or_default().range.has_equivocation = true;
+        }
+        Ok(())
+    }
+
+    fn create_checker(&self, app_id: AppId, files: Arc<ExportFiles>) -> AppChecker {
+        AppChecker {
+            network: self.network.clone(),
+            app_id,
+            files,
+            now: get_system_environment().now(),
+        }
+    }
+
+    /// The apps whose replay ended early, unless a later export has the remaining blocks.
+    fn list_unverified_states(&self) -> Vec<UnverifiedState> {
+        let find_state = |(&app_id, &end_sequence)| {
+            let sequence = self
+                .apps
+                .get(&app_id)
+                .map_or(0, |app| app.range.next_sequence);
+            (sequence < end_sequence).then_some(UnverifiedState { app_id, sequence })
+        };
+        self.end_sequences.iter().filter_map(find_state).collect()
     }
 
     async fn check_version_1_files(&mut self, directory: &Path, manifest: &Manifest) -> Result<()> {
@@ -209,12 +317,7 @@ impl CheckedExport {
             self.progress_bar.inc_length(sequence_count);
         }
         let check_app = async |(&app_id, app)| {
-            let checker = AppChecker {
-                network: self.network.clone(),
-                app_id,
-                files: files.clone(),
-                now: get_system_environment().now(),
-            };
+            let checker = self.create_checker(app_id, files.clone());
             let earlier = self.apps.get(&app_id).cloned().unwrap_or_default();
             let checked = checker.check_app(earlier, app, &self.progress_bar).await;
             anyhow::Ok((app_id, checked.with_context(|| format!("app {app_id}"))?))
@@ -238,11 +341,22 @@ impl CheckedExport {
         let Some(from) = start.map_or(Some(0), Start::get_sequence) else {
             return Ok(());
         };
-        for (app_id, listed) in &self.listed_apps {
+        if let Some(index) = self.first_archived_index
+            && index > FIRST_PART_INDEX
+            && start.is_none()
+        {
+            return Err(ExitReason::NotFound.to_error(format!(
+                "the first directory begins with part {index}. Name the earlier parts before it, \
+                 or accept their absence with `--from oldest`"
+            )));
+        }
+        let present_apps = self.apps.iter().map(|(app_id, app)| (app_id, &app.range));
+        let listed_apps = self.listed_apps.iter().map(|(app_id, app)| (app_id, app));
+        for (app_id, listed) in listed_apps.chain(present_apps) {
             let present = self.apps.get(app_id).map(|app| &app.range);
             let first_present = (present.filter(|range| !range.is_empty()))
                 .map_or(listed.next_sequence, |range| range.first_sequence);
-            let first_required = listed.first_sequence.max(from);
+            let first_required = start.map_or(listed.first_sequence, |_| from);
             let absent_content = if first_required < first_present {
                 format!("sequences {first_required} to {}", first_present - 1)
             } else if start.is_none()

@@ -1,0 +1,54 @@
+//! The range that a replay was asked for, and how much of it is verified.
+
+use super::manifest::AppRequest;
+use crate::exit::ExitReason;
+use anyhow::Result;
+use certda_client::ReplayItem;
+use certda_core::AppId;
+use serde::Serialize;
+
+/// The first block of an app that a replay should have verified, and has not.
+#[derive(Serialize)]
+pub struct UnverifiedState {
+    pub app_id: AppId,
+    pub sequence: u64,
+}
+
+pub struct AppCoverage {
+    pub request: AppRequest,
+    /// The sequence after the last one that was verified or had expired.
+    pub next_sequence: u64,
+    /// Whether `--from oldest` may still move the start.
+    pub is_before_first_block: bool,
+    /// Whether a follower is retrying a read that has timed out.
+    pub is_unavailable: bool,
+    /// The sequence up to which the progress bar's length counts the app's blocks.
+    pub counted_end_sequence: u64,
+}
+
+impl AppCoverage {
+    pub fn record_item(&mut self, item: &ReplayItem) {
+        if let Some((sequence, _)) = item.get_last_state() {
+            self.next_sequence = sequence.saturating_add(1);
+        }
+        if let ReplayItem::UnavailableSequence(sequence) = item {
+            self.is_unavailable = sequence.is_some();
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.is_unavailable && self.next_sequence >= self.request.end_sequence
+    }
+}
+
+/// Turns blocks that were not verified into exit code 3.
+pub fn check_no_unverified_states(states: &[UnverifiedState]) -> Result<()> {
+    let Some(UnverifiedState { app_id, sequence }) = states.first() else {
+        return Ok(());
+    };
+    Err(ExitReason::Unavailable.to_error(format!(
+        "apps whose replay ended early: {}, the first before sequence {sequence} of app {app_id}; \
+         run the replay again",
+        states.len()
+    )))
+}

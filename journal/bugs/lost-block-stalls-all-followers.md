@@ -1,0 +1,12 @@
+# One lost block stopped `--all --follow` for every app
+
+**Found by** an independent test of the audit commands.
+
+**Symptom.** Other apps' blocks were not exported while one app's block stayed unavailable.
+
+**Cause.** A batch retried its block for ever, while that app's later batches held the whole shared buffer.
+
+**Fix.** Batches no longer retry. A follower drops its replay at the first timeout, asks for that one block until it arrives, and then reads ahead again.
+The other apps can still wait for one `--timeout` after each such loss.
+
+**Test.** `follower_reports_a_lost_block_and_leaves_the_buffer_to_other_apps`.
