@@ -36,9 +36,13 @@ pub(super) struct PreparedCall {
 impl Chain {
     /// The first call that can take the next sequence.
     pub fn find_next_call(&self) -> Option<&Call> {
+        self.list_next_calls().next()
+    }
+
+    pub fn list_next_calls(&self) -> impl Iterator<Item = &Call> {
         let end_sequence = self.end_sequence();
-        let is_next = |call: &&Call| call.sequence.is_none_or(|own| own == end_sequence);
-        self.calls.iter().find(is_next)
+        let is_next = move |call: &&Call| call.sequence.is_none_or(|own| own == end_sequence);
+        self.calls.iter().filter(is_next)
     }
 
     /// Starts to prepare the next call, if a new header may follow the window.

@@ -24,17 +24,17 @@ use super::unreturned::ReturnStatus;
 use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
 use certda_core::{BlobId, Denials, EncodedBlob, StateHeader, StateProposal, Verified};
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use std::cmp::Reverse;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// After this long without a certificate, a failover to another copy of the app is plausible, and
 /// asking the validators first is worth a round trip.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(30);
 /// How long a writer with a missing or stale log waits for the validators beyond the quorum.
 const STALE_LOG_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// How long the blob of a locked header is awaited before the writer asks for denials.
+/// How long the blob of a locked header is awaited before the writer also asks for denials.
 const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Chain {
@@ -72,7 +72,21 @@ impl Chain {
                 self.refresh_view(deadline).await?;
             }
             self.retrieve_unlogged_blobs(deadline).await;
-            let result = self.choose_next_header(deadline).await;
+            // A post may bring the blob of the header that `synchronize` waits for.
+            let has_post = self.calls.iter().any(|call| call.content.is_some());
+            let mut changes = self.queue.state.subscribe();
+            let post_arrival = changes
+                .wait_for(|state| state.new_calls.iter().any(|call| call.content.is_some()))
+                .map(drop);
+            let result = tokio::select! {
+                biased;
+                result = self.choose_next_header(deadline) => result,
+                () = post_arrival, if !has_post => {
+                    self.receive_calls();
+                    self.answer_calls();
+                    continue;
+                }
+            };
             if result.is_err() {
                 // The copy that signed a locked header, or a validator, may still finish it.
                 (self.confirmed_at, self.contention) = Default::default();
@@ -218,22 +232,27 @@ impl Chain {
             entry.denials = denials;
             return Ok(());
         }
+        let retrieval = self.find_blob(header.blob_id, deadline).boxed().shared();
         // Refused denials show that the header has more than `f` holders, so it must be finished.
-        let is_replaceable = !self.contention.is_denial_refused;
-        let retrieval_deadline = match is_replaceable {
-            true => deadline.min(Instant::now() + RETRIEVAL_TIMEOUT),
-            false => deadline,
-        };
-        match self.find_blob(header.blob_id, retrieval_deadline).await {
+        if !self.contention.is_denial_refused
+            && !matches!(
+                timeout(RETRIEVAL_TIMEOUT, retrieval.clone()).await,
+                Ok(Ok(_))
+            )
+        {
+            self.contention.lost_header = Some(header);
+            tokio::select! {
+                biased;
+                Ok(_) = retrieval.clone() => self.contention.lost_header = None,
+                result = self.deny_lost_header(deadline) => return result,
+            }
+        }
+        match retrieval.await {
             Ok(blob) => {
                 self.clear_window();
                 let entry = Entry::new(header, denials, Some(blob));
                 self.append_entry(entry, CallId::new(), ReturnStatus::Withheld);
                 Ok(())
-            }
-            Err(WriteError::Read(_)) if is_replaceable => {
-                self.contention.lost_header = Some(header);
-                self.convert_first_entry(deadline).await
             }
             Err(WriteError::Read(cause)) => Err(WriteError::PendingUnrecoverable {
                 header: Box::new(header),
@@ -245,17 +264,10 @@ impl Chain {
         }
     }
 
-    /// Makes the logged header, if there is one, the replacement of `Contention::lost_header`.
-    ///
-    /// A call beyond the lost header needs the denials too: without them that header may be
-    /// certified, and `SequenceGap` would be a wrong answer.
-    async fn convert_first_entry(&mut self, deadline: Instant) -> Result<(), WriteError> {
+    /// Collects denials of `Contention::lost_header`, and makes the logged header, if there is one,
+    /// its replacement. Without them it may be certified, so no call may be told the next sequence.
+    async fn deny_lost_header(&mut self, deadline: Instant) -> Result<(), WriteError> {
         let sequence = self.next_sequence();
-        let has_gap = self.find_next_call().is_none()
-            && (self.calls.iter()).any(|call| call.sequence > Some(sequence));
-        if self.window.is_empty() && !has_gap {
-            return Ok(());
-        }
         let blob = self.window.front().and_then(|entry| entry.blob.clone());
         match prepare_replacement(&self.context, sequence, blob, deadline).await {
             Ok(denials) => {
@@ -272,25 +284,29 @@ impl Chain {
         Ok(())
     }
 
-    /// The blob of a locked header: from a recent `post_blob`, the next call, or a retrieval.
-    async fn find_blob(
-        &mut self,
+    /// The blob of a locked header: from a recent `post_blob`, the next post, or a retrieval.
+    fn find_blob(
+        &self,
         blob_id: BlobId,
         deadline: Instant,
-    ) -> Result<EncodedBlob, WriteError> {
-        if let Some(blob) = self.context.blob_cache.take_blob(blob_id) {
-            return Ok(blob);
+    ) -> impl Future<Output = Result<EncodedBlob, WriteError>> + use<> {
+        let content = self
+            .list_next_calls()
+            .find_map(|call| call.content.as_ref());
+        let posted_blob = content.map(|content| content.blob.clone());
+        let context = self.context.clone();
+        async move {
+            if let Some(blob) = context.blob_cache.take_blob(blob_id) {
+                return Ok(blob);
+            }
+            if let Some(blob) = posted_blob
+                && let Ok(Ok(blob)) = tokio::time::timeout_at(deadline, blob).await
+                && blob.blob_id() == blob_id
+            {
+                return Ok(blob);
+            }
+            let bytes = context.create_reader(deadline).get_blob(blob_id).await?;
+            context.encode_blob(bytes).await
         }
-        let content = self.find_next_call().and_then(|call| call.content.as_ref());
-        if let Some(blob) = content.map(|content| content.blob.clone())
-            && let Ok(Ok(blob)) = tokio::time::timeout_at(deadline, blob).await
-            && blob.blob_id() == blob_id
-        {
-            return Ok(blob);
-        }
-        let reader = self.context.create_reader(deadline);
-        self.context
-            .encode_blob(reader.get_blob(blob_id).await?)
-            .await
     }
 }

@@ -60,6 +60,7 @@ impl Cluster {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
             round_trip: ROUND_TRIP,
+            download_duration: Duration::ZERO,
             clock_skew_ms: 0,
             app_state: AppState::default(),
             fragments: Default::default(),
@@ -282,7 +283,10 @@ impl Transport for Connection {
             && let Some(result) = validator.handle_request(&cluster.network, request, cluster.now())
         {
             // A faulty validator answers first, which gives its answer the most weight.
-            let delay = validator.round_trip / if validator.fault.is_some() { 2 } else { 1 };
+            let mut delay = validator.round_trip / if validator.fault.is_some() { 2 } else { 1 };
+            if let Request::GetFragments { .. } = request {
+                delay += validator.download_duration;
+            }
             return sleep(delay).map(|()| result).boxed();
         }
         pending().boxed()

@@ -5,9 +5,9 @@ use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::*;
 use certda_core::*;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 #[tokio::test(start_paused = true)]
 async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
@@ -171,4 +171,58 @@ async fn a_call_beyond_a_lost_header_is_a_gap_only_once_that_header_is_denied() 
         })
     );
     assert_eq!(get_header(post(1).await).sequence, 1);
+}
+
+fn set_slow_downloads(cluster: &Cluster) {
+    cluster.map_validators(ALL, |validator| {
+        validator.download_duration = Duration::from_secs(3)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn synchronize_includes_an_acknowledged_state_whose_retrieval_is_slow() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    // The writer waits for this validator's vote before it submits the certificate.
+    cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
+    post_block(&writer, 1).await.unwrap();
+    cluster.kill_writers();
+    assert_eq!(cluster.get_validator(1).app_state.next_sequence(), 1);
+    set_slow_downloads(&cluster);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_retrieval_finishes_a_header_that_too_few_validators_can_deny() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    writer.post_blob(create_block(1)).await.unwrap();
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    cluster.set_fault(5..7, Fault::Unreachable);
+    set_slow_downloads(&cluster);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn synchronize_waits_for_an_undenied_header_and_does_not_delay_the_post_of_its_block() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    cluster.set_fault(5..7, Fault::Unreachable);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_matches!(
+        writer.synchronize().await,
+        Err(WriteError::PendingUnrecoverable { .. })
+    );
+    let post_later = async {
+        sleep(TIMEOUT / 2).await;
+        post_block(&writer, 1).await
+    };
+    let (next_sequence, result) = join(writer.synchronize(), post_later).await;
+    assert_eq!(
+        (next_sequence.unwrap(), get_header(result).sequence),
+        (2, 1)
+    );
 }

@@ -26,6 +26,8 @@ pub struct Validator {
     pub keys: ValidatorKeys,
     pub fault: Option<Fault>,
     pub round_trip: Duration,
+    /// Added to the round trip of a request for fragments.
+    pub download_duration: Duration,
     pub clock_skew_ms: i64,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,
