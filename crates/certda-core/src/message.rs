@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most items in any list of a request or response.
 pub const MAX_LIST_LENGTH: usize = 1024;
+/// The exception: the prefixes in [`Response::UndecidedBlobs`].
+pub const MAX_UNDECIDED_BLOB_COUNT: usize = 1 << 17;
 /// A list of fragments ends with the item that takes it past this size.
 pub const FRAGMENT_LIST_BYTES: usize = 1 << 20;
 /// Bounds every message apart from its fragments.
@@ -105,6 +107,8 @@ pub enum Request {
         completion: Box<Completion>,
         proof_blob_id: BlobId,
     },
+    /// `UndecidedBlobs`. Needs a validator's authentication.
+    GetUndecidedBlobs,
 }
 
 impl Request {
@@ -129,7 +133,7 @@ pub enum Response {
     Summaries(List<BucketSummary>),
     CertificateKeys(List<CertificateKey>),
     Certificates(List<Certificate>),
-    /// Every vote older than this has a stored certificate, or too few holders for one (S11).
+    /// Every vote older than this has a stored certificate, has too few holders for one, or is undecided (S11).
     UnresolvedAge {
         age_ms: u64,
     },
@@ -140,6 +144,12 @@ pub enum Response {
     },
     Usage(List<AppUsage>),
     Receipt(Vote),
+    /// `UnresolvedAge`, and the first 8 bytes of the id of each undecided vote's blob.
+    UndecidedBlobs {
+        age_ms: u64,
+        #[borsh(deserialize_with = "deserialize_list::<MAX_UNDECIDED_BLOB_COUNT, _, _>")]
+        prefixes: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

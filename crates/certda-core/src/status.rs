@@ -46,7 +46,7 @@ pub struct ValidatorStatus {
     /// Whether a current proposal would get a vote: it has caught up, its disk completes writes, and
     /// the writers' timestamps are in its vote window. Writes succeed while a quorum reports this.
     pub accepts_writes: bool,
-    /// What delays votes without preventing them: a slow disk.
+    /// What needs attention without preventing votes: a slow disk, or undecided blobs.
     pub warning: Option<String>,
     /// Set unless `state` is `Ready`.
     pub recovery: Option<RecoveryProgress>,

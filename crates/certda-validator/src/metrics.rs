@@ -270,6 +270,11 @@ impl Validator {
                 self.completion.get_overdue_count() as f64,
             ),
             (
+                "undecided_blobs",
+                "Blobs of its votes whose possible holders have been silent or have not delivered for 60 s",
+                self.completion.count_undecided_blobs() as f64,
+            ),
+            (
                 "accepting_writes",
                 "1 if a current proposal would get a vote",
                 f64::from(status.accepts_writes),
@@ -282,7 +287,7 @@ impl Validator {
             (
                 "disk_slow",
                 "1 while syncs are slow",
-                f64::from(status.warning.is_some()),
+                f64::from(self.find_disk_warning().is_some()),
             ),
             (
                 "sync_duration_seconds",

@@ -57,6 +57,7 @@ impl Validator {
         // Sampled before the lookups, because a completion moves a blob from that list to the store.
         let damage_count = store.get_statistics().damage_count;
         let could_deny = self.is_inventory_scanned()
+            && !self.completion.is_undecided(blob_id)
             && !self
                 .completion
                 .may_lack_fragment(Some(blob_id), damage_count);

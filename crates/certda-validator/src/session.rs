@@ -339,6 +339,7 @@ impl ValidatorSession {
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
                     Request::GetUnresolvedAge => validator.read_unresolved_age().await,
+                    Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
                     Request::GetProofFragments {
                         proof_blob_id,
                         offset,

@@ -47,7 +47,7 @@ impl Validator {
             accepts_writes: state != ValidatorState::CatchingUp
                 && disk_problem.is_none()
                 && !clock.refuses_proposals,
-            warning: self.find_disk_warning(),
+            warning: self.join_warnings(),
             recovery: match state {
                 ValidatorState::CatchingUp => self.describe_catch_up(),
                 ValidatorState::Repairing => Some(self.describe_repair(repair_backlog)),
@@ -70,6 +70,14 @@ impl Validator {
             cpu_time_us: u64::try_from(cpu_time.as_micros()).unwrap_or(u64::MAX),
             resident_bytes,
         }
+    }
+
+    fn join_warnings(&self) -> Option<String> {
+        let warnings = [
+            self.completion.find_undecided_warning(),
+            self.find_disk_warning(),
+        ];
+        (warnings.into_iter().flatten()).reduce(|joined, warning| format!("{joined}. {warning}"))
     }
 
     fn describe_catch_up(&self) -> Option<RecoveryProgress> {

@@ -63,8 +63,14 @@ pub const POLL_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long holders that claim or answer nothing can delay a recovering peer. It cannot wait for
 /// ever, because a silent Byzantine validator looks the same.
 pub const HOLDER_TIMEOUT: Duration = Duration::from_secs(60);
-/// After that, this many blob votes of an app are still retried.
-pub const MAX_RETRIED_COUNT: usize = 32;
+/// After that, a vote is undecided. One poll retries this many such votes.
+pub const MAX_UNDECIDED_POLL_LENGTH: usize = 8;
+/// Past this many undecided votes, an app gets no new vote for a time after the latest of them:
+/// `UNDECIDED_VOTE_PENALTY` for each one in excess.
+pub const MAX_UNDECIDED_COUNT: usize = 1024;
+pub const UNDECIDED_VOTE_PENALTY: Duration = Duration::from_secs(10);
+/// How often a recovered validator asks one peer which of its blobs are still undecided.
+pub const UNDECIDED_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A recovering peer may be waiting for a blob's completion.
 pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);

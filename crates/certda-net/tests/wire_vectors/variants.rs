@@ -101,6 +101,7 @@ pub fn list_requests() -> Vec<Request> {
             }),
             proof_blob_id: PROOF_BLOB_ID,
         },
+        Request::GetUndecidedBlobs,
     ]
 }
 
@@ -140,6 +141,10 @@ pub fn list_responses() -> Vec<Response> {
             blob_bytes: 4,
         }])),
         Response::Receipt(Vote([0xf6; 96])),
+        Response::UndecidedBlobs {
+            age_ms: 259,
+            prefixes: vec![0x0102_0304_0506_0708],
+        },
     ]
 }
 

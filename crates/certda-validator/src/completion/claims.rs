@@ -52,13 +52,22 @@ pub(super) struct Claims {
 }
 
 impl Validator {
-    /// Whether `k` validators, and so a correct one, claim the blob from `timestamp`.
+    /// Whether `k` validators, and so a correct one, claim the blob from `timestamp`. A suspect's
+    /// claim counts only if it delivers.
     pub(crate) async fn is_widely_claimed(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
         let required_count = self.network.thresholds().data_fragment_count();
-        let is_proven = |holders: &[ValidatorIndex]| holders.len() >= required_count;
+        let suspects = &self.completion.suspects;
+        let is_proven =
+            |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
         let blobs = [(blob_id, Some(timestamp))];
         let claims = self.collect_claims(&blobs, is_proven, Duration::ZERO).await;
-        claims.holders.iter().any(|holders| is_proven(holders))
+        let holders = claims.holders.concat();
+        if holders.len() >= required_count && !is_proven(&holders) {
+            let trusted = suspects.list_trusted(&holders);
+            let untrusted = holders.iter().filter(|holder| !trusted.contains(holder));
+            join_all(untrusted.map(|suspect| self.probe_suspect(*suspect, blob_id))).await;
+        }
+        is_proven(&holders)
     }
 
     /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
@@ -77,14 +86,16 @@ impl Validator {
                 probes.extend(due.map(|holder| (*holder, *blob_id)));
             }
         }
-        let probe = async |(suspect, blob_id)| {
-            let fragment = self.fetch_claimed_fragment(suspect, blob_id, COMPLETION_CALL_TIMEOUT);
-            if fragment.await.is_some() {
-                suspects.0.lock().remove(&suspect);
-            }
-        };
+        let probe = |(suspect, blob_id)| self.probe_suspect(suspect, blob_id);
         join_all(probes.into_iter().map(probe)).await;
         claims
+    }
+
+    async fn probe_suspect(&self, suspect: ValidatorIndex, blob_id: BlobId) {
+        let fragment = self.fetch_claimed_fragment(suspect, blob_id, COMPLETION_CALL_TIMEOUT);
+        if fragment.await.is_some() {
+            self.completion.suspects.0.lock().remove(&suspect);
+        }
     }
 
     /// Whether `holder_count` claims among `answer_count` answers rule out `k` holders.

@@ -129,8 +129,7 @@ impl Validator {
             now,
             can_start,
         );
-        let settlements = schedule.summarize_votes(&mut self.completion.summary.lock(), now);
-        self.append_settlements(settlements);
+        schedule.summarize_votes(&mut self.completion.summary.lock(), now);
         match can_start {
             true => schedule.take_due_tasks(&self.log, now),
             false => Vec::new(),

@@ -34,6 +34,10 @@ impl Goal {
         }
     }
 
+    pub fn is_blob(&self) -> bool {
+        !matches!(self, Self::State(_))
+    }
+
     pub fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
         let find_proposal = |header| {
             let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);

@@ -3,6 +3,7 @@
 //! `goals` lists this validator's own votes, `schedule` decides when each is examined, and `driver` runs it.
 //! `claims` asks who holds the blob. `attempt` retrieves and disperses it in the app's place, and
 //! `voter` is the other side of that. Repair never sees a blob before it has a certificate.
+//! `undecided` tells a recovering peer which votes are still open.
 
 mod attempt;
 mod claims;
@@ -10,6 +11,7 @@ mod driver;
 mod goals;
 mod proof_renewal;
 mod schedule;
+mod undecided;
 mod voter;
 
 use crate::tuning::{PEER_COMPLETION_BURST, PEER_COMPLETION_RATE};
@@ -28,6 +30,8 @@ pub(crate) struct CompletionState {
     /// The blobs of the receipts and state votes that completers have obtained since the last scan,
     /// with the latest timestamp. Accessed under the guard of the apps' states.
     repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
+    /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
+    peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
     /// By validator index.
     completers: Vec<Completer>,
@@ -71,6 +75,7 @@ impl CompletionState {
         Self {
             summary: Mutex::default(),
             repeated_votes: Mutex::default(),
+            peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
             completers: thresholds
                 .validator_indexes()
@@ -101,7 +106,7 @@ impl CompletionState {
         self.summary.lock().overdue_count
     }
 
-    /// Every earlier vote has a certificate, or too few holders for one.
+    /// Every earlier vote has a certificate, has too few holders for one, or is undecided.
     pub fn get_unresolved_age(&self) -> Duration {
         (self.summary.lock().resolved_until).map_or(Duration::MAX, |until| until.elapsed())
     }

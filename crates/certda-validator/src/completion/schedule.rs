@@ -3,16 +3,20 @@
 //! Every vote needs its blob certified, or ruled out. A header that borders on a certificate needs
 //! a certificate of its own too. Holders take turns by rank, so that one of them does the work.
 
+mod summary;
+
+pub(super) use summary::Summary;
+
 use super::goals::{Goal, UnresolvedVote, list_goals};
 use crate::log::Log;
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
-    MAX_BLOB_RETRY_DELAY, MAX_OVERDUE_COUNT, MAX_POLL_LENGTH, MAX_RETRIED_COUNT, MAX_RETRY_DELAY,
+    MAX_BLOB_RETRY_DELAY, MAX_POLL_LENGTH, MAX_RETRY_DELAY, MAX_UNDECIDED_POLL_LENGTH,
     MIN_COMPLETION_AGE, MIN_RETRY_DELAY, RANK_INTERVAL,
 };
 use certda_core::{
-    AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Subject, Timestamp,
-    ValidatorIndex, hash_with_domain,
+    AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Timestamp, ValidatorIndex,
+    hash_with_domain,
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,6 +78,8 @@ struct Entry {
     inconclusive_since: Option<Instant>,
     /// Holders that may not exist have had `HOLDER_TIMEOUT`.
     is_given_up: bool,
+    /// An unresolved vote for this goal was given up, possibly before a later vote reopened it.
+    is_undecided: bool,
 }
 
 impl Entry {
@@ -87,23 +93,13 @@ impl Entry {
     }
 }
 
-/// What the rest of the validator needs to know, as of the last scan.
-#[derive(Default)]
-pub(super) struct Summary {
-    pub resolved_until: Option<Instant>,
-    pub overdue_count: u64,
-    pub excess_counts: BTreeMap<AppId, u32>,
-    pub lost_fragments: BTreeSet<BlobId>,
-    pub checked_damage_count: Option<u64>,
-}
-
 pub(super) struct Schedule {
     network: Arc<Network>,
     own_index: ValidatorIndex,
     apps: BTreeMap<AppId, BTreeMap<Goal, Entry>>,
     scanned_at: Option<Instant>,
-    /// The app that the last poll served last.
-    last_polled_app: Option<AppId>,
+    /// The app that the last poll served last, among the open goals and the given-up ones.
+    last_polled_apps: [Option<AppId>; 2],
 }
 
 impl Schedule {
@@ -113,7 +109,7 @@ impl Schedule {
             own_index,
             apps: BTreeMap::new(),
             scanned_at: None,
-            last_polled_app: None,
+            last_polled_apps: [None; 2],
         }
     }
 
@@ -168,7 +164,9 @@ impl Schedule {
                 (entry.vote.timestamp >= vote.timestamp && repeated_at.is_none())
                     || !(entry.is_given_up || entry.phase == Phase::Finished)
             };
-            let entry = previous.remove(&goal).filter(is_current).unwrap_or(Entry {
+            let earlier = previous.remove(&goal);
+            let is_undecided = earlier.as_ref().is_some_and(|entry| entry.is_undecided);
+            let entry = earlier.filter(is_current).unwrap_or(Entry {
                 vote,
                 voted_at: vote.timestamp,
                 seen_at: now,
@@ -179,6 +177,7 @@ impl Schedule {
                 first_failed_at: None,
                 inconclusive_since: None,
                 is_given_up: false,
+                is_undecided,
             });
             let voted_at =
                 (entry.voted_at.max(vote.timestamp)).max(repeated_at.unwrap_or_default());
@@ -271,12 +270,27 @@ impl Schedule {
         self.apps = apps;
     }
 
-    /// The tasks of one poll. Apps are served in turn; within one, early ranks go first, so that a
-    /// blob with `k` holders is found soon however many of the app's have fewer.
+    /// The tasks of one poll.
     pub fn take_due_tasks(&mut self, log: &Log, wall_time: Timestamp) -> Vec<Task> {
+        let undecided = self.select_due_goals(true, MAX_UNDECIDED_POLL_LENGTH);
+        let due = self.select_due_goals(false, MAX_POLL_LENGTH - undecided.len());
+        let start_task = |(app_id, goal)| {
+            self.start_task(app_id, goal, log.lock_apps().get_state(app_id), wall_time)
+        };
+        (due.into_iter().chain(undecided))
+            .filter_map(start_task)
+            .collect()
+    }
+
+    /// Selects among the blobs that are given up, or among all other goals. Apps are served in turn;
+    /// within one, early ranks go first, so that a blob with `k` holders is found soon however many
+    /// of the app's have fewer.
+    fn select_due_goals(&mut self, is_given_up: bool, max_count: usize) -> Vec<(AppId, Goal)> {
         let (now, mut due) = (Instant::now(), Vec::new());
+        let last_polled_app = &mut self.last_polled_apps[usize::from(is_given_up)];
         for (app_id, entries) in &self.apps {
             let get_order = |(goal, entry): (&Goal, &Entry)| match entry.phase {
+                _ if (entry.is_given_up && goal.is_blob()) != is_given_up => None,
                 Phase::Waiting { due_at } if due_at <= now => {
                     let is_late = entry.rank >= EARLY_RANK_COUNT || entry.first_failed_at.is_some();
                     Some((is_late, due_at, *goal))
@@ -284,17 +298,14 @@ impl Schedule {
                 _ => None,
             };
             let goals = BTreeSet::from_iter(entries.iter().filter_map(get_order));
-            let is_served = Some(*app_id) <= self.last_polled_app;
-            let goals = goals.into_iter().take(MAX_POLL_LENGTH).enumerate();
+            let is_served = Some(*app_id) <= *last_polled_app;
+            let goals = goals.into_iter().take(max_count).enumerate();
             due.extend(goals.map(|(index, (.., goal))| (index, is_served, *app_id, goal)));
         }
         due.sort_unstable();
-        due.truncate(MAX_POLL_LENGTH);
-        self.last_polled_app = due.last().map(|(_, _, app_id, _)| *app_id);
-        let start_task = |(_, _, app_id, goal)| {
-            self.start_task(app_id, goal, log.lock_apps().get_state(app_id), wall_time)
-        };
-        due.into_iter().filter_map(start_task).collect()
+        due.truncate(max_count);
+        *last_polled_app = due.last().map(|(_, _, app_id, _)| *app_id);
+        Vec::from_iter(due.into_iter().map(|(_, _, app_id, goal)| (app_id, goal)))
     }
 
     /// The task for the header next to the one that this validator has just certified, if that is overdue too.
@@ -380,6 +391,7 @@ impl Schedule {
         let is_final = is_latest
             && (outcome == Outcome::Resolved
                 || (outcome == Outcome::ShortOfHolders && task.is_window_closed && can_rule_out));
+        entry.is_undecided &= !is_final && outcome != Outcome::Resolved;
         if is_final {
             entry.phase = Phase::Finished;
             let is_stored =
@@ -408,6 +420,7 @@ impl Schedule {
                 let backoff = entry.record_failure(&task.goal, now) + stagger;
                 let elapsed = now - *entry.inconclusive_since.get_or_insert(now);
                 entry.is_given_up = elapsed >= HOLDER_TIMEOUT;
+                entry.is_undecided |= entry.is_given_up;
                 match HOLDER_TIMEOUT.saturating_sub(elapsed) {
                     Duration::ZERO => backoff,
                     remaining if entry.rank >= EARLY_RANK_COUNT => remaining,
@@ -427,48 +440,5 @@ impl Schedule {
         let open = entries.filter(|(_, entry)| entry.vote.is_own && entry.phase != Phase::Finished);
         open.map(|(goal, entry)| (goal.blob_id(), entry.vote.timestamp))
             .collect()
-    }
-
-    /// Updates `summary`, and returns the records that end each app's oldest given-up blob votes.
-    pub fn summarize_votes(&self, summary: &mut Summary, wall_time: Timestamp) -> Vec<Record> {
-        let resolution_timeout = self.compute_closing_duration() + HOLDER_TIMEOUT;
-        (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
-        summary.excess_counts.clear();
-        let mut settlements = Vec::new();
-        for (&app_id, entries) in &self.apps {
-            let (mut limited_count, mut given_up) = (0, BTreeSet::new());
-            for (goal, entry) in entries
-                .iter()
-                .filter(|(goal, _)| !matches!(goal, Goal::State(_)))
-            {
-                let is_open = entry.phase != Phase::Finished;
-                // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
-                if (is_open && !entry.is_given_up)
-                    || (entry.vote.is_ancestor && entry.seen_at.elapsed() < resolution_timeout)
-                {
-                    summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
-                }
-                let is_overdue = entry.phase != Phase::Recent;
-                summary.overdue_count += u64::from(is_overdue);
-                if let Goal::Blob(blob_id) = goal {
-                    let is_evictable =
-                        entry.is_given_up && !summary.lost_fragments.contains(blob_id);
-                    given_up.extend(is_evictable.then_some((entry.vote.timestamp, *blob_id)));
-                }
-                // Otherwise a liar could block an app by repeating uploads that failed long ago.
-                let is_recent = wall_time < entry.vote.timestamp + 2 * resolution_timeout;
-                limited_count += usize::from(is_overdue && is_recent && entry.vote.is_limited);
-            }
-            if limited_count >= MAX_OVERDUE_COUNT {
-                (summary.excess_counts)
-                    .insert(app_id, u32::try_from(limited_count).unwrap_or(u32::MAX));
-            }
-            let evicted = given_up.into_iter().rev().skip(MAX_RETRIED_COUNT);
-            settlements.extend(evicted.map(|(timestamp, blob_id)| Record::Settlement {
-                subject: Subject::Blob { app_id, blob_id },
-                timestamp,
-            }));
-        }
-        settlements
     }
 }

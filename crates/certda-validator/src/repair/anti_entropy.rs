@@ -10,7 +10,7 @@
 use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::validator::Validator;
-use certda_core::{Refusal, Request, Response, ValidatorIndex};
+use certda_core::{Refusal, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -63,14 +63,19 @@ impl Validator {
 
     /// Lets later starts report `ready` without the second comparison, until the next loss.
     pub(super) async fn persist_restoration(self: &Arc<Self>) {
-        if self.store.get_statistics().is_restored || !self.is_inventory_restored() {
+        if self.store.get_statistics().is_restored || !self.is_loss_repaired() {
             return;
         }
         let validator = self.clone();
-        let mark = move |store: &Store| store.mark_restored(|| validator.is_inventory_restored());
+        let mark = move |store: &Store| store.mark_restored(|| validator.is_loss_repaired());
         if let Err(refusal) = self.run_on_store(JobClass::Background, mark).await {
             tracing::debug!(%refusal, "cannot record that the inventory is restored");
         }
+    }
+
+    /// The peers' undecided blobs are in memory only, so the next start must ask for them again.
+    fn is_loss_repaired(&self) -> bool {
+        self.is_inventory_restored() && !self.completion.has_undecided_peer()
     }
 
     fn get_current_comparison(&self) -> Comparison {
@@ -121,6 +126,7 @@ impl Validator {
         }
         progress.record_stage(comparison, Stage::Scanned);
         tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
+        self.wait_for_undecided_blobs(started_at).await;
         Ok(())
     }
 
@@ -171,14 +177,6 @@ impl Validator {
         }
     }
 
-    async fn has_resolved_votes(&self, peer: ValidatorIndex, until: Option<Instant>) -> bool {
-        let Some(max_age) = until.map(|until| until.elapsed()) else {
-            return true;
-        };
-        let response = self.call_peer(peer, &Request::GetUnresolvedAge).await;
-        matches!(response, Ok(Response::UnresolvedAge { age_ms }) if Duration::from_millis(age_ms) <= max_age)
-    }
-
     /// Readers see only committed certificates, and a sampled audit only those in the summaries.
     async fn publish_certificates(&self) -> Result<(), Refusal> {
         self.log.write(&[]).await?;
@@ -210,7 +208,7 @@ impl Validator {
     }
 
     /// Returns whether this validator has all of `peer`'s certificates. A periodic exchange leaves out the latest writes.
-    async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
+    pub(crate) async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
         let now = self.environment.now();
         let until = match is_full {
             true => now + 2 * self.network.parameters().clock_allowance,

@@ -10,6 +10,7 @@ mod quotas;
 mod recovery;
 mod repeated_proposals;
 mod scripted_responses;
+mod undecided_votes;
 mod unresolved_votes;
 
 use super::cluster::supervise_validator;

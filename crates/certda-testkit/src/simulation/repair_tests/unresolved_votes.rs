@@ -63,10 +63,9 @@ async fn after_a_wipe_an_undecided_blob_delays_ready_across_restarts() {
         check_denials(&world, blob_id, false).await;
     }
     sleep(Duration::from_secs(15)).await;
-    check_denials(&world, blob_id, true).await;
-    let blob_id = post_undecided_blob(&world).await;
-    restart_target(&world);
-    check_denials(&world, blob_id, true).await;
+    check_denials(&world, BlobId::ZERO, true).await;
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
     finish_test(&world);
 }
 
