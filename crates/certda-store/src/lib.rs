@@ -19,6 +19,7 @@ mod reads;
 mod relocation;
 mod replay;
 mod retention;
+mod run_check;
 mod scrub;
 mod store;
 mod types;

@@ -116,11 +116,16 @@ impl Store {
             return Ok(());
         };
         for (blob_id, location) in page.fragments {
-            match read_blob_header(&*self.disk, &self.codec, blob_id, location)? {
-                Some(header) => {
+            match read_blob_header(&*self.disk, &self.codec, blob_id, location) {
+                Ok(Some(header)) => {
                     self.update_index(|index| index.add_blob_header(blob_id, &header))?
                 }
-                None => self.report_damage(location, Some(blob_id))?,
+                Ok(None) => self.report_damage(location, Some(blob_id))?,
+                // The next call repeats the page. An error here would stop appends.
+                Err(error) => {
+                    self.report_read_error(location.segment_id, location.offset, &error);
+                    return Ok(());
+                }
             }
         }
         self.lock_index(|index| index.progress.backfill_key = page.next_key);

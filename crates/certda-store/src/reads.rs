@@ -193,7 +193,8 @@ impl Store {
         let (Some(salt), Some(file)) = (salt, file) else {
             return Ok(None);
         };
-        let frame = file.read_range(offset.into(), length as usize)?;
+        let frame = (file.read_range(offset.into(), length as usize))
+            .inspect_err(|error| self.report_read_error(segment_id, offset, error))?;
         Ok(
             FrameHeader::parse(&frame, salt, offset)
                 .and_then(|header| header.decode_record(&frame)),
@@ -212,6 +213,7 @@ impl Store {
             if index.is_intact(location) {
                 let range = location.offset..location.compute_end();
                 index.add_damage(location.segment_id, range, blob_id.is_none());
+                index.schedule_segment_verification(location.segment_id, location.offset);
             }
             blob_id.map_or(Ok(()), |blob_id| index.refresh_blob(blob_id))
         })

@@ -6,7 +6,7 @@
 
 use crate::index::Index;
 use crate::log::{Location, SegmentId, writer::MAX_BACKLOG_RECORD_COUNT};
-use crate::scrub::find_intact_run;
+use crate::run_check::find_intact_run;
 use crate::{Store, StoreError};
 use certda_core::{BlobId, CertificateKey, Record};
 use std::{io, ops::ControlFlow};
@@ -24,6 +24,12 @@ pub(crate) struct Relocation {
     /// Whether the active segment was started for copies.
     is_active: bool,
     scan: Option<SegmentScan>,
+}
+
+impl Relocation {
+    pub fn cancel_scan(&mut self, segment_id: SegmentId) {
+        self.scan.take_if(|scan| scan.segment_id == segment_id);
+    }
 }
 
 struct SegmentScan {
@@ -85,9 +91,14 @@ impl Store {
             return Ok(None);
         };
         let (segment_id, offset) = (scan.segment_id, scan.offset);
-        let Some(run) = self.peek_index(|index| find_intact_run(index, segment_id, offset)) else {
+        let Some(run) =
+            self.peek_index(|index| find_intact_run(index, segment_id, offset..u32::MAX))
+        else {
             self.update_index(|index| {
-                index.release_segment(segment_id);
+                let segment = index.segments.get(&segment_id);
+                if segment.is_some_and(|segment| index.can_release_segment(segment)) {
+                    index.release_segment(segment_id);
+                }
                 Ok(())
             })?;
             return Ok(Some(Vec::new()));

@@ -51,7 +51,14 @@ pub(crate) fn recover_index(
             .and_then(|base| Index::load(base, retention));
         index.and_then(|mut index| {
             convert_uncertified_list(&mut index, disk, &network.codec())?;
-            replay_log(index, mark)
+            // A restore that leaves the anchor as it is can affect only the last segment.
+            index.schedule_verification(index.loaded_segment_id);
+            let mut index = replay_log(index, mark)?;
+            // The files of a copy may be from different times.
+            if mark.lock_loss.is_some() {
+                index.schedule_verification(0);
+            }
+            Ok(index)
         })
     };
     match result {
@@ -185,7 +192,8 @@ impl Replay<'_> {
             0
         };
         let end = u32::try_from(file_length).unwrap_or(u32::MAX);
-        let mut scanner = Scanner::new(file, salt, start.max(SEGMENT_HEADER_BYTES)..end);
+        let read_range = |offset, length| file.read_range(offset, length);
+        let mut scanner = Scanner::new(&read_range, salt, start.max(SEGMENT_HEADER_BYTES)..end);
         let mut unreadable = None;
         let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
         self.version = read_version(&segment_header).unwrap_or(self.version);

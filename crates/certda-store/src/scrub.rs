@@ -1,151 +1,152 @@
-//! The background check of stored records against their checksums and Merkle roots.
+//! The passes that compare the log with the index: the periodic scrub, the verification after a sign of
+//! loss, and the recheck of damaged ranges.
 
-use crate::error::allow_missing;
 use crate::index::Index;
-use crate::log::frame::FrameHeader;
-use crate::log::scanner::{ScannedRange, Scanner};
-use crate::log::segment::{SEGMENT_HEADER_BYTES, format_segment_name};
-use crate::log::{Location, SegmentId};
+use crate::log::segment::SEGMENT_HEADER_BYTES;
+use crate::log::{RecordSummary, SegmentId};
+use crate::run_check::{Run, find_intact_run};
 use crate::{Store, StoreError};
-use certda_core::{BlobId, Record};
 use std::io;
-use std::ops::{ControlFlow, Range};
-
-/// Consecutive frames with no known damage.
-pub(crate) struct IntactRun {
-    segment_id: SegmentId,
-    salt: u64,
-    pub range: Range<u32>,
-}
-
-/// What is wrong with a frame.
-struct Damage {
-    /// The blob, if the frame is a fragment whose blob header is intact.
-    blob_id: Option<BlobId>,
-}
 
 impl Store {
-    /// Checks about `max_bytes` more of the log, resuming where the last call ended. Returns whether a pass over the whole log ended.
+    /// Checks about `max_bytes` more of the log, resuming where the last call ended. Returns whether
+    /// a pass ended. A pass covers what the log held when it began, and continues across restarts.
     pub fn scrub_segments(&self, max_bytes: u64) -> Result<bool, StoreError> {
+        let advance = |index: &mut Index, run: &Run, end| {
+            index.progress.scrub_position = (run.segment_id, end);
+        };
+        Ok(self.check_runs(max_bytes, find_scrub_run, advance)?)
+    }
+
+    /// Checks about `max_bytes` more of the segments that may differ from the index: all after a lock
+    /// loss, the last after a restart, and any with damage or a read error. Returns whether none is left.
+    pub fn verify_segments(&self, max_bytes: u64) -> Result<bool, StoreError> {
+        let advance = |index: &mut Index, run: &Run, end| {
+            let range = index.checks.unverified_ranges.get_mut(&run.segment_id);
+            // The verification may have been scheduled again meanwhile.
+            if let Some(range) = range.filter(|range| range.start == run.range.start) {
+                range.start = end;
+            }
+        };
+        Ok(self.check_runs(max_bytes, find_unverified_run, advance)?)
+    }
+
+    /// Reads about `max_bytes` more of the damaged ranges, and reinstates the records that verify.
+    /// Returns whether a pass over those ranges ended.
+    pub fn recheck_damage(&self, max_bytes: u64) -> Result<bool, StoreError> {
+        let advance = |index: &mut Index, run: &Run, end| {
+            index.recheck_position = (run.segment_id, end);
+        };
+        Ok(self.check_runs(max_bytes, find_damaged_run, advance)?)
+    }
+
+    /// Checks the runs that `find_run` returns, and passes the offset reached in each to `advance`.
+    /// Returns whether they ended before `max_bytes` did.
+    fn check_runs(
+        &self,
+        max_bytes: u64,
+        find_run: fn(&mut Index) -> Option<Run>,
+        advance: impl Fn(&mut Index, &Run, u32),
+    ) -> io::Result<bool> {
         let mut remaining_bytes = max_bytes;
-        while let Some(run) = self.read_index(|index| Ok(find_next_run(index)))? {
+        while let Some(run) = self.update_index(|index| Ok(find_run(index)))? {
             if remaining_bytes == 0 {
                 return Ok(false);
             }
-            let end = self.check_run(&run, |location, _| {
-                let checked_bytes = u64::from(location.compute_end() - run.range.start);
-                Ok(match checked_bytes >= remaining_bytes {
-                    true => ControlFlow::Break(()),
-                    false => ControlFlow::Continue(()),
-                })
+            let end = self.check_run(&run, |location, record| {
+                if let Some(record) = record.filter(|_| run.is_damaged) {
+                    let summary = RecordSummary::from_record(&record, &self.codec);
+                    // A scan that has skipped the record must not release its segment.
+                    let mut relocation = self.relocation.lock();
+                    relocation.cancel_scan(run.segment_id);
+                    self.update_index(|index| index.reinstate_record(location, &summary))?;
+                }
+                Ok(run.limit_bytes(location, remaining_bytes))
             })?;
-            let scrubbed_bytes = u64::from(end - run.range.start);
-            remaining_bytes = remaining_bytes.saturating_sub(scrubbed_bytes);
-            self.published.lock().0.scrubbed_bytes += scrubbed_bytes;
-            // The active segment keeps growing, so the pass ends at the length that it had.
-            let is_last = self.lock_index(|index| {
-                index.progress.scrub_position = (run.segment_id, end);
-                let segment = index.segments.get(&run.segment_id);
-                end == run.range.end
-                    && run.segment_id == index.progress.cursor.segment_id
-                    && segment.is_some_and(|segment| segment.find_damage(end).is_none())
+            let checked_bytes = u64::from(end - run.range.start);
+            remaining_bytes = remaining_bytes.saturating_sub(checked_bytes);
+            let needs_checkpoint = self.count_scrubbed_bytes(checked_bytes);
+            self.lock_index(|index| {
+                advance(index, &run, end);
+                index.checks.needs_checkpoint |= needs_checkpoint;
             });
-            if is_last {
-                break;
-            }
         }
-        self.lock_index(|index| index.progress.scrub_position = (0, 0));
         Ok(true)
     }
 
-    /// Reports damage, and calls `visit` for each frame or gap, with the record if it is intact.
-    /// Returns the offset that it reached.
-    pub(crate) fn check_run(
-        &self,
-        run: &IntactRun,
-        mut visit: impl FnMut(Location, Option<Record>) -> io::Result<ControlFlow<()>>,
-    ) -> io::Result<u32> {
-        let segment_id = run.segment_id;
-        let Some(file) = allow_missing(self.disk.open_file(&format_segment_name(segment_id)))?
-        else {
-            self.check_segment_file(segment_id)?;
-            return Ok(run.range.end);
-        };
-        let mut scanner = Scanner::new(&*file, run.salt, run.range.clone());
-        while let Some(ScannedRange { range, frame }) = scanner.scan_next()? {
-            let location = Location {
-                segment_id,
-                offset: range.start,
-                length: range.end - range.start,
-            };
-            let result = match frame {
-                // The frame reaches into known damage.
-                Some((header, _)) if header.compute_frame_length() > location.length => Ok(None),
-                Some((header, bytes)) => self.check_frame(&header, &bytes).map(Some),
-                None => Err(Damage { blob_id: None }),
-            };
-            if let Err(Damage { blob_id }) = result {
-                self.report_damage(location, blob_id)?;
-            }
-            if visit(location, result.ok().flatten())?.is_break() {
-                return Ok(range.end);
-            }
-        }
-        Ok(run.range.end)
-    }
-
-    fn check_frame(&self, header: &FrameHeader, frame: &[u8]) -> Result<Record, Damage> {
-        let record = header.decode_record(frame).ok_or_else(|| Damage {
-            blob_id: (header.identify_fragment(frame))
-                .map(|(header, _)| self.codec.compute_blob_id(&header)),
-        })?;
-        if let Record::Fragment { fragment, .. } = &record {
-            let blob_id = self.codec.compute_blob_id(&fragment.header);
-            let result = self.codec.verify_fragment(blob_id, fragment.clone());
-            result.map_err(|_| Damage {
-                blob_id: Some(blob_id),
-            })?;
-        }
-        Ok(record)
+    /// Returns `true` once for each segment size, which bounds what an idle store repeats after a crash.
+    fn count_scrubbed_bytes(&self, byte_count: u64) -> bool {
+        let total_bytes = &mut self.published.lock().0.scrubbed_bytes;
+        *total_bytes += byte_count;
+        *total_bytes % u64::from(self.disk.get_segment_bytes()) < byte_count
     }
 }
 
-fn find_next_run(index: &Index) -> Option<IntactRun> {
-    let (first_id, first_offset) = index.progress.scrub_position;
-    index
-        .segments
-        .range(first_id..)
-        .find_map(|(&segment_id, _)| {
-            let offset = if segment_id == first_id {
+/// The first result of `find_run` for the segments from `position` on, each with its start offset.
+fn find_run_from(
+    index: &Index,
+    (first_id, first_offset): (SegmentId, u32),
+    find_run: impl Fn(SegmentId, u32) -> Option<Run>,
+) -> Option<Run> {
+    (index.segments.range(first_id..)).find_map(|(&segment_id, _)| {
+        find_run(
+            segment_id,
+            if segment_id == first_id {
                 first_offset
             } else {
                 0
-            };
-            find_intact_run(index, segment_id, offset)
-        })
+            },
+        )
+    })
 }
 
-/// The first run of the segment from `offset` on.
-pub(crate) fn find_intact_run(
-    index: &Index,
-    segment_id: SegmentId,
-    offset: u32,
-) -> Option<IntactRun> {
-    let segment = index.segments.get(&segment_id)?;
-    let mut start = offset.max(SEGMENT_HEADER_BYTES);
-    while let Some(range) = segment
-        .find_damage(start)
-        .filter(|range| range.start <= start)
-    {
-        start = range.end;
-    }
-    let end = segment
-        .find_damage(start)
-        .map_or(u32::MAX, |range| range.start)
-        .min(segment.length);
-    (start < end).then_some(IntactRun {
-        segment_id,
-        salt: segment.salt,
-        range: start..end,
+fn find_scrub_run(index: &mut Index) -> Option<Run> {
+    let cursor = index.progress.cursor;
+    let (last_id, last_offset) =
+        *(index.checks.scrub_end).get_or_insert((cursor.segment_id, cursor.offset));
+    let run = find_run_from(index, index.progress.scrub_position, |segment_id, start| {
+        let end = if segment_id == last_id {
+            last_offset
+        } else {
+            u32::MAX
+        };
+        find_intact_run(index, segment_id, start..end)
     })
+    .filter(|run| run.segment_id <= last_id);
+    if run.is_none() {
+        (index.progress.scrub_position, index.checks.scrub_end) = ((0, 0), None);
+    }
+    run
+}
+
+fn find_unverified_run(index: &mut Index) -> Option<Run> {
+    // The latest segments are the likeliest to differ, so their repair starts first.
+    while let Some((segment_id, range)) = index.checks.unverified_ranges.pop_last() {
+        if let Some(run) = find_intact_run(index, segment_id, range.clone()) {
+            (index.checks.unverified_ranges).insert(segment_id, run.range.start..range.end);
+            return Some(run);
+        }
+    }
+    None
+}
+
+fn find_damaged_run(index: &mut Index) -> Option<Run> {
+    let run = find_run_from(index, index.recheck_position, |segment_id, start| {
+        let (segment, start) = (
+            index.segments.get(&segment_id)?,
+            start.max(SEGMENT_HEADER_BYTES),
+        );
+        let damage = segment.find_damage(start)?;
+        let range = damage.start.max(start)..damage.end.min(segment.length);
+        (!range.is_empty()).then_some(Run {
+            segment_id,
+            salt: segment.salt,
+            range,
+            is_damaged: true,
+        })
+    });
+    if run.is_none() {
+        index.recheck_position = (0, 0);
+    }
+    run
 }

@@ -116,6 +116,7 @@ impl Store {
     /// Makes every later `open` report `reason`. On a full disk the loss is durable at once,
     /// and the reason when `maintain_storage` finds free space.
     pub fn mark_lock_loss(&self, reason: &str) -> Result<(), StoreError> {
+        self.lock_index(|index| index.schedule_verification(0));
         let mut mark = self.mark.lock();
         mark.add_lock_loss(reason);
         Ok(mark.save_lock_loss(&*self.disk)?)
@@ -218,6 +219,7 @@ impl Store {
             self.log.clear_recent_fragments();
         }
         statistics.damage_count = index.damage_count;
+        statistics.has_unchecked_entries = index.has_unchecked_entries();
         statistics.is_restored = index.progress.is_restored;
         statistics.missing_count = index.progress.missing_count;
         statistics.segment_count = index.segments.len() as u64;

@@ -54,8 +54,11 @@ pub struct StoreStatistics {
     pub writable_bytes: u64,
     pub segment_count: u64,
     pub missing_count: u64,
-    /// Damaged records and segments found since `open`. A rise means the inventory has gaps.
+    /// Damaged records and segments, and read errors, since `open`. A rise means the inventory may have gaps.
     pub damage_count: u64,
+    /// The index may list records that the log lacks, until `verify_segments` and the sweep in
+    /// `maintain_storage` have ended. What they find raises `damage_count`.
+    pub has_unchecked_entries: bool,
     /// Whether no damage was found and no lock loss was cleared since `mark_restored`, across restarts.
     pub is_restored: bool,
     /// Since `open`.

@@ -115,7 +115,7 @@ impl Default for Limits {
             read_bytes_per_second: ByteSize::gib(2),
             read_bytes_per_second_while_writing: ByteSize::mib(24),
             repair_bytes_per_second: ByteSize::mib(256),
-            scrub_bytes_per_second: ByteSize::mib(4),
+            scrub_bytes_per_second: ByteSize::mib(32),
             plain_repair: false,
         }
     }

@@ -23,6 +23,7 @@ mod process;
 mod promises;
 mod reads;
 mod repair;
+mod scrubber;
 mod session;
 mod signing;
 mod status;

@@ -7,28 +7,11 @@ use certda_net::JobClass;
 use certda_store::{Phase, Store};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// With the store's step of 1 MiB, relocation reads at most 40 MiB a second: 8 times the nominal ingest.
 const RELOCATION_STEP_INTERVAL: Duration = Duration::from_millis(25);
-const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
-/// Beside writes, a pass may take this many intervals: a day.
-const TARGET_SCRUB_STEP_COUNT: u64 = 86_400;
-const MAX_SCRUB_SLOWDOWN: u64 = 16;
-/// The pause between passes over the log. It is short for a small log, whose pass is cheap.
-const MIN_SCRUB_PASS_PAUSE: Duration = Duration::from_secs(5);
-const SCRUB_PASS_PAUSE_FACTOR: u32 = 4;
-
-/// The bytes to scrub in one interval. The scrubber yields the disk to writes, as far as a pass over
-/// `stored_bytes` allows.
-fn compute_scrub_step(max_bytes: u64, written_bytes: u64, stored_bytes: u64) -> u64 {
-    let min_bytes = (stored_bytes / TARGET_SCRUB_STEP_COUNT).max(max_bytes / MAX_SCRUB_SLOWDOWN);
-    max_bytes
-        .saturating_sub(written_bytes)
-        .max(min_bytes)
-        .min(max_bytes)
-}
 
 /// The pause before the next maintenance, after `record_count` records in `elapsed`.
 fn compute_maintenance_pause(elapsed: Duration, record_count: u64) -> Duration {
@@ -99,53 +82,5 @@ impl Validator {
             self.metrics.relocated_records.inc_by(records.len() as u64);
         }
         Ok(true)
-    }
-
-    pub(crate) async fn run_scrubber(self: Arc<Self>) {
-        let max_step_bytes = self.limits.scrub_bytes_per_second.as_u64();
-        sleep(self.compute_phase_offset(SCRUB_INTERVAL)).await;
-        let mut pass_started_at = Instant::now();
-        loop {
-            let earlier_bytes = self.store.get_statistics().committed_bytes;
-            sleep(SCRUB_INTERVAL).await;
-            let statistics = self.store.get_statistics();
-            let written_bytes = statistics.committed_bytes - earlier_bytes;
-            let step_bytes =
-                compute_scrub_step(max_step_bytes, written_bytes, statistics.stored_bytes);
-            match self
-                .run_on_store(JobClass::Background, move |store| {
-                    store.scrub_segments(step_bytes)
-                })
-                .await
-            {
-                Ok(false) => {}
-                Ok(true) => {
-                    self.metrics.scrub_passes.inc();
-                    let pause = (SCRUB_PASS_PAUSE_FACTOR * pass_started_at.elapsed())
-                        .min(Duration::from_secs(3600));
-                    sleep(pause.max(MIN_SCRUB_PASS_PAUSE)).await;
-                    pass_started_at = Instant::now();
-                }
-                Err(error) => tracing::debug!(%error, "scrub step failed"),
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_scrubber_yields_to_writes_unless_the_log_is_long() {
-        let max_bytes = 4 << 20;
-        assert_eq!(compute_scrub_step(max_bytes, 0, 1 << 30), max_bytes);
-        assert_eq!(compute_scrub_step(max_bytes, 1 << 20, 1 << 30), 3 << 20);
-        assert_eq!(compute_scrub_step(max_bytes, 5 << 20, 1 << 30), 256 << 10);
-        assert_eq!(
-            compute_scrub_step(max_bytes, 5 << 20, 86_400 << 20),
-            1 << 20
-        );
-        assert_eq!(compute_scrub_step(max_bytes, 5 << 20, 6 << 40), max_bytes);
     }
 }

@@ -116,8 +116,12 @@ impl Validator {
 
     fn describe_repair(&self, repair_backlog: u64) -> RecoveryProgress {
         if repair_backlog == 0 {
+            let reason = match self.store.get_statistics().has_unchecked_entries {
+                true => "verifying its stored records",
+                false => "comparing its inventory with its peers'",
+            };
             return RecoveryProgress {
-                reason: "comparing its inventory with its peers'".to_owned(),
+                reason: reason.to_owned(),
                 completed_count: 0,
                 total_count: 0,
             };

@@ -184,6 +184,8 @@ impl Validator {
         environment.spawn(validator.clone().run_maintenance());
         environment.spawn(validator.clone().run_relocation());
         environment.spawn(validator.clone().run_scrubber());
+        environment.spawn(validator.clone().run_segment_verification());
+        environment.spawn(validator.clone().run_damage_rechecks());
         environment.spawn(validator.clone().run_clock_monitor());
         environment.spawn(validator.clone().run_disk_probes());
         environment.spawn(validator.clone().run_health_log());

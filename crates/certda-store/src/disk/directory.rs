@@ -182,23 +182,13 @@ struct DirectFile {
 }
 
 impl DirectFile {
-    /// Fills `blocks` and returns the length read. An unreadable block reads as ones: the
-    /// checksums then report exactly the records in it as damaged.
+    /// Fills `blocks` and returns the length read.
     fn read_blocks(&self, blocks: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
-        let mut step = blocks.len();
         while filled < blocks.len() && filled.is_multiple_of(BLOCK_BYTES) {
-            let end = blocks.len().min(filled + step);
-            let target = &mut blocks[filled..end];
-            match self.file.read_at(target, offset + filled as u64) {
-                Ok(0) => break,
-                Ok(length) => filled += length,
-                Err(error) if Errno::from_io_error(&error) != Some(Errno::IO) => return Err(error),
-                Err(_) if step > BLOCK_BYTES => step = BLOCK_BYTES,
-                Err(_) => {
-                    target.fill(u8::MAX);
-                    filled = end;
-                }
+            match (self.file).read_at(&mut blocks[filled..], offset + filled as u64)? {
+                0 => break,
+                length => filled += length,
             }
         }
         Ok(filled)

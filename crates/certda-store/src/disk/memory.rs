@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 /// Small, so that short runs cross segment boundaries.
 const SEGMENT_BYTES: u32 = 128 << 10;
@@ -31,6 +31,8 @@ pub(super) struct DiskState {
     pub rename_bytes: u64,
     pub writes_until_error: Option<u64>,
     pub is_failing_reads: bool,
+    /// A prefix of file names, and the bytes of those files that cannot be read.
+    pub unreadable_range: Option<(String, Range<u64>)>,
     pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
@@ -94,6 +96,18 @@ impl DiskState {
             return Err(io::Error::other("injected read error"));
         }
         Ok(())
+    }
+
+    fn begin_file_read(&self, inode: u64, range: Range<u64>) -> io::Result<()> {
+        if let Some((prefix, unreadable)) = &self.unreadable_range
+            && unreadable.start < range.end
+            && range.start < unreadable.end
+            && (self.content.inodes.iter())
+                .any(|(name, other)| *other == inode && name.starts_with(prefix))
+        {
+            return Err(io::Error::other("injected read error"));
+        }
+        self.begin_read()
     }
 
     fn change_directory(&mut self) -> io::Result<&mut BTreeMap<String, u64>> {
@@ -264,7 +278,7 @@ impl MemoryHandle {
 
 impl DiskFile for MemoryHandle {
     fn read_range(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        self.lock_state()?.begin_read()?;
+        (self.lock_state()?).begin_file_read(self.inode, offset..offset + length as u64)?;
         self.inspect_file(|file| {
             let rest = file.bytes.get(to_usize(offset)..).unwrap_or_default();
             Bytes::copy_from_slice(&rest[..length.min(rest.len())])

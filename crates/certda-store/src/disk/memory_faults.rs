@@ -127,6 +127,13 @@ impl MemoryDisk {
         self.state.lock().is_failing_reads = is_failing;
     }
 
+    /// Reads fail if they overlap `range` of a file whose name starts with `name_prefix`. An empty
+    /// `range` ends the fault, which a crash does not.
+    pub fn fail_file_reads(&self, name_prefix: &str, range: std::ops::Range<u64>) {
+        self.state.lock().unreadable_range =
+            (!range.is_empty()).then(|| (name_prefix.to_owned(), range));
+    }
+
     /// Calls `hook` before each lookup of a file or an index key. It stands for another thread
     /// that runs in the middle of a store's method.
     pub fn set_lookup_hook(&self, hook: impl Fn() + Send + Sync + 'static) {

@@ -112,13 +112,19 @@ impl Index {
             let slots = segment.bytes_by_slot.iter();
             let expired = slots.take_while(|(slot, _)| self.is_deletable(**slot));
             let expired_bytes: u64 = expired.map(|(_, bytes)| u64::from(*bytes)).sum();
-            segment.latest_promise > self.progress.horizon + retention.max_segment_age
+            self.can_release_segment(segment)
+                && segment.latest_promise > self.progress.horizon + retention.max_segment_age
                 && expired_bytes * EXPIRED_SHARE_DIVISOR >= segment.length.into()
                 && u64::from(segment.length).saturating_sub(expired_bytes) <= max_copy_bytes
         };
         let (segment_id, _) =
             (self.list_closed_segments()).find(|(_, segment)| is_mixed(segment))?;
         Some(segment_id)
+    }
+
+    /// A damaged range may become readable again, so it is kept until repair has replaced its records.
+    pub fn can_release_segment(&self, segment: &SegmentInfo) -> bool {
+        segment.damaged_ranges.is_empty() || self.progress.is_restored
     }
 
     /// Makes a segment droppable whose live records all have committed copies.
@@ -159,6 +165,7 @@ impl Index {
         // The inventory has just changed, possibly long after the damage was counted.
         if has_found_loss && is_after_damage {
             self.count_damage();
+            self.update_summaries()?;
         }
         self.progress.sweep_key = next_key.unwrap_or_default();
         self.progress.damage_pass_count -= u8::from(is_finished && is_after_damage);

@@ -15,6 +15,7 @@ pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
 pub(crate) const MISSING: u8 = b'm';
 pub(crate) const USAGE: u8 = b'n';
+pub(crate) const CHECKS_KEY: &[u8] = b"r";
 pub(crate) const CHECKPOINT_KEY: &[u8] = b"z";
 
 fn build_key(table: u8, fields: &[&[u8]]) -> Vec<u8> {

@@ -2,6 +2,7 @@
 
 mod blobs;
 mod certificates;
+mod checks;
 mod cleanup;
 pub(crate) mod keys;
 pub(crate) mod overlay;
@@ -19,6 +20,7 @@ use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId}
 use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
+use checks::PendingChecks;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
@@ -50,6 +52,9 @@ pub(crate) struct Progress {
 pub(crate) struct Index {
     pub tables: Overlay,
     pub progress: Progress,
+    pub checks: PendingChecks,
+    /// Where the pass over the damaged ranges resumes.
+    pub recheck_position: (SegmentId, u32),
     pub segments: BTreeMap<SegmentId, SegmentInfo>,
     pub apps: BTreeMap<AppId, AppState>,
     pub usage: UsageCounters,
@@ -84,6 +89,8 @@ impl Index {
         Self {
             tables: Overlay::new(base),
             progress: Progress::default(),
+            checks: PendingChecks::default(),
+            recheck_position: (0, 0),
             segments: BTreeMap::new(),
             apps: BTreeMap::new(),
             usage: UsageCounters::default(),
@@ -110,6 +117,7 @@ impl Index {
             false => unseal_entry(&progress, "the checkpoint")?,
         };
         index.loaded_segment_id = index.progress.cursor.segment_id;
+        index.load_checks()?;
         index.usage = UsageCounters::load(&index.tables)?;
         index
             .tables
@@ -155,15 +163,11 @@ impl Index {
             }
             segment.length = segment.length.max(location.compute_end());
         });
-        match &record.summary {
-            RecordSummary::Fragment {
-                blob_id,
-                header,
-                timestamp,
-            } => {
-                self.add_fragment(*blob_id, header, *timestamp, location)?;
-            }
-            RecordSummary::Other(record) => self.fold_small_record(record, location)?,
+        self.add_record(&record.summary, location)?;
+        // Commits go to a lost file until the next segment starts.
+        if !self.is_intact(location) {
+            self.count_damage();
+            self.schedule_sweep();
         }
         self.progress.cursor = LogCursor {
             segment_id: location.segment_id,
@@ -171,6 +175,17 @@ impl Index {
             counts: record.counts,
         };
         Ok(())
+    }
+
+    fn add_record(&mut self, record: &RecordSummary, location: Location) -> io::Result<()> {
+        match record {
+            RecordSummary::Fragment {
+                blob_id,
+                header,
+                timestamp,
+            } => self.add_fragment(*blob_id, header, *timestamp, location),
+            RecordSummary::Other(record) => self.fold_small_record(record, location),
+        }
     }
 
     fn fold_small_record(&mut self, record: &Record, location: Location) -> io::Result<()> {
@@ -236,9 +251,13 @@ impl Index {
             tracing::warn!(segment_id, ?range, "damaged bytes in the log");
             self.count_damage();
             if needs_sweep || is_widened {
-                self.progress.damage_pass_count = 1 + u8::from(!self.progress.sweep_key.is_empty());
+                self.schedule_sweep();
             }
         }
+    }
+
+    fn schedule_sweep(&mut self) {
+        self.progress.damage_pass_count = 1 + u8::from(!self.progress.sweep_key.is_empty());
     }
 
     /// Records the loss if the segment's file is shorter than it was. Returns whether it is.
@@ -256,7 +275,9 @@ impl Index {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.tables.count_changes() > 0 || !self.changed_segments.is_empty()
+        self.tables.count_changes() > 0
+            || self.checks.needs_checkpoint
+            || !self.changed_segments.is_empty()
     }
 
     /// Returns the batch to write. The caller reports the outcome to [`Overlay::unfreeze_changes`].
@@ -277,6 +298,7 @@ impl Index {
                 None => self.tables.delete_key(key),
             }
         }
+        self.save_checks();
         self.progress.app_count = self.apps.len() as u64;
         self.tables
             .put_bytes(keys::CHECKPOINT_KEY.into(), seal_value(&self.progress));

@@ -1,7 +1,7 @@
 //! Reads a segment frame by frame, and finds the next frame after damage.
 
 use super::frame::{FRAME_HEADER_BYTES, FrameHeader};
-use crate::disk::{DiskFile, SECTOR_BYTES};
+use crate::disk::SECTOR_BYTES;
 use bytes::Bytes;
 use std::{io, ops::Range};
 
@@ -13,8 +13,11 @@ pub(crate) struct ScannedRange {
     pub frame: Option<(FrameHeader, Bytes)>,
 }
 
+/// Behaves like `DiskFile::read_range`.
+type ReadRange<'a> = &'a dyn Fn(u64, usize) -> io::Result<Bytes>;
+
 pub(crate) struct Scanner<'a> {
-    file: &'a dyn DiskFile,
+    read_range: ReadRange<'a>,
     salt: u64,
     remaining: Range<u32>,
     buffer: Bytes,
@@ -23,9 +26,9 @@ pub(crate) struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     /// `range` starts at a frame boundary or in damage.
-    pub fn new(file: &'a dyn DiskFile, salt: u64, range: Range<u32>) -> Self {
+    pub fn new(read_range: ReadRange<'a>, salt: u64, range: Range<u32>) -> Self {
         Self {
-            file,
+            read_range,
             salt,
             remaining: range,
             buffer: Bytes::new(),
@@ -113,7 +116,7 @@ impl<'a> Scanner<'a> {
         let read_length = READ_BYTES
             .min(self.remaining.end.saturating_sub(offset))
             .max(length);
-        self.buffer = self.file.read_range(offset.into(), read_length as usize)?;
+        self.buffer = (self.read_range)(offset.into(), read_length as usize)?;
         self.buffer_offset = offset;
         Ok(self.buffer.clone())
     }

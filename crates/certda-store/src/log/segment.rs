@@ -206,6 +206,19 @@ impl SegmentInfo {
                 .is_none_or(|range| range.start >= location.compute_end())
     }
 
+    /// `range` lies within one damaged range.
+    pub fn remove_damage(&mut self, range: &Range<u32>) {
+        let ranges = &mut self.damaged_ranges;
+        let index = ranges.partition_point(|damage| damage.end <= range.start);
+        if let Some(damage) = ranges.get(index).filter(|damage| damage.start < range.end) {
+            let parts = [damage.start..range.start, range.end..damage.end];
+            ranges.splice(
+                index..=index,
+                parts.into_iter().filter(|part| !part.is_empty()),
+            );
+        }
+    }
+
     /// Returns whether the bound on the list made it give up intact frames as well.
     pub fn add_damage(&mut self, range: Range<u32>) -> bool {
         let ranges = &mut self.damaged_ranges;

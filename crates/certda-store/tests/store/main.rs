@@ -18,3 +18,4 @@ mod relocation;
 mod relocation_model;
 mod restores;
 mod stored_formats;
+mod verification;

@@ -191,6 +191,11 @@ fn a_promise_that_is_extended_during_the_copy_is_kept() {
 fn a_damaged_fragment_is_listed_as_missing_and_not_copied() {
     let (fixture, _, store, live) = create_mixed_store();
     fixture.flip_bit(&live[0].to_fragment_record(), 500);
+    // The damaged range may become readable again, so its segment waits for the repair.
+    relocate_records(&store);
+    store.flush().unwrap();
+    assert_eq!(fixture.list_segments()[0], "segment-0000000001.log");
+    store.mark_restored(|| true).unwrap();
     finish_relocation(&fixture, &store);
     assert_eq!(store.get_statistics().damage_count, 1);
     assert_eq!(list_missing_ids(&store), [live[0].header.blob_id]);

@@ -1,5 +1,6 @@
 //! The validators' processes and disks, and the budget of `f` faulty validators.
 
+use super::disk_check::check_ready_disk;
 use super::probe::{check_signed_blobs, find_missing_blob};
 use super::process::Process;
 use super::transport::SimulatedTransport;
@@ -50,6 +51,8 @@ pub(super) struct Node {
 
 pub(super) struct Cluster {
     nodes: Vec<Node>,
+    /// For the validators that start from now on.
+    pub limits: Limits,
 }
 
 impl Node {
@@ -94,6 +97,7 @@ impl Cluster {
         let indexes = network.thresholds().validator_indexes();
         Self {
             nodes: indexes.map(create_node).collect(),
+            limits: Limits::default(),
         }
     }
 
@@ -140,12 +144,21 @@ impl Cluster {
 
 /// Does an operator's work: starts the validator, and restarts it after a storage failure.
 pub(super) async fn supervise_validator(world: Arc<World>, index: ValidatorIndex) {
+    let mut ready_boot_id = None;
     loop {
         let (running, loss, starts_at) = {
             let mut cluster = world.cluster.lock();
             let node = cluster.get_node(index);
             (node.running.clone(), node.loss, node.starts_at)
         };
+        let status = running
+            .as_ref()
+            .map(|running| running.validator.get_status());
+        let boot_id = (status.filter(|status| status.state == ValidatorState::Ready))
+            .map(|status| status.boot_id);
+        if std::mem::replace(&mut ready_boot_id, boot_id) != boot_id && boot_id.is_some() {
+            check_ready_disk(&world, index);
+        }
         match (running, loss) {
             (None, _) if starts_at <= Instant::now() => start_validator(&world, index),
             (Some(running), Some(loss)) => follow_recovery(&world, index, &running, loss).await,
@@ -162,13 +175,14 @@ pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
         (node.disk.clone(), node.recover, node.is_faulty())
     };
     let process = Process::start(world, index.to_usize());
+    let limits = world.cluster.lock().limits;
     let result = Validator::start(ValidatorSetup {
         network: world.network.clone(),
         keys: world.validator_keys[index.to_usize()].clone(),
         disk: Arc::new(disk),
         transport: SimulatedTransport::new(&process, None),
         environment: process.clone(),
-        limits: Limits::default(),
+        limits,
         recover,
     });
     let validator = match result {

@@ -8,6 +8,7 @@ mod abandoner;
 mod adversaries;
 mod chain_attacks;
 mod cluster;
+mod disk_check;
 mod equivocator;
 mod faults;
 mod healing;

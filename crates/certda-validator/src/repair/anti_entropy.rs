@@ -115,6 +115,7 @@ impl Validator {
 
     async fn finish_comparison(&self, comparison: Comparison) -> Result<(), Refusal> {
         let (progress, started_at) = (&self.repair.progress, Instant::now());
+        self.wait_until_index_checked().await;
         self.publish_certificates().await?;
         progress.record_stage(comparison, Stage::HistoryCompared);
         // The checkpoint brings the count of missing blobs up to date.

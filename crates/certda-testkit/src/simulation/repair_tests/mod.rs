@@ -10,6 +10,7 @@ mod quotas;
 mod recovery;
 mod repeated_proposals;
 mod scripted_responses;
+mod storage_faults;
 mod undecided_votes;
 mod unresolved_votes;
 

@@ -1,0 +1,54 @@
+//! Compares a validator's `ready` with the bytes on its disk.
+
+use super::cluster::Loss;
+use super::world::World;
+use certda_core::ValidatorIndex;
+use certda_store::{Store, StoreError};
+use std::sync::Arc;
+
+/// Reports a violation unless the disk holds a valid fragment of every certifiable blob that the validator
+/// signed. It reads a duplicate, since a read through the validator would reveal a loss to it and start repair.
+pub(super) fn check_ready_disk(world: &World, index: ValidatorIndex) {
+    let loss = world.cluster.lock().get_node(index).get_loss();
+    let has_hidden_loss = loss.is_some_and(|(loss, _)| loss != Loss::Detected);
+    if has_hidden_loss || world.scenario.is_over_budget || !world.scenario.is_honest(index) {
+        return;
+    }
+    match find_absent_fragment(world, index) {
+        Ok(None) => {}
+        Ok(Some(detail)) => world.report_violation("P1_ready_too_early", detail),
+        Err(error) => world.report_violation("P1_ready_too_early", error.to_string()),
+    }
+}
+
+pub(super) fn find_absent_fragment(
+    world: &World,
+    index: ValidatorIndex,
+) -> Result<Option<String>, StoreError> {
+    let disk = world.cluster.lock().get_node(index).disk.duplicate();
+    let store = Store::open(Arc::new(disk), world.network.clone(), index)?.store;
+    // The checkpoint may list records as damaged that the validator has reinstated since.
+    store.recheck_damage(u64::MAX)?;
+    let (codec, signed) = (
+        world.network.codec(),
+        world.ledger.lock().list_signed_by(index),
+    );
+    for entry in signed {
+        let blob_id = entry.subject.blob_id();
+        let is_held = store.read_fragment(blob_id)?.is_some_and(|(fragment, _)| {
+            fragment.index == codec.assign_fragment(blob_id, index)
+                && codec.verify_fragment(blob_id, fragment).is_ok()
+        });
+        // `check_signed_blobs` looks for the fragments of proofs.
+        if !is_held
+            && store.get_blob_status(blob_id)?.invalid_encoding.is_none()
+            && !world.may_be_expired(entry.timestamp)
+            && !world.ledger.lock().is_erased_vote(index, &entry)
+        {
+            return Ok(Some(format!(
+                "the disk of validator {index} has no fragment for {entry:?}"
+            )));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,130 @@
+//! Copies of running directories, read errors and damage that only the scrubber can find.
+
+use super::*;
+use crate::simulation::disk_check::find_absent_fragment;
+use certda_store::{Disk, MemoryDisk};
+
+fn get_disk(world: &World, index: ValidatorIndex) -> MemoryDisk {
+    world.cluster.lock().get_node(index).disk.clone()
+}
+
+fn list_states(world: &World) -> Vec<Option<ValidatorState>> {
+    let get_state = |index| Some(world.cluster.lock().get_node(index).get_status()?.state);
+    world
+        .scenario
+        .list_honest()
+        .into_iter()
+        .map(get_state)
+        .collect()
+}
+
+async fn wait_until_all_ready(world: &World) {
+    let are_ready = || {
+        list_states(world)
+            .iter()
+            .all(|state| *state == Some(ValidatorState::Ready))
+    };
+    assert!(world.wait_until(Duration::from_secs(200), are_ready).await);
+}
+
+fn assert_disks_whole(world: &World) {
+    for index in world.scenario.list_honest() {
+        assert_eq!(find_absent_fragment(world, index), Ok(None));
+    }
+}
+
+/// Copies the segments, the index and the other files of `source`, if `part` is 0, 1 and 2.
+fn copy_part(source: &MemoryDisk, target: &MemoryDisk, part: u8) {
+    if part == 1 {
+        for (key, value) in source.list_index_entries() {
+            target.set_index_entry(&key, Some(&value));
+        }
+        return;
+    }
+    for name in source.list_files().unwrap() {
+        if let Some(mut bytes) = source.get_file_content(&name)
+            && name.starts_with("segment-") == (part == 0)
+        {
+            // Under load, a segment is preallocated far beyond its records.
+            bytes.resize(bytes.len() + usize::from(part == 0) * (1 << 20), 0);
+            target.set_file_content(&name, bytes);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_from_copies_of_running_directories_lose_nothing_in_any_order_of_copying() {
+    for parts in [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ] {
+        let world = start_custom_network(4, &[], None).await;
+        // The scrubber of a long log takes a day to reach a record.
+        world.cluster.lock().limits.scrub_bytes_per_second.0 = 1;
+        let validators = world.scenario.list_honest();
+        let copies = Vec::from_iter(validators.iter().map(|index| (*index, MemoryDisk::new())));
+        for part in parts {
+            post_blobs(&world, 20, None).await;
+            // Longer than the checkpoint interval.
+            sleep(Duration::from_secs(12)).await;
+            for (index, copy) in &copies {
+                copy_part(&get_disk(&world, *index), copy, part);
+            }
+        }
+        for (index, copy) in copies {
+            world.cluster.lock().get_node(index).backup = Some(copy.take_snapshot());
+            assert!(inject_fault(
+                &world,
+                Fault::RestoreCopy,
+                index,
+                Duration::ZERO
+            ));
+            wait_until_all_ready(&world).await;
+            assert_disks_whole(&world);
+            sleep(Duration::from_secs(1)).await;
+        }
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_errors_on_all_validators_lose_nothing() {
+    // An outage of each disk, and errors that look like bad sectors.
+    for range in [0..u64::MAX, 4096..u64::MAX] {
+        let world = start_custom_network(4, &[], None).await;
+        post_blobs(&world, 50, None).await;
+        sleep(Duration::from_secs(12)).await;
+        let entries = world.ledger.lock().list_certifiable();
+        for index in world.scenario.list_honest() {
+            get_disk(&world, index).fail_file_reads("segment-", range.clone());
+        }
+        sleep(Duration::from_secs(20)).await;
+        if range.start == 0 {
+            assert_eq!(list_states(&world), [Some(ValidatorState::Repairing); 4]);
+        }
+        assert!(check_holders(&world, &entries).await.is_err());
+        for index in world.scenario.list_honest() {
+            get_disk(&world, index).fail_file_reads("", 0..0);
+        }
+        wait_until_all_ready(&world).await;
+        assert_eq!(check_holders(&world, &entries).await, Ok(()));
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_records_of_a_bad_sector_are_repaired() {
+    let world = start_custom_network(4, &[], None).await;
+    post_blobs(&world, 50, None).await;
+    sleep(Duration::from_secs(12)).await;
+    get_disk(&world, TARGET).fail_file_reads("segment-0000000001", 4096..8192);
+    sleep(Duration::from_secs(30)).await;
+    assert!(is_ready(&world));
+    let entries = world.ledger.lock().list_certifiable();
+    assert_eq!(check_holders(&world, &entries).await, Ok(()));
+    finish_test(&world);
+}
