@@ -50,6 +50,11 @@ impl WriteAccess {
         !self.is_loopback && !self.has_token(app_token)
     }
 
+    /// Whether every local program can write for an app with `app_token`.
+    pub fn is_open(&self, app_token: &AppToken) -> bool {
+        self.is_loopback && !self.has_token(app_token)
+    }
+
     fn has_token(&self, app_token: &AppToken) -> bool {
         self.gateway_token.is_some() || !matches!(app_token, AppToken::Absent)
     }
@@ -59,7 +64,7 @@ impl WriteAccess {
         app_token: &AppToken,
         headers: &HeaderMap,
     ) -> Result<(), ApiError> {
-        if self.is_loopback && !self.has_token(app_token) {
+        if self.is_open(app_token) {
             return check_local_program(headers);
         }
         let presented_hash = hash_presented_token(headers)?;

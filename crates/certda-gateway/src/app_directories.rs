@@ -2,13 +2,14 @@
 
 use crate::access::AppToken;
 use crate::{APP_TOKEN_FILE, BearerToken, StartError};
-use certda_client::{APP_KEY_FILE, FileError, KeyRole, read_key_file};
+use certda_client::{APP_KEY_FILE, FileError, KeyRole, LOG_FILES, read_key_file};
 use certda_core::{AppId, Ed25519SecretKey};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const MAX_TOKEN_FILE_BYTES: u64 = 64 << 10;
 
@@ -31,31 +32,62 @@ pub struct DirectoryIdentity {
 pub struct AppDirectory {
     pub has_key_file: bool,
     pub identity: Result<DirectoryIdentity, FileError>,
+    pub has_token_file: bool,
     pub token: AppToken,
+    /// The latest change of the key or the write-ahead log. A copy advances it, and a move does not.
+    pub changed_at: SystemTime,
 }
+
+pub type Listing = BTreeMap<PathBuf, AppDirectory>;
 
 impl AppSources {
     /// By canonical path, so a directory that is named twice counts once. Blocks on the file system.
-    pub(crate) fn list_directories(&self) -> Result<BTreeMap<PathBuf, AppDirectory>, StartError> {
-        let mut paths = self.directories.clone();
-        if let Some(parent) = &self.parent_directory {
-            let children = list_children(parent).map_err(|cause| StartError::ListApps {
-                directory: parent.clone(),
-                cause,
+    /// If `parent_directory` cannot be listed, returns that error and reads `held_paths` instead.
+    pub(crate) fn list_directories(
+        &self,
+        held_paths: Vec<PathBuf>,
+    ) -> (Listing, Option<StartError>) {
+        let (mut paths, mut error) = (self.directories.clone(), None);
+        if let Some(directory) = self.parent_directory.clone() {
+            let children = list_children(&directory).unwrap_or_else(|cause| {
+                error = Some(StartError::ListApps { directory, cause });
+                held_paths
             });
-            paths.extend(children?.into_iter().filter(|path| has_key_file(path)));
+            paths.extend(children.into_iter().filter(|path| has_key_file(path)));
         }
         let paths = (paths.into_iter()).map(|path| path.canonicalize().unwrap_or(path));
-        let read_directory = |path: PathBuf| {
-            let directory = AppDirectory {
-                has_key_file: has_key_file(&path),
-                identity: read_identity(&path),
-                token: read_token(&path.join(APP_TOKEN_FILE)),
-            };
-            (path, directory)
-        };
-        Ok(paths.map(read_directory).collect())
+        let listing = paths.map(|path| (path.clone(), read_directory(&path)));
+        (listing.collect(), error)
     }
+}
+
+fn read_directory(path: &Path) -> AppDirectory {
+    let identity = read_identity(path);
+    let token_path = path.join(APP_TOKEN_FILE);
+    // Only a listing proves the absence: opening the file fails alike if the directory was moved.
+    let is_listed = list_children(path).map(|children| children.contains(&token_path));
+    let files = [APP_KEY_FILE].into_iter().chain(LOG_FILES);
+    let change_times = files.filter_map(|name| read_change_time(&path.join(name)));
+    AppDirectory {
+        has_key_file: has_key_file(path),
+        identity,
+        has_token_file: matches!(is_listed, Ok(true)),
+        token: match is_listed {
+            Ok(true) => read_token(&token_path),
+            Ok(false) => AppToken::Absent,
+            Err(error) => AppToken::Unusable(FileError::new(path, error)),
+        },
+        changed_at: change_times.max().unwrap_or(UNIX_EPOCH),
+    }
+}
+
+fn read_change_time(path: &Path) -> Option<SystemTime> {
+    let metadata = path.metadata().ok()?;
+    let (seconds, nanoseconds) = (
+        metadata.ctime().try_into(),
+        metadata.ctime_nsec().try_into(),
+    );
+    UNIX_EPOCH.checked_add(Duration::new(seconds.ok()?, nanoseconds.ok()?))
 }
 
 fn list_children(parent: &Path) -> io::Result<Vec<PathBuf>> {
@@ -86,10 +118,18 @@ fn read_token(path: &Path) -> AppToken {
     let read_file = |file| io::read_to_string(io::Read::take(file, MAX_TOKEN_FILE_BYTES));
     let result = match File::open(path).and_then(read_file) {
         Ok(text) => BearerToken::parse(&text).map_err(|error| FileError::new(path, error)),
-        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
-            return AppToken::Absent;
-        }
         Err(error) => Err(FileError::new(path, error)),
     };
     result.map_or_else(AppToken::Unusable, AppToken::Valid)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_token_of_a_directory_that_was_moved_matches_nothing() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("moved-app");
+        assert!(matches!(read_directory(&path).token, AppToken::Unusable(_)));
+    }
 }

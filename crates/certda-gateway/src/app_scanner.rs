@@ -2,12 +2,13 @@
 //! warning and is tried again at every scan; it does not affect the others.
 
 use crate::access::AppToken;
-use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity};
+use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listing};
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes};
 use crate::synchronization::serve_synchronizations;
+use crate::token_guard::TokenGuard;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{LOG_FILES, WriteError, Writer};
+use certda_client::{FileError, LOG_FILES, WriteError, Writer};
 use certda_core::AppId;
 use certda_net::JobClass;
 use futures::StreamExt;
@@ -20,20 +21,20 @@ use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// While a new directory waits for its token file.
+const INCOMPLETE_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// Opening a directory that another process has locked takes the writer's whole lock timeout.
 const MAX_CONCURRENT_OPENS: usize = 16;
 /// Each synchronization queries every validator, so hundreds at once would fill the queues.
 const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
 
-type Listing = BTreeMap<PathBuf, AppDirectory>;
 /// An app, and its requests for a synchronization.
 type OpenedApp = (HeldApp, mpsc::Receiver<()>);
 
 pub struct AppScanner {
     context: Arc<GatewayContext>,
     sources: AppSources,
-    /// Whether the Alt-DA app was named in the configuration.
-    is_alt_da_app_fixed: bool,
+    token_guard: TokenGuard,
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
@@ -53,14 +54,17 @@ impl AppScanner {
         let mut scanner = Self {
             context,
             sources: config.apps.clone(),
-            is_alt_da_app_fixed: config.alt_da_app.is_some(),
+            token_guard: TokenGuard::default(),
             held_directories: BTreeMap::new(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
             synchronizations: JoinSet::new(),
             synchronization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SYNCHRONIZATIONS)),
         };
-        let listing = scanner.list_directories().await?;
+        let (listing, listing_error) = scanner.list_directories().await;
+        if let Some(error) = listing_error {
+            return Err(error);
+        }
         let lacks_token = |app: &AppDirectory| scanner.context.access.lacks_token(&app.token);
         if !listing.is_empty() && listing.values().all(lacks_token) {
             let listen = config.listen;
@@ -77,29 +81,38 @@ impl AppScanner {
         {
             return Err(StartError::UnknownAltDaApp { app_id });
         }
-        scanner.log_warnings(&listing, &errors);
+        scanner.log_warnings(&listing, None, &errors);
         Ok(scanner)
     }
 
     pub async fn run_scans(mut self) {
         self.is_first_scan = false;
+        let mut interval = SCAN_INTERVAL;
         loop {
-            tokio::time::sleep(SCAN_INTERVAL).await;
+            tokio::time::sleep(interval).await;
             while self.synchronizations.try_join_next().is_some() {}
-            match self.list_directories().await {
-                Ok(listing) => {
-                    let errors = self.apply_listing(&listing).await;
-                    self.log_warnings(&listing, &errors);
-                }
-                Err(error) => self.log_new_warnings(BTreeSet::from([error.to_string()])),
-            }
+            let (listing, listing_error) = self.list_directories().await;
+            let errors = self.apply_listing(&listing).await;
+            self.log_warnings(&listing, listing_error, &errors);
+            interval = match listing
+                .keys()
+                .any(|path| self.token_guard.is_incomplete(path))
+            {
+                true => INCOMPLETE_SCAN_INTERVAL,
+                false => SCAN_INTERVAL,
+            };
         }
     }
 
-    async fn list_directories(&self) -> Result<Listing, StartError> {
+    async fn list_directories(&mut self) -> (Listing, Option<StartError>) {
         let sources = self.sources.clone();
-        let result = tokio::task::spawn_blocking(move || sources.list_directories()).await;
-        result.expect("listing the app directories does not panic")
+        let held_paths = self.held_directories.keys().cloned().collect();
+        let result = tokio::task::spawn_blocking(move || sources.list_directories(held_paths));
+        let (mut listing, error) =
+            (result.await).expect("listing the app directories does not panic");
+        let is_absence_permissive = self.context.access.is_open(&AppToken::Absent);
+        (self.token_guard).check_listing(&mut listing, is_absence_permissive);
+        (listing, error)
     }
 
     /// Returns an error for each directory that is not held.
@@ -107,7 +120,7 @@ impl AppScanner {
         self.update_held_apps(listing);
         let mut opens = Vec::new();
         for (path, directory) in listing {
-            if !self.held_directories.contains_key(path) {
+            if !self.held_directories.contains_key(path) && !self.token_guard.is_incomplete(path) {
                 let duplicate_app_id = self.find_duplicate_app_id(listing, directory);
                 opens.push(open_app(&self.context, path, directory, duplicate_app_id));
             }
@@ -120,12 +133,11 @@ impl AppScanner {
                 Err(error) => errors.push(error),
             }
         }
-        // The default stays when a second app is added, so that its batcher is not interrupted.
-        if !self.is_alt_da_app_fixed
-            && listing.len() == 1
+        // The default is chosen once, so a batcher never posts with another app's key and quota.
+        if listing.len() == 1
             && let Some(identity) = self.held_directories.values().next()
         {
-            *self.context.alt_da_app.lock() = Some(identity.app_id);
+            (self.context.alt_da_app.lock()).get_or_insert(identity.app_id);
         }
         errors
     }
@@ -172,7 +184,12 @@ impl AppScanner {
         self.held_directories.insert(path, identity);
     }
 
-    fn log_warnings(&mut self, listing: &Listing, errors: &[StartError]) {
+    fn log_warnings(
+        &mut self,
+        listing: &Listing,
+        listing_error: Option<StartError>,
+        errors: &[StartError],
+    ) {
         let describe_error = |error| format!("{error}; that app is not served");
         let mut warnings: BTreeSet<_> = errors.iter().map(describe_error).collect();
         for (path, directory) in listing {
@@ -186,7 +203,9 @@ impl AppScanner {
                 ));
             }
         }
-        if let Some(parent) = &self.sources.parent_directory
+        if let Some(error) = listing_error {
+            warnings.insert(error.to_string());
+        } else if let Some(parent) = &self.sources.parent_directory
             && listing.is_empty()
         {
             warnings.insert(format!("{} has no app directory", parent.display()));
@@ -218,10 +237,12 @@ async fn open_app(
         return Err(StartError::DuplicateApp { directory, app_id });
     }
     let open = async {
-        let mut identity = directory.identity.clone()?;
+        let identity = directory.identity.clone()?;
         let writer = Writer::open(context.client.clone(), path).await?;
-        // The key may have been replaced since the listing.
-        identity.app_id = writer.app_id();
+        // The listed token is that of the listed key.
+        if writer.app_id() != identity.app_id {
+            return Err(FileError::new(path, "the key was replaced during the scan").into());
+        }
         let log_paths = LOG_FILES.map(|name| path.join(name));
         let get_size = |path: PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
         let find_max_size = move || log_paths.map(get_size).into_iter().fold(0, u64::max);

@@ -25,6 +25,7 @@ mod sequence_order;
 mod server;
 mod status;
 mod synchronization;
+mod token_guard;
 mod transfer_deadline;
 mod write_budget;
 mod write_steps;

@@ -4,6 +4,7 @@ use crate::support::*;
 use certda_client::read_grant_file;
 use reqwest::RequestBuilder;
 use std::fs::{copy, create_dir, remove_file, rename, write};
+use std::time::{Duration, Instant};
 
 const TOKENS: [&str; 3] = [
     "token-of-the-first-app",
@@ -132,6 +133,66 @@ async fn an_apps_token_authorizes_only_that_app_and_changes_without_a_restart() 
     expect_error(put_first().bearer_auth("short"), 401, "unauthorized").await;
     write(&token_path, TOKENS[2]).unwrap();
     wait_for_status(|| put_first().bearer_auth(TOKENS[2]), 200).await;
+
+    // `rm -r` may delete the token before the key.
     remove_file(&token_path).unwrap();
-    wait_for_status(put_first, 200).await;
+    wait_for_status(|| put_first().bearer_auth(TOKENS[2]), 401).await;
+    expect_error(put_first(), 401, "unauthorized").await;
+    drop(gateway);
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    expect_json(put_blob(&gateway, &first)).await;
+}
+
+#[tokio::test]
+async fn a_copied_app_is_not_open_while_its_token_file_may_still_arrive() {
+    let network = TestNetwork::start();
+    let [first, _] = read_app_ids(&network);
+    std::fs::create_dir_all(network.get_path("served/a")).unwrap();
+    let gateway = network.start_gateway("--apps-dir served").await;
+    // Halfway to the next scan. The assertion holds after any delay.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let start = Instant::now();
+    for name in ["grant.toml", "app.key"] {
+        let get_path = |directory| network.get_path(directory).join(name);
+        copy(get_path("apps/app-0"), get_path("served/a")).unwrap();
+    }
+    wait_for_status(|| put_blob(&gateway, &first), 200).await;
+    // File times lag by up to a clock tick.
+    assert!(start.elapsed() > Duration::from_millis(1900));
+}
+
+#[tokio::test]
+async fn tokens_and_removals_apply_while_the_apps_directory_cannot_be_listed() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let get_path = |path| network.get_path(path);
+    rename(get_path("apps/app-0"), get_path("first")).unwrap();
+    write(get_path("first/gateway.token"), TOKENS[0]).unwrap();
+    let gateway = network
+        .start_gateway("--app-dir first --apps-dir apps")
+        .await;
+    rename(get_path("apps"), get_path("retired")).unwrap();
+    write(get_path("first/gateway.token"), TOKENS[1]).unwrap();
+    let put_first = |token| put_blob(&gateway, &first).bearer_auth(token);
+    wait_for_status(|| put_first(TOKENS[1]), 200).await;
+    expect_error(put_first(TOKENS[0]), 401, "unauthorized").await;
+    wait_for_status(|| put_blob(&gateway, &second), 403).await;
+}
+
+#[tokio::test]
+async fn the_default_alt_da_app_does_not_change_while_its_directory_is_moved_out() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let move_app = |from, to| rename(network.get_path(from), network.get_path(to)).unwrap();
+    move_app("apps/app-1", "second");
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    move_app("second", "apps/app-1");
+    wait_for_status(|| put_blob(&gateway, &second), 200).await;
+    move_app("apps/app-0", "first");
+    wait_for_status(|| put_blob(&gateway, &first), 403).await;
+    expect_error(gateway.put("/put", "payload"), 403, "app_not_held").await;
+    move_app("first", "apps/app-0");
+    wait_for_status(|| put_blob(&gateway, &first), 200).await;
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    assert!(hex::encode(commitment).contains(&first));
 }
