@@ -5,7 +5,7 @@ use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApps;
 use crate::lookup_shares::LookupShares;
-use crate::memory::{BudgetCapacities, LOOKUP_BYTES};
+use crate::memory::{BudgetCapacities, LOOKUP_BYTES, MAX_READ_CALL_COUNT};
 use crate::metrics::Metrics;
 use crate::status::StatusCache;
 use crate::write_budget::WriteBudget;
@@ -13,11 +13,11 @@ use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader};
 use certda_core::{AppId, Certificate, CertificateError, Verified};
-use certda_net::JobClass;
+use certda_net::{JobClass, create_bounded_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -32,7 +32,9 @@ const CONNECTIONS_PER_STATE_WAIT: usize = 4;
 const MAX_APP_LISTING_COUNT: usize = 2;
 
 pub struct GatewayContext {
+    /// Has the connections of the writers.
     pub client: Client,
+    /// Has its own connections and threads, so that no write queues behind a read.
     pub reader: Reader,
     pub apps: HeldApps,
     pub alt_da_app: Mutex<Option<AppId>>,
@@ -49,10 +51,15 @@ pub struct GatewayContext {
     pub metrics: Metrics,
     pub status: StatusCache,
     pub access: WriteAccess,
-    state_waits: Semaphore,
-    app_listings: Semaphore,
+    state_waits: Arc<Semaphore>,
+    app_listings: Arc<Semaphore>,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
+}
+
+/// A reader for requests that need no token.
+pub fn create_reader(client: Client) -> Reader {
+    Reader::new(client).with_job_class(JobClass::AnonymousCompute)
 }
 
 impl GatewayContext {
@@ -75,7 +82,10 @@ impl GatewayContext {
         let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
         Ok(Self {
-            reader: Reader::new(client.clone()),
+            reader: create_reader(Client {
+                transport: create_bounded_pool(&client.network, MAX_READ_CALL_COUNT),
+                ..client.clone()
+            }),
             client,
             apps: HeldApps::default(),
             alt_da_app: Mutex::new(config.alt_da_app),
@@ -99,8 +109,9 @@ impl GatewayContext {
                     .max_connections
                     .div_ceil(CONNECTIONS_PER_STATE_WAIT))
                 .min(Semaphore::MAX_PERMITS),
-            ),
-            app_listings: Semaphore::new(MAX_APP_LISTING_COUNT),
+            )
+            .into(),
+            app_listings: Arc::new(Semaphore::new(MAX_APP_LISTING_COUNT)),
             shutdown: CancellationToken::new(),
         })
     }
@@ -112,10 +123,10 @@ impl GatewayContext {
     /// Runs a read that returns no blob.
     pub async fn run_lookup<T>(
         &self,
-        lookup: impl Future<Output = Result<T, ReadError>>,
+        look_up: impl AsyncFnOnce(Reader) -> Result<T, ReadError>,
     ) -> Result<T, ApiError> {
-        let _reservation = self.reserve_lookup().await?;
-        Ok(lookup.await?)
+        let reservation = self.reserve_lookup().await?;
+        Ok(look_up(self.reader.with_permit(reservation)).await?)
     }
 
     /// Looks up the state at `sequence`, or the head for `None`, within the app's share.
@@ -126,13 +137,11 @@ impl GatewayContext {
     ) -> Result<Verified<Certificate>, ApiError> {
         let shares = &self.lookup_shares;
         let _permits = (shares.acquire_permits(app_id, sequence, READ_QUEUE_TIMEOUT)).await?;
-        match sequence {
-            Some(sequence) => {
-                self.run_lookup(self.reader.get_state(app_id, sequence))
-                    .await
-            }
-            None => self.run_lookup(self.reader.get_head(app_id)).await,
-        }
+        let look_up = async |reader: Reader| match sequence {
+            Some(sequence) => reader.get_state(app_id, sequence).await,
+            None => reader.get_head(app_id).await,
+        };
+        self.run_lookup(look_up).await
     }
 
     /// Looks a state up, and waits up to `wait` for one that does not exist yet. A wait holds no
@@ -151,13 +160,14 @@ impl GatewayContext {
                     && tokio::time::Instant::now() < deadline => {}
             result => return result,
         }
-        let _permit = self.state_waits.try_acquire().map_err(|_| {
+        let permit = self.state_waits.clone().try_acquire_owned().map_err(|_| {
             Reason::Overloaded.with_message(format!(
                 "one in {CONNECTIONS_PER_STATE_WAIT} of the {} connections is already waiting for a state; retry later",
                 self.limits.max_connections
             ))
         })?;
-        let state = tokio::time::timeout_at(deadline, self.reader.wait_for_state(app_id, sequence));
+        let reader = self.reader.with_permit(permit);
+        let state = tokio::time::timeout_at(deadline, reader.wait_for_state(app_id, sequence));
         match self.shutdown.run_until_cancelled(state).await {
             Some(Ok(certificate)) => Ok(certificate),
             // A wait asks single validators, and only a quorum can deny the state.
@@ -178,16 +188,18 @@ impl GatewayContext {
             certificate.verify(&network)
         };
         let environment = &self.client.environment;
-        Ok(environment.run_job(JobClass::Background, job).await)
+        Ok(environment.run_job(JobClass::AnonymousCompute, job).await)
     }
 
-    pub async fn reserve_app_listing(&self) -> Result<SemaphorePermit<'_>, ApiError> {
-        let permit = tokio::time::timeout(READ_QUEUE_TIMEOUT, self.app_listings.acquire()).await;
-        permit.ok().and_then(Result::ok).ok_or_else(|| {
-            Reason::Overloaded.with_message(format!(
+    /// Returns a reader that holds the permit for one listing.
+    pub async fn reserve_app_listing(&self) -> Result<Reader, ApiError> {
+        let permit = self.app_listings.clone().acquire_owned();
+        match tokio::time::timeout(READ_QUEUE_TIMEOUT, permit).await {
+            Ok(Ok(permit)) => Ok(self.reader.with_permit(permit)),
+            _ => Err(Reason::Overloaded.with_message(format!(
                 "{MAX_APP_LISTING_COUNT} requests are already listing the apps; retry later"
-            ))
-        })
+            ))),
+        }
     }
 
     async fn reserve_lookup(&self) -> Result<Reservation, ApiError> {

@@ -14,6 +14,10 @@ const CONNECTION_BYTES: u64 = 96 << 10;
 const MEMORY_PER_BLOB_BYTE: u64 = 4;
 /// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
 pub const LOOKUP_BYTES: u64 = 256 << 10;
+/// The unanswered read requests to one validator, which stops reading a connection at 1,024.
+pub const MAX_READ_CALL_COUNT: usize = 512;
+/// Those requests, and the TLS state of their connection.
+const READ_CONNECTION_BYTES: u64 = 256 << 10;
 
 /// The capacities of the budgets. Each holds at least its largest request.
 pub struct BudgetCapacities {
@@ -47,7 +51,10 @@ impl GatewayLimits {
         let terms = [
             (1, BASE_BYTES),
             (self.max_connections as u64, CONNECTION_BYTES),
-            (network.validators().len() as u64, queue_bytes),
+            (
+                network.validators().len() as u64,
+                queue_bytes + READ_CONNECTION_BYTES,
+            ),
             (MEMORY_PER_BLOB_BYTE, budgets.small_write_bytes),
             (MEMORY_PER_BLOB_BYTE, budgets.large_write_bytes),
             (MEMORY_PER_BLOB_BYTE, budgets.read_bytes),

@@ -29,6 +29,8 @@ const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The locked directory and the two files of the write-ahead log.
 const DESCRIPTORS_PER_APP: usize = 3;
+/// One connection for writes, and one for reads.
+const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
 const SPARE_DESCRIPTORS: usize = 64;
 
@@ -134,7 +136,7 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAdd
 /// Lowers `max_connections` so that HTTP clients cannot take the descriptors that a write needs.
 fn compute_connection_limit(context: &GatewayContext) -> usize {
     let reserved_count = SPARE_DESCRIPTORS
-        + context.client.network.validators().len()
+        + DESCRIPTORS_PER_VALIDATOR * context.client.network.validators().len()
         + DESCRIPTORS_PER_APP * context.apps.count_apps();
     let free_count = (context.limits.max_descriptors).saturating_sub(reserved_count);
     free_count.max(1).min(context.limits.max_connections)

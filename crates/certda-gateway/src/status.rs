@@ -4,7 +4,7 @@
 //! load does not depend on the number of viewers.
 
 use crate::background_query::BackgroundQuery;
-use crate::context::GatewayContext;
+use crate::context::{GatewayContext, create_reader};
 use crate::metrics::LatencySummary;
 use bytes::Bytes;
 use certda_client::{AppView, Client, Reader};
@@ -123,8 +123,9 @@ impl StatusCache {
 }
 
 pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
+    // A validator's status describes the connection that the writes use.
     let client = context.client.clone().with_timeout(QUERY_TIMEOUT);
-    let reader = Reader::new(client.clone());
+    let reader = create_reader(context.reader.client().clone().with_timeout(QUERY_TIMEOUT));
     let thresholds = client.network.thresholds();
     let mut monitors: Vec<_> = (thresholds.validator_indexes())
         .map(|index| {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// Bounds the headers and TLS records that one wake-up handles.
 const MAX_STEPS_PER_POLL: usize = 64;
@@ -24,8 +24,15 @@ const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Holds a replay's fragment list, and bounds what a validator's header alone can make us allocate.
 const MAX_RESERVED_PAYLOAD_BYTES: usize = 512 << 10;
 
-/// Where the response payloads go, by request id.
-pub(crate) type PendingCalls = BTreeMap<u64, oneshot::Sender<Result<Vec<u8>, CallError>>>;
+/// By request id.
+pub(crate) type PendingCalls = BTreeMap<u64, PendingCall>;
+
+pub(crate) struct PendingCall {
+    /// Takes the response's payload.
+    pub sender: oneshot::Sender<Result<Vec<u8>, CallError>>,
+    /// A call with a permit stays pending until it is answered, even if it is abandoned.
+    pub permit: Option<OwnedSemaphorePermit>,
+}
 
 /// A new credential replaces one with the same key. `None` is the validator identity.
 pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
@@ -113,7 +120,7 @@ impl ClientConnection {
         &mut self,
         request_id: u64,
         payload_bytes: usize,
-        calls: &PendingCalls,
+        calls: &mut PendingCalls,
     ) -> Result<(), CallError> {
         let is_authentication = self.pending_authentications.contains_key(&request_id);
         let max_bytes = if is_authentication {
@@ -129,7 +136,9 @@ impl ClientConnection {
         let received_bytes = &self.context.received_bytes;
         received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
         // The call was abandoned, or never made.
-        if !is_authentication && !calls.contains_key(&request_id) {
+        if !is_authentication && (calls.get(&request_id)).is_none_or(|call| call.sender.is_closed())
+        {
+            calls.remove(&request_id);
             self.decoder.skip_payload();
         } else if payload_bytes > MAX_RECORD_BYTES {
             self.decoder.reserve_payload(MAX_RESERVED_PAYLOAD_BYTES);
@@ -144,12 +153,12 @@ impl ClientConnection {
         calls: &mut PendingCalls,
         queue: &mut SendQueue,
     ) -> Result<(), CallError> {
-        if let Some(sender) = calls.remove(&request_id) {
+        if let Some(call) = calls.remove(&request_id) {
             let result = match self.find_authentication_refusal(&payload, queue) {
                 Some(refusal) => Err(refusal.into()),
                 None => Ok(payload),
             };
-            let _ = sender.send(result);
+            let _ = call.sender.send(result);
         } else if let Some(credential) = self.pending_authentications.remove(&request_id) {
             let key = get_principal_key(&credential.principal);
             if let Response::Refused(refusal) =

@@ -12,6 +12,8 @@ pub enum JobClass {
     Commit,
     /// Computation that a caller waits for.
     Compute,
+    /// Computation for a gateway's readers. Yields the CPU to writes, and shares no queue with them.
+    AnonymousCompute,
     /// Disk reads for a request.
     Read,
     /// Checkpoints, batch verification and repair. Yields the CPU to the other classes.

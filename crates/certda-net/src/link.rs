@@ -4,7 +4,7 @@
 //! past the backoff starts the next attempt, so idle clients do not poll a validator that is down.
 
 use crate::channel::{Channel, SendQueue};
-use crate::client_connection::{ClientConnection, PendingCalls, get_principal_key};
+use crate::client_connection::{ClientConnection, PendingCall, PendingCalls, get_principal_key};
 use crate::{CallError, MAX_NOTIFICATION_DELAY, encode_frame, open_raw_stream};
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
@@ -12,13 +12,14 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -125,9 +126,14 @@ impl Link {
         }
     }
 
-    pub fn send_call(self: &Arc<Self>, request: &Request) -> Result<Call, CallError> {
+    /// Holds `permit` until the response arrives or the connection ends.
+    pub fn send_call(
+        self: &Arc<Self>,
+        request: &Request,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Call, CallError> {
         let (sender, receiver) = oneshot::channel();
-        let request_id = self.send_request(request, Some(sender))?;
+        let request_id = self.send_request(request, Some(PendingCall { sender, permit }))?;
         Ok(Call {
             link: Some(self.clone()),
             request_id,
@@ -176,10 +182,10 @@ impl Link {
     fn send_request(
         self: &Arc<Self>,
         request: &Request,
-        sender: Option<oneshot::Sender<Result<Vec<u8>, CallError>>>,
+        call: Option<PendingCall>,
     ) -> Result<u64, CallError> {
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode_frame(request_id, sender.is_none(), request);
+        let frame = encode_frame(request_id, call.is_none(), request);
         let mut state = self.state.lock();
         let frame_count = state.queue.frame_count();
         if frame_count >= MAX_QUEUED_FRAMES
@@ -189,8 +195,8 @@ impl Link {
             return Err(CallError::QueueFull);
         }
         let needs_task = state.begin_connecting()?;
-        if let Some(sender) = sender {
-            state.calls.insert(request_id, sender);
+        if let Some(call) = call {
+            state.calls.insert(request_id, call);
         }
         state.queue_deferred_frames();
         state.queue.push_frame(frame, None);
@@ -282,7 +288,7 @@ impl Link {
         poll_fn(|context| {
             let mut state = self.state.lock();
             ready!(self.poll_flush(&mut state, context))?;
-            if state.calls.is_empty() {
+            if state.calls.values().all(|call| call.sender.is_closed()) {
                 return Poll::Ready(Ok::<(), CallError>(()));
             }
             Poll::Pending
@@ -382,8 +388,8 @@ impl Drop for LinkTask {
         state.task_waker = None;
         let calls = std::mem::take(&mut state.calls);
         drop(state);
-        for sender in calls.into_values() {
-            let _ = sender.send(Err(self.error.clone()));
+        for call in calls.into_values() {
+            let _ = call.sender.send(Err(self.error.clone()));
         }
     }
 }
@@ -423,8 +429,11 @@ impl Future for Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        if let Some(link) = &self.link {
-            link.state.lock().calls.remove(&self.request_id);
+        if let Some(link) = &self.link
+            && let Entry::Occupied(entry) = link.state.lock().calls.entry(self.request_id)
+            && entry.get().permit.is_none()
+        {
+            entry.remove();
         }
     }
 }

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 /// Connects over TCP and TLS, on the current tokio runtime. Dropping the last handle closes the
@@ -17,7 +18,22 @@ use tokio::time::{Instant, sleep_until};
 ///
 /// Outside a tokio runtime.
 pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
-    let context = Arc::new(PoolContext::new(&network));
+    create_pool(&network, Vec::new())
+}
+
+/// Like [`create_connection_pool`], but each validator has at most `max_call_count` unanswered
+/// calls, abandoned ones included, so cancellations cannot build a backlog on a connection. A
+/// further call is sent by its future once there is room, and never if that is dropped first.
+pub fn create_bounded_pool(network: &Network, max_call_count: usize) -> SharedTransport {
+    let create_window = |_| Arc::new(Semaphore::new(max_call_count));
+    create_pool(
+        network,
+        network.validators().iter().map(create_window).collect(),
+    )
+}
+
+fn create_pool(network: &Network, call_windows: Vec<Arc<Semaphore>>) -> SharedTransport {
+    let context = Arc::new(PoolContext::new(network));
     let links = network
         .validators()
         .iter()
@@ -26,6 +42,7 @@ pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
     Arc::new(ConnectionPool {
         context,
         links,
+        call_windows,
         is_flush_scheduled: Arc::default(),
     })
 }
@@ -33,6 +50,8 @@ pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
 struct ConnectionPool {
     context: Arc<PoolContext>,
     links: Arc<[Arc<Link>]>,
+    /// A permit for each unanswered call, by validator index. Empty if their number has no bound.
+    call_windows: Vec<Arc<Semaphore>>,
     /// One timer serves the deferred notifications of all links.
     is_flush_scheduled: Arc<Mutex<bool>>,
 }
@@ -81,9 +100,17 @@ impl Transport for ConnectionPool {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        let index = validator.to_usize();
+        let window = self.call_windows.get(index);
+        let permit = window.and_then(|window| window.clone().try_acquire_owned().ok());
+        if let (Some(window), None) = (window, &permit) {
+            let permit = window.clone().acquire_owned();
+            let (link, request) = (self.links[index].clone(), request.clone());
+            return async move { link.send_call(&request, permit.await.ok())?.await }.boxed();
+        }
         match self
             .get_link(validator)
-            .and_then(|link| link.send_call(request))
+            .and_then(|link| link.send_call(request, permit))
         {
             Ok(call) => call.boxed(),
             Err(error) => std::future::ready(Err(error)).boxed(),

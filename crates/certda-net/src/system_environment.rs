@@ -21,6 +21,7 @@ static THREAD_POOLS: LazyLock<ThreadPools> = LazyLock::new(|| {
     ThreadPools {
         commit: ThreadPool::new("certda-commit", MAX_COMMIT_THREADS, 0),
         compute: ThreadPool::new("certda-compute", core_count, 0),
+        anonymous_compute: ThreadPool::new("certda-anon", core_count, BACKGROUND_NICE_INCREMENT),
         read: ThreadPool::new("certda-read", MAX_READ_THREADS, 0),
         background: ThreadPool::new(
             "certda-bg",
@@ -33,6 +34,7 @@ static THREAD_POOLS: LazyLock<ThreadPools> = LazyLock::new(|| {
 struct ThreadPools {
     commit: ThreadPool,
     compute: ThreadPool,
+    anonymous_compute: ThreadPool,
     read: ThreadPool,
     background: ThreadPool,
 }
@@ -66,6 +68,7 @@ impl Environment for SystemEnvironment {
         let pool = match class {
             JobClass::Commit => &THREAD_POOLS.commit,
             JobClass::Compute => &THREAD_POOLS.compute,
+            JobClass::AnonymousCompute => &THREAD_POOLS.anonymous_compute,
             JobClass::Read => &THREAD_POOLS.read,
             JobClass::Background => &THREAD_POOLS.background,
         };

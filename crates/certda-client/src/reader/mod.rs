@@ -97,6 +97,8 @@ pub struct Reader {
     blob_size_estimate: Arc<Mutex<Option<usize>>>,
     clock_sample: Arc<Mutex<Option<ClockSample>>>,
     resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
+    permit: Option<Arc<dyn Send + Sync>>,
+    job_class: JobClass,
 }
 
 impl Reader {
@@ -110,6 +112,8 @@ impl Reader {
             blob_size_estimate: Arc::default(),
             clock_sample: Arc::default(),
             resize_reservation: None,
+            permit: None,
+            job_class: JobClass::Compute,
         }
     }
 
@@ -121,6 +125,20 @@ impl Reader {
             resize_reservation: Some(Arc::new(resize)),
             ..self.clone()
         }
+    }
+
+    /// A clone that holds `permit` until it is dropped and its jobs have ended. Cancelling a read
+    /// does not cancel the jobs that it has queued.
+    pub fn with_permit(&self, permit: impl Send + Sync + 'static) -> Self {
+        Self {
+            permit: Some(Arc::new(permit)),
+            ..self.clone()
+        }
+    }
+
+    /// Verifies and decodes in `job_class` instead of [`JobClass::Compute`].
+    pub fn with_job_class(self, job_class: JobClass) -> Self {
+        Self { job_class, ..self }
     }
 
     /// The client that this reader was built on.
@@ -139,10 +157,10 @@ impl Reader {
         F: FnOnce(&Network) -> T + Send + 'static,
     {
         let network = self.client.network.clone();
-        let reservation = self.resize_reservation.clone();
+        let permits = (self.resize_reservation.clone(), self.permit.clone());
         let environment = &self.client.environment;
-        environment.run_job(JobClass::Compute, move || {
-            let _reservation = reservation;
+        environment.run_job(self.job_class, move || {
+            let _permits = permits;
             job(&network)
         })
     }

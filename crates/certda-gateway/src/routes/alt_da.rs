@@ -176,7 +176,7 @@ async fn create_drop_response(
     cause: impl ToString,
 ) -> Result<Response, ApiError> {
     let msg = cause.to_string();
-    let confirmation = context.run_lookup(context.reader.get_validator_time());
+    let confirmation = context.run_lookup(async |reader: Reader| reader.get_validator_time().await);
     confirmation.await.map_err(|error| {
         error.reason.with_message(format!(
             "{msg}, but no quorum has confirmed the network id {} of this gateway's network file: {}",

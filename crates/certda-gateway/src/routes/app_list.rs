@@ -82,11 +82,8 @@ pub async fn list_apps(
         let message = format!("limit is {limit}, expected 1 to {MAX_LIMIT}");
         return Err(Reason::InvalidRequest.with_message(message));
     };
-    let _permit = context.reserve_app_listing().await?;
-    let page = context
-        .reader
-        .list_app_summaries(query.after, limit)
-        .await?;
+    let reader = context.reserve_app_listing().await?;
+    let page = reader.list_app_summaries(query.after, limit).await?;
     let apps = page.apps.into_iter().map(|app| describe_app(&context, app));
     Ok(Json(AppPage {
         apps: apps.collect::<Result<_, _>>()?,

@@ -240,3 +240,24 @@ async fn wrong_key_and_other_network_are_named() {
     assert!(matches!(result, Err(ConnectError::OtherNetwork { .. })));
     assert_eq!(fixture.service.count_sessions(), 0);
 }
+
+#[tokio::test]
+async fn abandoned_calls_count_against_a_bounded_pool_until_they_are_answered() {
+    let fixture = Fixture::start();
+    let pool = create_bounded_pool(&fixture.network, 4);
+    for _ in 0..100 {
+        assert_eq!(
+            pool.call(VALIDATOR, &Request::GetStatus).now_or_never(),
+            None
+        );
+    }
+    // A notification needs no permit, and arrives after every call that was sent.
+    pool.notify(VALIDATOR, &create_numbered_request(0));
+    wait_until(|| fixture.service.sequences.lock().len() == 1).await;
+    assert_eq!(fixture.service.held_count.load(SeqCst), 4);
+
+    let calls = join_all((0..10).map(|_| pool.call(VALIDATOR, &Request::GetStatus)));
+    fixture.service.response_gate.add_permits(14);
+    assert!(calls.await.iter().all(Result::is_ok));
+    assert_eq!(fixture.service.held_count.load(SeqCst), 14);
+}

@@ -12,6 +12,7 @@ mod dishonest_app;
 #[path = "../command_line/harness.rs"]
 mod harness;
 mod headers;
+mod isolation;
 mod lifecycle;
 mod limits;
 mod memory;

@@ -2,10 +2,13 @@
 
 use crate::harness::Workspace;
 use crate::openapi::check_response;
+use certda_client::{Client, read_network_file};
+use certda_gateway::{Gateway, GatewayConfig};
 use reqwest::{Method, RequestBuilder, Response, ResponseBuilderExt};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -45,6 +48,10 @@ impl TestNetwork {
         command
     }
 
+    pub fn create_client(&self) -> Client {
+        Client::new(read_network_file(&self.get_path("network.toml")).unwrap())
+    }
+
     pub fn run_localnet(&self, arguments: &str) {
         self.0.run_json(&format!("localnet {arguments} --dir net"));
     }
@@ -56,6 +63,15 @@ impl TestNetwork {
     pub async fn start_gateway(&self, options: &str) -> TestGateway {
         TestGateway::start(self.create_gateway_command(options)).await
     }
+}
+
+/// Runs a gateway in this process, on a free port.
+pub async fn spawn_gateway(client: Client, mut config: GatewayConfig) -> SocketAddr {
+    config.listen.set_port(0);
+    let gateway = Gateway::bind(client, config).await.unwrap();
+    let address = gateway.local_address();
+    tokio::spawn(gateway.serve(std::future::pending()));
+    address
 }
 
 pub struct TestGateway {
