@@ -8,6 +8,7 @@
 mod disk;
 mod envelope;
 mod error;
+mod expired_ranges;
 mod index;
 mod log;
 mod maintenance;

@@ -109,11 +109,17 @@ impl Validator {
             // The store shows committed records only, and a gap below the head reads as a denial.
             // After a failed commit the reader still has the head and the other validators.
             let _ = self.log.write(&[]).await;
+            let is_below_head = from < app_state.next_sequence();
             let read = move |store: &Store| {
-                Ok((
-                    store.read_states(app_id, from, count)?,
-                    store.read_last_expired(app_id)?,
-                ))
+                let mut states = store.read_states(app_id, from, count)?;
+                // It tells the reader where an expired range ends.
+                if states.is_empty()
+                    && is_below_head
+                    && let Some(sequence) = store.find_next_state(app_id, from)?
+                {
+                    states = store.read_states(app_id, sequence, 1)?;
+                }
+                Ok((states, store.read_last_expired(app_id)?))
             };
             self.run_on_store(JobClass::Read, read).await?
         };

@@ -79,12 +79,17 @@ impl Index {
                 self.tables.put_value(key, certificate);
             } else {
                 self.keep_highest_state(key, certificate)?;
+                self.lower_state_floor(header)?;
             }
         }
         Ok(())
     }
 
-    fn keep_highest_state(&mut self, key: Vec<u8>, certificate: &Certificate) -> io::Result<()> {
+    pub fn keep_highest_state(
+        &mut self,
+        key: Vec<u8>,
+        certificate: &Certificate,
+    ) -> io::Result<()> {
         let compute_rank = |certificate: &Certificate| {
             let sequence = certificate
                 .subject
@@ -115,7 +120,9 @@ impl Index {
         let start = keys::encode_segment_head_key(segment_id, &[]);
         let end = keys::encode_segment_head_key(segment_id, &[u8::MAX; 33]);
         for (key, value) in self.tables.scan_range(&start, &end, usize::MAX)? {
-            self.record_if_expired(&decode_value(&value)?)?;
+            let certificate: Certificate = decode_value(&value)?;
+            self.record_if_expired(&certificate)?;
+            self.raise_state_floor(certificate.subject.app_id())?;
             self.tables.delete_key(key);
         }
         Ok(())

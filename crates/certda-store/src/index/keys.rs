@@ -13,6 +13,7 @@ const LAST_EXPIRED: u8 = b'e';
 const SEGMENT_HEADS: u8 = b'f';
 pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
+const STATE_FLOORS: u8 = b'i';
 pub(crate) const MISSING: u8 = b'm';
 pub(crate) const USAGE: u8 = b'n';
 pub(crate) const CHECKS_KEY: &[u8] = b"r";
@@ -62,8 +63,17 @@ pub(crate) fn encode_state_key(app_id: AppId, sequence: u64) -> Vec<u8> {
     build_key(STATES, &[&app_id.0, &sequence.to_be_bytes()])
 }
 
+/// The sequence in a state key.
+pub(crate) fn decode_state_key(key: &[u8]) -> io::Result<u64> {
+    decode_value::<(u8, AppId, _)>(key).map(|(_, _, bytes)| u64::from_be_bytes(bytes))
+}
+
 pub(crate) fn encode_last_expired_key(app_id: AppId) -> Vec<u8> {
     build_key(LAST_EXPIRED, &[&app_id.0])
+}
+
+pub(crate) fn encode_state_floor_key(app_id: AppId) -> Vec<u8> {
+    build_key(STATE_FLOORS, &[&app_id.0])
 }
 
 /// `app_id` is empty for the start of the segment's keys.

@@ -6,6 +6,7 @@ mod checks;
 mod cleanup;
 pub(crate) mod keys;
 pub(crate) mod overlay;
+mod state_floors;
 mod summaries;
 mod usage;
 mod version_1;

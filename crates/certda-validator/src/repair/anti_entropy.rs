@@ -9,6 +9,7 @@
 
 use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
+use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{Refusal, ValidatorIndex};
 use certda_net::JobClass;
@@ -217,7 +218,14 @@ impl Validator {
                 now - (SUBMISSION_GRACE_PERIOD + self.admission.write_lag.compute_grace_extension())
             }
         };
-        (self.fetch_missing_certificates(peer, until).await)
+        let exchange = async {
+            let is_complete = self.fetch_missing_certificates(peer, until).await?;
+            if is_complete && is_full {
+                self.fetch_expired_states(peer).await?;
+            }
+            Ok::<_, PeerError>(is_complete)
+        };
+        (exchange.await)
             .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"))
             .unwrap_or_default()
     }

@@ -8,6 +8,7 @@
 mod anti_entropy;
 mod certificate_sync;
 mod deliveries;
+mod expired_states;
 mod invalid_encoding;
 mod leases;
 mod progress;

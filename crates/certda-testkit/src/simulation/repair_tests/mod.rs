@@ -3,6 +3,7 @@
 mod abandoned_uploads;
 mod chains;
 mod completion_load;
+mod expired_ranges;
 mod late_completions;
 mod proof_retention;
 mod proofs;

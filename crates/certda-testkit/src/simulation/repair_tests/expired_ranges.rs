@@ -1,0 +1,85 @@
+//! Validators show a reader exactly which states have expired.
+
+use super::*;
+use certda_client::{Auditor, ReplayItem, ReplayOptions};
+use futures::TryStreamExt;
+
+/// Certifies `drafts` on all validators, at timestamps that are `age` old.
+async fn post_drafts(world: &World, app: &ScriptedApp, drafts: &[Draft], age: Duration) {
+    let validators = world.scenario.list_honest();
+    for draft in drafts {
+        let body = app.sign_header(draft, world.read_true_time() - age, None);
+        let certificate = app.propose_body(&body, draft, &validators).await.unwrap();
+        app.submit_certificate(&certificate, &validators).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_state_reads_as_expired_after_every_disk_was_replaced() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 3, 1.0);
+    post_drafts(&world, &app, &chain[..2], Duration::ZERO).await;
+    sleep(RETENTION.unwrap() * 2).await;
+    post_drafts(&world, &app, &chain[2..], Duration::ZERO).await;
+    let posted_at = Instant::now();
+    for index in world.scenario.list_honest() {
+        replace_disk(&world, index).await;
+    }
+    let result = create_reader(&world).get_state(app.grant.app_id, 0).await;
+    assert!(
+        matches!(result, Err(ReadError::Expired { .. })),
+        "{result:?}"
+    );
+    assert!(Some(posted_at.elapsed()) < RETENTION);
+    finish_test(&world);
+}
+
+/// The retained state is beyond the 512 sequences that a replay asks for at first.
+#[tokio::test(start_paused = true)]
+async fn a_replay_returns_a_retained_state_between_expired_ones() {
+    let vote_window = Duration::from_secs(200);
+    let parameters = Parameters {
+        vote_window,
+        retention: RETENTION,
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(4, &[], parameters).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 522, 1.0);
+    post_drafts(&world, &app, &chain[..520], Duration::ZERO).await;
+    sleep(RETENTION.unwrap() * 2).await;
+    post_drafts(&world, &app, &chain[520..521], Duration::ZERO).await;
+    // The next state gets a segment of its own, which is dropped first.
+    sleep(Duration::from_secs(55)).await;
+    post_drafts(
+        &world,
+        &app,
+        &chain[521..],
+        vote_window - Duration::from_secs(1),
+    )
+    .await;
+    sleep(Duration::from_secs(200)).await;
+
+    let auditor = Auditor::new(create_reader(&world), 1);
+    let items = auditor.replay_app(app.grant.app_id, ReplayOptions::default());
+    let items: Vec<_> = items.try_collect().await.unwrap();
+    assert!(
+        matches!(
+            items[1],
+            ReplayItem::Expired {
+                first_sequence: 0,
+                last_sequence: 519,
+                ..
+            }
+        ),
+        "{:?}",
+        items[1]
+    );
+    assert!(matches!(items[2], ReplayItem::Block { .. }));
+    assert_eq!(
+        items[2].get_last_state(),
+        Some((520, Some(chain[520].header)))
+    );
+    finish_test(&world);
+}
