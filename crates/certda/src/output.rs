@@ -6,6 +6,7 @@ use certda_client::{APP_GRANT_FILE, LOG_FILES, is_key_file, write_file_atomicall
 use rustix::fs::{Stat, fstat, stat};
 use serde::Serialize;
 use serde_json::Value;
+use std::fs::File;
 use std::io::{Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 
@@ -51,7 +52,20 @@ pub fn write_output(path: &Path, bytes: &[u8]) -> Result<()> {
     if is_standard_output(path) {
         return write_standard_output(bytes);
     }
-    Ok(write_file_atomically(&resolve_target(path)?, bytes)?)
+    let target = resolve_target(path)?;
+    if is_descriptor(path) {
+        return (File::options().append(true).open(path))
+            .and_then(|mut file| file.write_all(bytes))
+            .with_context(|| format!("cannot write {}", path.display()));
+    }
+    Ok(write_file_atomically(&target, bytes)?)
+}
+
+/// Whether `path` names a descriptor that the shell has opened, whose file must not be replaced.
+fn is_descriptor(path: &Path) -> bool {
+    ["/dev/fd", "/dev/stderr", "/proc/self/fd"]
+        .iter()
+        .any(|prefix| path.starts_with(prefix))
 }
 
 /// Fails if [`write_output`] cannot succeed, or would replace one of the command's `input_paths`,
@@ -61,7 +75,14 @@ pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
         return Ok(());
     }
     let target = resolve_target(path)?;
-    let is_target = |input: &&Path| resolve_path(input).is_ok_and(|input| input == target);
+    let is_target = |input: &&Path| {
+        let input = if is_standard_stream(input) {
+            Path::new("/dev/stdin")
+        } else {
+            input
+        };
+        resolve_path(input).is_ok_and(|input| input == target)
+    };
     if target.is_file() || !target.exists() {
         ensure!(
             !input_paths.iter().flatten().any(is_target),

@@ -15,9 +15,14 @@ type PartialFragments = Mutex<Vec<VerifiedFragment>>;
 impl Reader {
     /// A blob id carries no timestamp, so a blob that expiry has dropped is `NotFound`.
     pub async fn get_blob(&self, blob_id: BlobId) -> Result<Bytes, ReadError> {
-        let partial = PartialFragments::default();
-        retry_read(self.client.timeout, |attempt| {
-            self.read_blob(blob_id, &partial, attempt)
+        let partial = &PartialFragments::default();
+        retry_read(self.client.timeout, |attempt| async move {
+            let result = self.read_blob(blob_id, partial, attempt).await;
+            if let Err(ReadError::Unavailable { .. }) = result {
+                // Before the first sample, the local clock decides whether a proof has expired.
+                self.read_expiry_time(attempt).await;
+            }
+            result
         })
         .await
     }

@@ -93,10 +93,10 @@ impl<'a> Poll<'a> {
         Self::new(reader, request, usize::MAX, attempt)
     }
 
-    /// Asks only the best-ranked validator.
+    /// Asks one random validator. Ranks are ignored, because one that denies everything never fails.
     pub fn new_single(reader: &'a Reader, request: Request, attempt: Attempt) -> Self {
         let mut poll = Self::new(reader, request, 1, attempt);
-        poll.candidates.drain(..poll.candidates.len() - 1);
+        poll.candidates = Vec::from_iter(reader.create_random_generator().choice(poll.candidates));
         poll
     }
 

@@ -328,3 +328,29 @@ async fn batch_follows_up_on_full_responses_and_ends_at_max_bytes() {
     assert_eq!((outcomes.len(), count_complete(&outcomes)), (5, 5));
     assert!(reader.fetch_fragments(&[], 0, &[]).await.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_reader_clock_hides_no_proof() {
+    let network = ScriptedNetwork::with_retention(4, Some(Duration::from_hours(1)));
+    let (app_id, blob_id) = (APP_ID, network.store_invalid_blob(APP_ID));
+    let Err(ReadError::InvalidEncoding { proof, .. }) =
+        network.create_reader().get_blob(blob_id).await
+    else {
+        panic!("expected an invalid encoding");
+    };
+    let proof_blob = network.network.codec().encode_proof_blob(&proof).unwrap();
+    network.store_encoding(&proof_blob);
+    let proof_blob_id = proof_blob.blob_id();
+    let certificate = network.certify_subject(Subject::InvalidEncoding {
+        app_id,
+        blob_id,
+        proof_blob_id,
+    });
+    network.update_all(|validator| {
+        validator.drop_block(&certificate);
+        validator.store_certificate(&certificate);
+    });
+    (network.reader_clock_offset_ms).store(2 * 3_600_000, std::sync::atomic::Ordering::Relaxed);
+    let result = network.create_reader().get_blob(blob_id).await;
+    assert_matches!(result, Err(ReadError::InvalidEncoding { .. }));
+}

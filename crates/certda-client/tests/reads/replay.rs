@@ -536,3 +536,22 @@ async fn waits_for_a_state_end_on_distant_validators() {
         assert_eq!(state, Ok(expected), "{round_trip:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_a_state_ends_soon_after_an_outage_beside_a_denier() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    network.set_behavior(0..1, Behavior::Deny);
+    network.set_behavior(1..4, Behavior::Unreachable);
+    let (reader, outage) = (network.create_reader(), Duration::from_secs(20));
+    let wait = timeout(
+        outage + Duration::from_secs(1),
+        reader.wait_for_state(app_id, 0),
+    );
+    let (state, expected) = tokio::join!(wait, async {
+        sleep(outage).await;
+        network.set_behavior(1..4, Behavior::Honest);
+        network.append_block(app_id, 10).0
+    });
+    assert_eq!(state, Ok(expected));
+}

@@ -141,3 +141,16 @@ fn from_oldest_accepts_no_block_that_was_posted_after_the_first_run() {
         );
     }
 }
+
+/// The first run reads nothing of the app, as when it is stopped during other apps' long histories.
+#[test]
+fn from_oldest_accepts_no_block_that_was_retained_at_the_start() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..1);
+    let replay = "audit replay --all --from oldest --output-dir export";
+    workspace.run_json("audit replay --all --from 1 --output-dir export");
+    wait_until_expired(&workspace, 0);
+    for _ in 0..2 {
+        assert_eq!(run_lines(&workspace, replay, 4)[0]["missed_count"], 1);
+    }
+}

@@ -346,6 +346,8 @@ async fn an_export_with_an_older_manifest_or_without_its_finding_fails() {
     workspace.run_json(export);
     let older_manifest = workspace.read_file("export/manifest.json");
     post_invalid_block(&workspace).await;
+    let beyond_head = format!("audit replay --app-id {} --to 9", workspace.get_app_id());
+    run_lines(&workspace, &beyond_head, 5);
     run_lines(&workspace, export, 5);
     workspace.write_file("export/manifest.json", older_manifest);
     workspace.assert_failure("audit verify-export export", 5, "ends before part 2");
@@ -359,4 +361,21 @@ async fn an_export_with_an_older_manifest_or_without_its_finding_fails() {
     manifest["apps"] = json!({});
     workspace.write_file("export/manifest.json", manifest.to_string());
     workspace.assert_failure("audit verify-export export", 5, "omits that app");
+}
+
+#[test]
+fn a_later_from_omits_no_block_of_a_resumed_export_of_all_apps() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(export);
+    workspace.run_json(&format!(
+        "post block-0 --app-dir net/apps/app-1 --state-root {}",
+        format_root(0)
+    ));
+    post_blocks(&workspace, 1..2);
+    assert_eq!(
+        workspace.run_json(&format!("{export} --from 6"))["block_count"],
+        2
+    );
 }

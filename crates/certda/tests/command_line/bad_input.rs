@@ -408,3 +408,20 @@ fn a_validator_in_a_deleted_working_directory_names_the_cause() {
     workspace.run_json("localnet start --dir net 0");
     workspace.wait_until_ready();
 }
+
+#[test]
+fn an_output_replaces_no_file_that_the_shell_has_opened() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_file("blob", "block");
+    let mut command = workspace.build_command("post - --certificate blob");
+    command.stdin(std::fs::File::open(workspace.resolve_path("blob")).unwrap());
+    assert_exit_code(&command.output().unwrap(), 1);
+
+    workspace.run_json("post blob --certificate certificate");
+    let archive = std::fs::File::options()
+        .append(true)
+        .open(workspace.resolve_path("blob"));
+    let mut command = workspace.build_command("get --certificate certificate --output /dev/fd/2");
+    assert_exit_code(&command.stderr(archive.unwrap()).output().unwrap(), 0);
+    assert_eq!(workspace.read_file("blob"), b"blockblock");
+}

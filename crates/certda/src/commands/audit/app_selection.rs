@@ -3,8 +3,9 @@
 use super::replay_arguments::ReplayArguments;
 use anyhow::{Context, Result};
 use certda_client::Reader;
-use certda_core::AppId;
-use futures::{Stream, stream};
+use certda_core::{AppId, Timestamp};
+use futures::future::try_join;
+use futures::{FutureExt, Stream, stream};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -12,13 +13,16 @@ use tokio::time::sleep;
 const APP_LIST_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// With `--follow`, it waits through an outage.
+/// Also returns the validators' time. With `--follow`, it waits through an outage.
 pub async fn select_apps(
     reader: &Reader,
     arguments: &ReplayArguments,
-) -> Result<Vec<(AppId, u64)>> {
+) -> Result<(Vec<(AppId, u64)>, Timestamp)> {
     loop {
-        match count_states(reader, arguments.app_id).await {
+        let time = reader
+            .get_validator_time()
+            .map(|time| time.context("cannot read the validators' time"));
+        match try_join(count_states(reader, arguments.app_id), time).await {
             Err(error) if arguments.follow => tracing::warn!("{error:#}; retrying"),
             result => return result,
         }

@@ -113,7 +113,8 @@ impl Export {
     }
 
     /// Moves the start of `options` to where the export of `app_id` ends. An export has no gaps, so
-    /// an explicit `from` must lie within it, and `options.to` cannot precede it.
+    /// an explicit `from` must lie within it, and `options.to` cannot precede it. With `--all`, one
+    /// `from` accepts a gap of one app, and may be past the end of another.
     pub fn resume_app(
         &self,
         app_id: AppId,
@@ -124,8 +125,13 @@ impl Export {
             return Ok(());
         };
         let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
+        let max_from = if options.stop_at_head {
+            u64::MAX
+        } else {
+            next_sequence
+        };
         let invalid_option = match (from, options.to) {
-            (Some(from), _) if !(first_sequence..=next_sequence).contains(&from) => {
+            (Some(from), _) if !(first_sequence..=max_from).contains(&from) => {
                 Some(format!("--from {from}"))
             }
             (_, Some(to)) if to < first_sequence => Some(format!("--to {to}")),
@@ -143,14 +149,21 @@ impl Export {
         Ok(())
     }
 
-    /// The states that `app_id` had at the first run that included it, unless this is that run.
-    pub fn find_initial_state_count(&self, app_id: AppId) -> Option<u64> {
-        if let Some(request) = self.position.requests.get(&app_id) {
-            return Some(request.initial_state_count);
+    /// Replaces the fields of `request` that an earlier run has determined.
+    pub fn resume_request(&self, app_id: AppId, mut request: AppRequest) -> AppRequest {
+        if let Some(&earlier) = self.position.requests.get(&app_id) {
+            let first_sequence = earlier.first_sequence.min(request.first_sequence);
+            return AppRequest {
+                first_sequence,
+                ..earlier
+            };
         }
         // Versions 1 and 2 have no requests.
         let exported_count = self.get_app(app_id).map_or(0, |app| app.next_sequence);
-        (exported_count > 0 || self.position.has_all_apps).then_some(exported_count)
+        if exported_count > 0 || self.position.has_all_apps {
+            (request.initial_state_count, request.first_sequence) = (exported_count, 0);
+        }
+        request
     }
 
     pub fn record_request(&mut self, app_id: AppId, request: AppRequest) {

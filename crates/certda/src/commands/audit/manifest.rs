@@ -46,6 +46,10 @@ pub struct ExportPosition {
 pub struct AppRequest {
     /// The app's states at the first run. `--from oldest` accepts the expiry of no later one.
     pub initial_state_count: u64,
+    /// The validators' time at the first run. `--from oldest` accepts no later expiry.
+    pub initial_time_ms: u64,
+    /// The lowest start that any run has named.
+    pub first_sequence: u64,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.
     pub end_sequence: u64,
 }

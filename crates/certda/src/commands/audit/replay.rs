@@ -16,7 +16,7 @@ use certda_client::{
     Auditor, PendingState, ReadError, Reader, ReplayError, ReplayItem, ReplayOptions,
     create_directory, write_file_atomically,
 };
-use certda_core::{AppId, Artifact, Network};
+use certda_core::{AppId, Artifact, Network, Timestamp};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, SelectAll};
 use indicatif::ProgressBar;
@@ -108,8 +108,8 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
     match apps {
-        Ok(apps) => {
-            replay.add_apps(apps, true)?;
+        Ok((apps, start_time)) => {
+            replay.add_apps(apps, Some(start_time))?;
             if replay.arguments.all && replay.arguments.follow {
                 replay
                     .events
@@ -129,6 +129,14 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     replay.finish()
 }
 
+/// Unavailable data or a broken link. One app's lasting finding must not hide those.
+fn is_network_fault(error: &anyhow::Error) -> bool {
+    matches!(
+        ExitReason::from_error(error),
+        ExitReason::Unavailable | ExitReason::Invalid
+    )
+}
+
 fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
     let listen = |kind| {
         signal(kind).map(|mut signal| stream::poll_fn(move |context| signal.poll_recv(context)))
@@ -141,16 +149,19 @@ fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
 }
 
 impl Replay {
-    /// An app that is not in the first listing had no state when the replay began.
-    fn add_apps(&mut self, apps: Vec<(AppId, u64)>, is_first_listing: bool) -> Result<()> {
+    /// Only the first listing has a `start_time`. An app that appears later had no state then.
+    fn add_apps(&mut self, apps: Vec<(AppId, u64)>, start_time: Option<Timestamp>) -> Result<()> {
         for (app_id, state_count) in apps {
             if !self.apps.contains_key(&app_id) {
-                let recorded_count = self
-                    .export
-                    .as_ref()
-                    .and_then(|export| export.find_initial_state_count(app_id));
-                let listed_count = if is_first_listing { state_count } else { 0 };
-                self.add_app(app_id, recorded_count.unwrap_or(listed_count), state_count)?;
+                let request = AppRequest {
+                    initial_state_count: start_time.map_or(0, |_| state_count),
+                    initial_time_ms: start_time.map_or(0, |time| time.0),
+                    first_sequence: self.arguments.get_from_sequence().unwrap_or(0),
+                    end_sequence: 0,
+                };
+                let request = (self.export.as_ref())
+                    .map_or(request, |export| export.resume_request(app_id, request));
+                self.add_app(app_id, request, state_count)?;
             }
         }
         if let Some(export) = self.export.as_mut().filter(|_| self.arguments.all) {
@@ -159,10 +170,13 @@ impl Replay {
         Ok(())
     }
 
-    fn add_app(&mut self, app_id: AppId, initial_state_count: u64, state_count: u64) -> Result<()> {
+    fn add_app(&mut self, app_id: AppId, mut request: AppRequest, state_count: u64) -> Result<()> {
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
-            from: arguments.get_from_sequence().unwrap_or(0),
+            from: match arguments.all {
+                true => request.first_sequence,
+                false => arguments.get_from_sequence().unwrap_or(0),
+            },
             to: arguments.to,
             // Chains differ in length.
             stop_at_head: arguments.all,
@@ -171,18 +185,19 @@ impl Replay {
         };
         let limit = options.to.map_or(u64::MAX, |to| to.saturating_add(1));
         let end_sequence = Some(state_count.min(limit)).filter(|end| *end > options.from);
-        let request = AppRequest {
-            initial_state_count,
-            end_sequence: end_sequence.unwrap_or(0),
-        };
+        request.end_sequence = end_sequence.unwrap_or(0);
         let mut is_before_first_block = true;
         if let Some(export) = &mut self.export {
             export.resume_app(app_id, arguments.get_from_sequence(), &mut options)?;
             export.record_request(app_id, request);
             if let Some(app) = export.get_app(app_id) {
                 is_before_first_block = app.is_empty();
-                let missed_count =
-                    count_missed_blocks(app, initial_state_count, arguments.from, arguments.to);
+                let missed_count = count_missed_blocks(
+                    app,
+                    request.initial_state_count,
+                    arguments.from,
+                    arguments.to,
+                );
                 self.add_missed_blocks(missed_count);
             }
         }
@@ -235,7 +250,7 @@ impl Replay {
         let &ReplayItem::Expired {
             first_sequence,
             last_sequence,
-            ..
+            ref certificate,
         } = item
         else {
             app.is_before_first_block &= item.get_last_state().is_none();
@@ -248,6 +263,12 @@ impl Replay {
         let expired_count = range.count_overlap(0, None);
         self.summary.expired_count += expired_count;
         self.progress_bar.inc(expired_count);
+        let (request, parameters) = (&mut app.request, self.network.parameters());
+        if !parameters.is_expired(certificate.timestamp, Timestamp(request.initial_time_ms)) {
+            // The manifest has no timestamps, so later runs tell this range from the initial gap by the count.
+            request.initial_state_count = request.initial_state_count.min(first_sequence);
+            (self.export.iter_mut()).for_each(|export| export.record_request(app_id, *request));
+        }
         app.is_before_first_block &= self.arguments.from == Some(Start::Oldest)
             && range.is_initial_gap(app.request.initial_state_count, self.arguments.to);
         if app.is_before_first_block {
@@ -289,11 +310,12 @@ impl Replay {
                     Err(error) => self.handle_error(app_id, error),
                 },
                 Some(Event::AppFinished) => self.start_next_app(),
-                Some(Event::AppsListed(apps)) => self.add_apps(apps, false)?,
+                Some(Event::AppsListed(apps)) => self.add_apps(apps, None)?,
                 None => return Ok(()),
             }
         }
-        if !self.arguments.follow || self.arguments.to.is_some() {
+        let is_before_to = |app: &AppCoverage| Some(app.next_sequence) <= self.arguments.to;
+        if !self.arguments.follow || self.apps.values().any(is_before_to) {
             let error = anyhow::anyhow!("interrupted before the end of the replay");
             self.first_error.get_or_insert(error);
         }
@@ -415,6 +437,9 @@ impl Replay {
         if self.arguments.all {
             self.progress_bar.suspend(|| tracing::warn!("{error:#}"));
         }
+        if !self.first_error.as_ref().is_some_and(is_network_fault) && is_network_fault(&error) {
+            self.first_error = None;
+        }
         self.first_error.get_or_insert(error);
     }
 
@@ -464,7 +489,7 @@ impl Replay {
         summary.seconds = (seconds * 1e3).round() / 1e3;
         summary.megabytes_per_second = (summary.bytes as f64 / seconds / 1e5).round() / 10.0;
         print_result(self.is_json, summary)?;
-        if let Some(error) = self.first_error {
+        if let Some(error) = self.first_error.take_if(|error| is_network_fault(error)) {
             return Err(error);
         }
         let finding_count = match &self.export {
@@ -476,6 +501,7 @@ impl Replay {
         };
         let proof_directory = self.arguments.get_proof_directory();
         super::check_no_findings(finding_count, &proof_directory.to_string_lossy())?;
+        self.first_error.map_or(Ok(()), Err)?;
         super::check_no_pending_states(&summary.pending_states)?;
         check_no_unverified_states(&summary.unverified_states)?;
         check_no_missed_blocks(summary.missed_count)
