@@ -9,7 +9,7 @@ const MAX_DEBT: Duration = Duration::from_secs(60);
 const MAX_STRICT_DEBT: Duration = Duration::from_secs(10 * 366 * 86_400);
 
 /// A request of any cost is admitted once the bucket is out of debt, so none is too large for it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RateLimiter {
     units_per_second: u64,
     /// How long an idle bucket accumulates tokens.
@@ -37,7 +37,15 @@ impl RateLimiter {
         }
     }
 
+    /// A higher rate repays earlier charges sooner. A lower one applies to later charges only,
+    /// because the earlier ones were within the rate of their time.
     pub fn set_rate(&mut self, units_per_second: u64) {
+        if units_per_second > self.units_per_second {
+            let now = Instant::now();
+            let ratio = self.units_per_second as f64 / units_per_second as f64;
+            let refill_time = self.full_at.saturating_duration_since(now);
+            self.full_at = self.full_at.min(now + refill_time.mul_f64(ratio));
+        }
         self.units_per_second = units_per_second;
     }
 
@@ -47,6 +55,13 @@ impl RateLimiter {
             return MAX_DEBT;
         }
         self.full_at.saturating_duration_since(now + self.burst)
+    }
+
+    /// Whether a charge of `units` would leave the bucket out of debt.
+    pub fn has_units(&self, units: u64, now: Instant) -> bool {
+        let mut charged = self.clone();
+        charged.charge(units, now);
+        charged.get_delay(now).is_zero()
     }
 
     /// Takes `units`, and returns the delay that was due before it took them.
@@ -99,5 +114,16 @@ mod tests {
             RateLimiter::new(0, Duration::from_secs(1)).charge(0, now),
             MAX_DEBT
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_higher_rate_shortens_debt_and_a_lower_rate_does_not_prolong_it() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new_strict(10, Duration::from_secs(2));
+        limiter.charge(10_000, now);
+        for (rate, expected_delay_s) in [(10, 998), (1000, 8), (1, 8)] {
+            limiter.set_rate(rate);
+            assert_eq!(limiter.get_delay(now).as_secs(), expected_delay_s);
+        }
     }
 }

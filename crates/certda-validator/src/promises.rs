@@ -16,9 +16,42 @@ pub(crate) struct Promise {
     pub is_renewal: bool,
 }
 
+impl Promise {
+    /// The blob's size if the record stores a fragment, and else 0.
+    pub fn get_stored_size(&self) -> u64 {
+        match self.record {
+            Record::Fragment { .. } => self.header.size,
+            _ => 0,
+        }
+    }
+
+    pub fn check_app(&self, subject: &Subject) -> Result<(), Refusal> {
+        let (blob_id, app_id) = (subject.stored_blob_id(), self.header.app_id);
+        if app_id != subject.app_id() {
+            let cause = format!("blob {blob_id} belongs to app {app_id}");
+            return Err(Refusal::InvalidFragment { cause });
+        }
+        Ok(())
+    }
+}
+
 impl Validator {
     /// Returns the record that keeps this validator's fragment for the retention from `timestamp`.
     pub(crate) async fn create_promise(
+        &self,
+        subject: &Subject,
+        timestamp: Timestamp,
+        fragment: Option<Fragment>,
+    ) -> Result<Promise, Refusal> {
+        let promise = self
+            .create_unchecked_promise(subject, timestamp, fragment)
+            .await?;
+        promise.check_app(subject)?;
+        Ok(promise)
+    }
+
+    /// The caller must call [`Promise::check_app`].
+    pub(crate) async fn create_unchecked_promise(
         &self,
         subject: &Subject,
         timestamp: Timestamp,
@@ -47,10 +80,6 @@ impl Validator {
                 renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?
             }
         };
-        if header.app_id != subject.app_id() {
-            let cause = format!("blob {blob_id} belongs to app {}", header.app_id);
-            return Err(Refusal::InvalidFragment { cause });
-        }
         Ok(Promise {
             record,
             header,

@@ -185,7 +185,10 @@ impl ValidatorSession {
             }
             Request::Propose(proposal) => {
                 let account = self.get_account(proposal.body.subject().app_id()).await?;
-                (validator.handle_proposal(&account, proposal).await).map(Response::Vote)
+                (validator
+                    .handle_proposal(&self.connection, &account, proposal)
+                    .await)
+                    .map(Response::Vote)
             }
             Request::SubmitCertificate {
                 certificate,
@@ -221,7 +224,10 @@ impl ValidatorSession {
         match request {
             Request::Deny { denial, timestamp } => {
                 let account = self.get_account(denial.app_id).await?;
-                (validator.handle_denial(&account, denial, timestamp).await).map(Response::Vote)
+                (validator
+                    .handle_denial(&self.connection, &account, denial, timestamp)
+                    .await)
+                    .map(Response::Vote)
             }
             Request::Complete(completion) => {
                 (validator.handle_completion(self.get_peer().await?, *completion, None)).await

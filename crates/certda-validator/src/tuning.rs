@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const MAX_INLINE_FRAGMENT_BYTES: usize = 256 << 10;
 /// How long a proposal waits for its predecessor's proposal or certificate.
 pub const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a proposal keeps its frame's memory while its app's earlier ones are decided.
+pub const PROPOSAL_QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 
 // Certificate batches
 

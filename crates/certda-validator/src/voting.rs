@@ -1,7 +1,8 @@
 //! From an app's proposal to a vote: check it, decide, sync, sign.
 
-use crate::admission::AppAccount;
-use crate::tuning::PREDECESSOR_TIMEOUT;
+use crate::admission::{AppAccount, ConnectionAccount};
+use crate::promises::Promise;
+use crate::tuning::{PREDECESSOR_TIMEOUT, PROPOSAL_QUEUE_TIMEOUT};
 use crate::validator::Validator;
 use certda_core::{
     AppState, BlobProposal, Denial, Fragment, Proposal, ProposalBody, Record, Refusal, SignedVote,
@@ -21,13 +22,16 @@ pub(crate) enum VerifiedBody {
 impl Validator {
     pub(crate) async fn handle_proposal(
         self: &Arc<Self>,
+        connection: &ConnectionAccount,
         account: &Arc<AppAccount>,
         proposal: Proposal,
     ) -> Result<Vote, Refusal> {
         let arrived_at = Instant::now();
         let Proposal { body, fragment } = proposal;
         let (subject, timestamp) = (body.subject(), body.timestamp());
-        let order = self.admit_proposal(account, fragment.as_ref()).await?;
+        let order = self
+            .admit_proposal(connection, account, fragment.as_ref())
+            .await?;
         self.check_overdue_votes(&subject)?;
         let now = self.environment.now();
         let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
@@ -41,10 +45,14 @@ impl Validator {
         // An upload that outlasted the window is kept, so that its retry needs no fragment (S4).
         let window_check = check_vote_window(self.network.parameters(), timestamp, now);
         let promised = window_check.as_ref().map_or(now, |()| timestamp);
-        let promise = self.create_promise(&subject, promised, fragment).await?;
+        let promise = self
+            .create_unchecked_promise(&subject, promised, fragment)
+            .await?;
+        let app_check = promise.check_app(&subject);
         if promise.is_renewal {
-            account.charge_bytes(promise.header.size);
+            self.charge_renewal(account, &promise, app_check.is_ok());
         }
+        app_check?;
         let decision = self.record_decision(account, Some(promise.record), |state, records| {
             let (parameters, now) = (self.network.parameters(), self.environment.now());
             let refusal = window_check
@@ -73,11 +81,12 @@ impl Validator {
     /// States that this validator has no vote at a sequence, so that the app can replace a header (S16).
     pub(crate) async fn handle_denial(
         &self,
+        connection: &ConnectionAccount,
         account: &AppAccount,
         denial: Denial,
         timestamp: Timestamp,
     ) -> Result<Vote, Refusal> {
-        let order = self.admit_proposal(account, None).await?;
+        let order = self.admit_proposal(connection, account, None).await?;
         // A submitted head ends the locks of a replaced branch.
         self.wait_for_submitted_state(account.app_id).await;
         let position = self.record_decision(account, None, |state, records| {
@@ -117,16 +126,41 @@ impl Validator {
     /// Charges the app's quota, and waits for the app's earlier proposals to be decided.
     async fn admit_proposal<'a>(
         &self,
+        connection: &ConnectionAccount,
         account: &'a AppAccount,
         fragment: Option<&Fragment>,
     ) -> Result<tokio::sync::MutexGuard<'a, ()>, Refusal> {
-        let delay = account.reserve_proposal(self.check_blob_size(fragment)?)?;
-        let admitted_at = Instant::now() + delay;
-        let order = account.order.lock().await;
-        if !delay.is_zero() {
-            sleep_until(admitted_at).await;
+        let size = self.check_blob_size(fragment)?;
+        if let Some(Fragment { index, data, .. }) = fragment {
+            // The quota counts `size`, so no longer fragment may hold memory in the queue.
+            let length_check = self
+                .network
+                .codec()
+                .check_fragment_length(size, *index, data);
+            length_check.map_err(|error| Refusal::InvalidFragment {
+                cause: error.to_string(),
+            })?;
         }
-        Ok(order)
+        let delay = account.reserve_proposal(size)?;
+        let admitted_at = Instant::now() + delay;
+        let admission = async {
+            let order = account.order.lock().await;
+            if !delay.is_zero() {
+                sleep_until(admitted_at).await;
+            }
+            order
+        };
+        (connection.wait_in_queue(delay + PROPOSAL_QUEUE_TIMEOUT, admission)).await
+    }
+
+    /// The app has paid for its own stored blob, so only a new copy counts against its quota.
+    fn charge_renewal(&self, account: &AppAccount, promise: &Promise, is_own_blob: bool) {
+        let size = promise.header.size;
+        if is_own_blob && promise.get_stored_size() == 0 {
+            account.charge_loaded_fragment(self.network.codec().compute_fragment_length(size));
+        } else {
+            account.charge_bytes(size);
+        }
     }
 
     pub(crate) async fn verify_body(&self, body: ProposalBody) -> Result<VerifiedBody, Refusal> {

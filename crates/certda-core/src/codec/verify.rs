@@ -70,7 +70,7 @@ impl Codec {
         })
     }
 
-    pub(super) fn check_fragment_length(
+    pub fn check_fragment_length(
         &self,
         blob_size: u64,
         index: FragmentIndex,

@@ -1,6 +1,7 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
 use super::ByteBudget;
+use super::allowance::Allowance;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, LOCK_WINDOW, Quota, Refusal, SignatureHint, Subject,
     Timestamp, VoteMessage, to_milliseconds,
@@ -21,10 +22,11 @@ const PEAK_BURST: Duration = Duration::from_millis(16);
 /// A proposal over quota waits this long rather than being refused. Validators' buckets differ
 /// slightly, and a blob that only some accept must be repaired on the others.
 const MAX_QUOTA_DELAY: Duration = Duration::from_millis(500);
-/// Repair is charged apart, at this multiple of the quota, so that a validator that missed an honest
-/// app's writes for a while keeps voting for it.
-const REPAIR_RATE_FACTOR: u64 = 2;
-const REPAIR_BURST: Duration = Duration::from_secs(120);
+/// Repair, loads of stored fragments and all other charges together have this multiple of the
+/// quota. It accumulates, so that a validator that missed an honest app's writes keeps voting for it.
+const TOTAL_RATE_FACTOR: u64 = 2;
+/// What has accumulated when the validator starts.
+const INITIAL_TOTAL_PERIOD: Duration = Duration::from_secs(120);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
 /// Refused requests that an app's connections may send before the validator stops reading them.
@@ -48,8 +50,8 @@ pub(crate) struct AppAccount {
 struct AccountState {
     bytes: RateLimiter,
     proposals: RateLimiter,
-    repaired_bytes: RateLimiter,
-    repaired_blobs: RateLimiter,
+    total_bytes: Allowance,
+    total_requests: Allowance,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
     wasted_requests: RateLimiter,
@@ -67,24 +69,39 @@ struct RecentVote {
 }
 
 impl AccountState {
+    fn charge_bytes(&mut self, size: u64, now: Instant) {
+        self.bytes.charge(size, now);
+        self.total_bytes.charge_units(size, now);
+    }
+
+    fn charge_requests(&mut self, count: u64, now: Instant) {
+        self.proposals.charge(count, now);
+        self.total_requests.charge_units(count, now);
+    }
+
     fn compute_debt(&self, now: Instant) -> Duration {
-        let limiters = [
-            &self.bytes,
-            &self.proposals,
-            &self.repaired_bytes,
-            &self.repaired_blobs,
-        ];
-        (limiters.map(|limiter| limiter.get_delay(now)).into_iter()).fold(Duration::ZERO, Ord::max)
+        (self.bytes.get_delay(now))
+            .max(self.proposals.get_delay(now))
+            .max(self.total_bytes.get_delay(now))
+            .max(self.total_requests.get_delay(now))
     }
 }
 
 impl AppAccount {
-    pub(super) fn new(grant: AppGrant, frame_budget: ByteBudget) -> Self {
+    /// `uptime` is the validator's. No blob older than `retention` is repaired.
+    pub(super) fn new(
+        grant: AppGrant,
+        frame_budget: ByteBudget,
+        uptime: Duration,
+        retention: Option<Duration>,
+    ) -> Self {
+        let max_period = retention.unwrap_or(Duration::MAX).max(INITIAL_TOTAL_PERIOD);
+        let create_allowance = || Allowance::new(INITIAL_TOTAL_PERIOD + uptime, max_period);
         let state = AccountState {
             bytes: RateLimiter::new_strict(0, BYTE_BURST),
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
-            repaired_bytes: RateLimiter::new_strict(0, REPAIR_BURST),
-            repaired_blobs: RateLimiter::new_strict(0, REPAIR_BURST),
+            total_bytes: create_allowance(),
+            total_requests: create_allowance(),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
@@ -105,8 +122,8 @@ impl AppAccount {
         let mut state = self.state.lock();
         state.bytes.set_rate(quota.bytes_per_second);
         state.proposals.set_rate(quota.requests_per_second.into());
-        (state.repaired_bytes).set_rate(quota.bytes_per_second.saturating_mul(REPAIR_RATE_FACTOR));
-        (state.repaired_blobs).set_rate(REPAIR_RATE_FACTOR * u64::from(quota.requests_per_second));
+        (state.total_bytes).set_rate(quota.bytes_per_second.saturating_mul(TOTAL_RATE_FACTOR));
+        (state.total_requests).set_rate(TOTAL_RATE_FACTOR * u64::from(quota.requests_per_second));
         (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
         // A writer that exits submits its last certificates a second time, for an acknowledgement.
         state
@@ -119,8 +136,8 @@ impl AppAccount {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let delay = state.compute_debt(now);
         check_delay(delay, MAX_QUOTA_DELAY)?;
-        state.bytes.charge(size, now);
-        state.proposals.charge(1, now);
+        state.charge_bytes(size, now);
+        state.charge_requests(1, now);
         Ok(delay.max(state.peak_proposals.charge(1, now)))
     }
 
@@ -133,18 +150,29 @@ impl AppAccount {
 
     /// Adds debt for work that the app caused.
     pub fn charge_bytes(&self, size: u64) {
-        self.state.lock().bytes.charge(size, Instant::now());
+        self.state.lock().charge_bytes(size, Instant::now());
     }
 
     pub fn charge_requests(&self, count: u64) {
-        self.state.lock().proposals.charge(count, Instant::now());
+        self.state.lock().charge_requests(count, Instant::now());
     }
 
     /// Charges a certified blob of `size` bytes that the app never sent to this validator.
     pub fn charge_repaired_blob(&self, size: u64) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        state.repaired_bytes.charge(size, now);
-        state.repaired_blobs.charge(1, now);
+        state.total_bytes.charge_units(size, now);
+        state.total_requests.charge_units(1, now);
+    }
+
+    /// Charges the `byte_count` bytes of a stored fragment that a proposal made this validator load.
+    pub fn charge_loaded_fragment(&self, byte_count: usize) {
+        (self.state.lock().total_bytes).charge_units(byte_count as u64, Instant::now());
+    }
+
+    /// Whether one request of `size` bytes would leave the app without debt for its quota.
+    pub fn has_quota_for(&self, size: u64) -> bool {
+        let (state, now) = (self.state.lock(), Instant::now());
+        state.bytes.has_units(size, now) && state.proposals.has_units(1, now)
     }
 
     /// How long the app's quota takes to repay its debt.
@@ -154,7 +182,7 @@ impl AppAccount {
 
     pub fn charge_invalid_certificate(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        state.proposals.charge(INVALID_CERTIFICATE_COST, now);
+        state.charge_requests(INVALID_CERTIFICATE_COST, now);
         state.certificates.charge(2 * INVALID_CERTIFICATE_COST, now);
         state.has_sent_invalid_certificate = true;
     }

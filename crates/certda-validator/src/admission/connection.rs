@@ -120,7 +120,7 @@ impl ConnectionAccount {
 
     /// Waits for `admission` for at most `max_delay`. An eviction ends the wait, because the
     /// connection's requests count against no pool afterwards.
-    pub(super) async fn wait_in_queue<T>(
+    pub async fn wait_in_queue<T>(
         &self,
         max_delay: Duration,
         admission: impl Future<Output = T>,

@@ -4,6 +4,7 @@
 //! which pushes back through TCP. What senders share is divided by the `scheduler`.
 
 mod account;
+mod allowance;
 mod backlog;
 mod budget;
 mod buffer_pool;
@@ -69,6 +70,8 @@ pub(crate) struct Admission {
     excess_owners: excess_owners::ExcessOwners,
     max_app_frame_bytes: usize,
     max_peer_frame_bytes: usize,
+    started_at: Instant,
+    retention: Option<Duration>,
     accounts: Mutex<BTreeMap<AppId, Arc<AppAccount>>>,
     peers: Vec<PeerAccount>,
     next_connection_id: AtomicU64,
@@ -136,6 +139,8 @@ impl Admission {
             excess_owners: excess_owners::ExcessOwners::default(),
             max_app_frame_bytes,
             max_peer_frame_bytes: max_response_bytes,
+            started_at: Instant::now(),
+            retention: network.parameters().retention,
             accounts: Mutex::default(),
             peers: (network.thresholds().validator_indexes())
                 .map(create_peer)
@@ -167,6 +172,8 @@ impl Admission {
             Arc::new(AppAccount::new(
                 grant,
                 ByteBudget::new(APP_FRAME_BUDGET_BYTES),
+                self.started_at.elapsed(),
+                self.retention,
             ))
         });
         account.set_quota(quota);

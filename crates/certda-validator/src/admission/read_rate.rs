@@ -11,6 +11,8 @@ const REQUEST_COST_BYTES: u64 = 4 << 10;
 /// Readers may always take this multiple of the fragment bytes being written, which a small
 /// committee needs.
 const READ_BYTES_PER_WRITTEN_BYTE: u64 = 4;
+/// The measured write rate is 0 when writes start, and a writer must still read its head.
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Cost {
@@ -68,7 +70,7 @@ impl ReadRate {
         let min_bytes_per_second = limits.read_bytes_per_second_while_writing.as_u64();
         Self {
             limiter: CostLimiter::new(requests_per_second, bytes_per_second, BURST),
-            min_bytes_per_second_while_writing: min_bytes_per_second.max(1),
+            min_bytes_per_second_while_writing: min_bytes_per_second.max(MIN_BYTES_PER_SECOND),
             bytes_per_second_while_writing: None,
             limiter_while_writing: RateLimiter::new(0, BURST),
         }
@@ -96,5 +98,23 @@ impl ReadRate {
         };
         self.limiter_while_writing.set_rate(bytes_per_second);
         delay.max((self.limiter_while_writing).charge(cost.to_bytes(), Instant::now()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_setting_of_zero_does_not_block_reads_when_writes_start() {
+        let mut rate = ReadRate::new(&Limits {
+            read_bytes_per_second_while_writing: bytesize::ByteSize(0),
+            ..Limits::default()
+        });
+        rate.set_write_rate(Some(0));
+        rate.charge(Cost::from_bytes(256 << 10));
+        assert_eq!(rate.get_delay(), Duration::from_secs(1) - BURST);
+        rate.set_write_rate(Some(1 << 20));
+        assert_eq!(rate.get_delay(), Duration::ZERO);
     }
 }

@@ -10,6 +10,7 @@ mod claims;
 mod driver;
 mod goals;
 mod proof_renewal;
+mod replays;
 mod schedule;
 mod undecided;
 mod voter;

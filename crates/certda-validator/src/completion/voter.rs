@@ -102,6 +102,21 @@ impl Validator {
         let promise = promise.await?;
         completer.charge_cost(promise.header.size / BYTES_PER_COST_UNIT);
         let (parameters, blob_id) = (self.network.parameters(), subject.blob_id());
+        let is_unlocked = |header| {
+            let apps = self.log.lock_apps();
+            apps.get_state(account.app_id)
+                .locks
+                .find_lock(header)
+                .is_none()
+        };
+        let is_chargeable = !is_kept_from(parameters, status.promised, signed_at)
+            || (!is_ancestor && subject.state_header().is_some_and(is_unlocked));
+        if is_chargeable && !account.has_quota_for(promise.get_stored_size()) {
+            completer.charge_cost(POLL_COST);
+            if self.fetch_app_certificate(&body).await? {
+                return Ok(Response::Done);
+            }
+        }
         let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.
             let is_recent = self.store.get_recent_fragment(blob_id).is_some();
@@ -121,7 +136,7 @@ impl Validator {
             let is_new_promise =
                 is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
             if is_new_fragment || (is_new_promise && promise.is_renewal) {
-                account.charge_bytes(promise.header.size);
+                account.charge_bytes(promise.get_stored_size());
             }
             let is_new_lock = |header| state.locks.find_lock(header).is_none();
             let is_first_vote = match subject.state_header() {

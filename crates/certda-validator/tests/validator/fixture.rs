@@ -210,14 +210,17 @@ impl Fixture {
     }
 
     pub async fn connect_app(&self, seed: u8) -> App {
+        self.connect_app_with_quota(seed, 0, Quota::default()).await
+    }
+
+    pub async fn connect_app_with_quota(&self, seed: u8, serial_number: u64, quota: Quota) -> App {
         let (key, network_id) = (Ed25519SecretKey::from_seed([seed; 32]), self.network.id());
-        let (label, quota) = (String::new(), Quota::default());
         let grant = AppGrant::sign(
             &create_admin_key(),
             network_id,
             key.app_id(),
-            label,
-            0,
+            String::new(),
+            serial_number,
             quota,
         );
         App {

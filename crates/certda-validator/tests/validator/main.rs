@@ -10,6 +10,7 @@ mod frames;
 mod health;
 mod inventory;
 mod proofs;
+mod quotas;
 mod repetition;
 mod slow_disk;
 mod voting;

@@ -5,6 +5,7 @@ mod chains;
 mod completion_load;
 mod expired_ranges;
 mod late_completions;
+mod outage_charges;
 mod proof_retention;
 mod proofs;
 mod quotas;

@@ -7,7 +7,7 @@ use certda_core::{
 };
 use certda_net::SharedTransport;
 
-const QUOTA: Quota = Quota {
+pub(super) const QUOTA: Quota = Quota {
     bytes_per_second: 1 << 20,
     requests_per_second: 1,
 };
@@ -35,7 +35,7 @@ pub(super) fn connect_liar(world: &Arc<World>) -> SharedTransport {
     transport
 }
 
-fn create_completion(
+pub(super) fn create_completion(
     app: &ScriptedApp,
     body: &ProposalBody,
     draft: &Draft,

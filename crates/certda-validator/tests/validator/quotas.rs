@@ -1,0 +1,171 @@
+//! What a proposal without a fragment costs its app, and what a waiting proposal holds.
+
+use crate::fixture::*;
+use certda_core::*;
+use certda_net::{Environment, JobClass};
+use std::time::Duration;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+const QUOTA: Quota = Quota {
+    bytes_per_second: 1 << 10,
+    requests_per_second: 1000,
+};
+/// 16 s of the quota, which is twice its burst.
+const BLOB_BYTES: usize = 16 << 10;
+
+/// Returns a restarted validator, which has app 1's blob on its disk only.
+async fn start_with_stored_blob(parameters: Parameters) -> (Fixture, BlobId) {
+    let fixture = Fixture::start(parameters).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_vote(&post_blob(&fixture, &app, BLOB_BYTES).await));
+    let restarted = Fixture::start_on_disk(fixture.network, fixture.disk.duplicate());
+    (restarted.await, app.encode_blob(BLOB_BYTES).blob_id())
+}
+
+async fn post_blob(fixture: &Fixture, app: &App, size: usize) -> Response {
+    let fragment = app.encode_blob(size).get_fragment(VALIDATOR);
+    let response = app.propose_fragment(fragment, fixture.host.now()).await;
+    response.await.unwrap()
+}
+
+async fn propose_stored_blob(
+    fixture: &Fixture,
+    app: &App,
+    blob_id: BlobId,
+) -> JoinHandle<Response> {
+    let proposal = BlobProposal::sign(&app.key, fixture.network.id(), blob_id, fixture.host.now());
+    let (body, fragment) = (ProposalBody::Blob(proposal), None);
+    send_request(&app.session, Request::Propose(Proposal { body, fragment })).await
+}
+
+fn is_vote(response: &Response) -> bool {
+    matches!(response, Response::Vote(_))
+}
+
+fn is_over_quota(response: &Response) -> bool {
+    matches!(response, Response::Refused(Refusal::QuotaExceeded { .. }))
+}
+
+/// Returns how many of 100 proposals for `blob_id` are answered before the quota is exhausted.
+async fn count_admitted_proposals(fixture: &Fixture, seed: u8, blob_id: BlobId) -> usize {
+    let app = fixture.connect_app_with_quota(seed, 0, QUOTA).await;
+    for count in 0..100 {
+        if is_over_quota(
+            &propose_stored_blob(fixture, &app, blob_id)
+                .await
+                .await
+                .unwrap(),
+        ) {
+            return count;
+        }
+    }
+    100
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_proposal_does_not_pay_for_its_stored_blob_again() {
+    let (fixture, blob_id) = start_with_stored_blob(Parameters::default()).await;
+    sleep(Duration::from_secs(16)).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    let response = propose_stored_blob(&fixture, &app, blob_id).await;
+    assert!(is_vote(&response.await.unwrap()));
+    let response = post_blob(&fixture, &app, 10).await;
+    assert!(is_vote(&response), "{response:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_loads_of_a_stored_fragment_are_limited() {
+    let (fixture, blob_id) = start_with_stored_blob(Parameters::default()).await;
+    sleep(Duration::from_secs(16)).await;
+    // Twice the quota for 120 + 16 s is 34 fragments, and one more causes the debt.
+    assert_eq!(count_admitted_proposals(&fixture, 1, blob_id).await, 35);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proposal_for_the_blob_of_another_app_pays_its_size() {
+    let (fixture, blob_id) = start_with_stored_blob(Parameters::default()).await;
+    assert_eq!(count_admitted_proposals(&fixture, 2, blob_id).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_copy_of_a_stored_fragment_pays_its_size() {
+    let parameters = Parameters {
+        retention: Some(Duration::from_secs(160)),
+        ..Parameters::default()
+    };
+    let (fixture, blob_id) = start_with_stored_blob(parameters).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(count_admitted_proposals(&fixture, 1, blob_id).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_raised_quota_repays_the_debt_of_the_old_one() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_vote(&post_blob(&fixture, &app, 1 << 20).await));
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_over_quota(&post_blob(&fixture, &app, 10).await));
+    let app = fixture.connect_app_with_quota(1, 1, Quota::default()).await;
+    let response = post_blob(&fixture, &app, 10).await;
+    assert!(is_vote(&response), "{response:?}");
+}
+
+/// Returns an app whose first proposal waits for the disk, so that its later ones queue.
+async fn start_with_stalled_app() -> (Fixture, App) {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    fixture.host.hold_jobs(JobClass::Read);
+    propose_stored_blob(&fixture, &app, BlobId::ZERO).await;
+    (fixture, app)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_longer_than_its_header_states_is_refused_before_it_queues() {
+    let (fixture, app) = start_with_stalled_app().await;
+    let mut fragment = app.encode_blob(1 << 20).get_fragment(VALIDATOR);
+    fragment.header.size = 0;
+    let response = app.propose_fragment(fragment, fixture.host.now()).await;
+    let response = timeout(Duration::from_millis(10), response).await;
+    assert!(
+        matches!(
+            response,
+            Ok(Ok(Response::Refused(Refusal::InvalidFragment { .. })))
+        ),
+        "{response:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proposal_behind_a_stalled_one_times_out() {
+    let (fixture, app) = start_with_stalled_app().await;
+    let response = timeout(Duration::from_secs(5), post_blob(&fixture, &app, 10)).await;
+    assert_eq!(response, Ok(Response::Refused(Refusal::Overloaded)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_queued_proposals_of_evicted_connections_are_dropped() {
+    const FRAGMENT_BYTES: usize = 60 << 10;
+    let fixture = Fixture::start(Parameters::default()).await;
+    fixture.host.hold_jobs(JobClass::Read);
+    let quota = Quota {
+        bytes_per_second: 1 << 30,
+        requests_per_second: 1 << 20,
+    };
+    let mut responses = Vec::new();
+    for seed in 1..=12 {
+        let app = fixture.connect_app_with_quota(seed, 0, quota).await;
+        propose_stored_blob(&fixture, &app, BlobId::ZERO).await;
+        let fragment = app.encode_blob(2 * FRAGMENT_BYTES).get_fragment(VALIDATOR);
+        for _ in 0..120 {
+            let app = fixture.connect_app_with_quota(seed, 0, quota).await;
+            for _ in 0..2 {
+                responses.push(app.propose_fragment(fragment.clone(), START).await);
+            }
+        }
+    }
+    sleep(Duration::from_millis(100)).await;
+    let queued_count = responses.iter().filter(|task| !task.is_finished()).count();
+    let queued_mib = (queued_count * FRAGMENT_BYTES) >> 20;
+    assert!((64..=128).contains(&queued_mib), "{queued_mib} MiB");
+}
