@@ -44,6 +44,12 @@ impl Reason {
             message: message.to_string(),
             next_sequence: None,
             proof_url: None,
+            is_retryable: matches!(
+                self.get_status_code(),
+                StatusCode::REQUEST_TIMEOUT
+                    | StatusCode::TOO_MANY_REQUESTS
+                    | StatusCode::SERVICE_UNAVAILABLE
+            ),
         }
     }
 
@@ -81,6 +87,9 @@ pub struct ApiError {
     /// With `invalid_encoding`: the path of the proof.
     #[serde(skip_serializing_if = "Option::is_none")]
     proof_url: Option<String>,
+    /// The client is expected to repeat the request.
+    #[serde(skip)]
+    pub is_retryable: bool,
 }
 
 /// The body of every error response, apart from Alt-DA's status 418.
@@ -135,6 +144,10 @@ impl From<WriteError> for ApiError {
             }
             | WriteError::Overloaded { .. } => Reason::Overloaded.with_message(error),
             WriteError::NoQuorum { .. } | WriteError::Timeout { .. } => {
+                Reason::OutcomeUnknown.with_message(error)
+            }
+            WriteError::LogWrite { .. } => {
+                tracing::error!(%error, "cannot write an app's log");
                 Reason::OutcomeUnknown.with_message(error)
             }
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),

@@ -97,8 +97,11 @@ pub async fn receive_body(
             ))
         })?
     {
+        // A client whose connection broke gets no response.
         let frame = frame.map_err(|error| {
-            Reason::InvalidRequest.with_message(format!("incomplete body: {error}"))
+            let mut error = Reason::InvalidRequest.with_message(format!("incomplete body: {error}"));
+            error.is_retryable = true;
+            error
         })?;
         if let Some(trailers) = frame.trailers_ref() {
             digests.extend(parse_digests(trailers)?);

@@ -106,6 +106,18 @@ impl GatewayContext {
     }
 }
 
+/// Runs `write`, which the writer then expects during its upload and after a retryable error.
+pub async fn run_announced_write(
+    app: &HeldApp,
+    sequence: u64,
+    write: impl Future<Output = Result<Verified<Certificate>, ApiError>>,
+) -> Result<Verified<Certificate>, ApiError> {
+    let announced_post = app.writer.announce_post(sequence);
+    let result = write.await;
+    announced_post.finish_post(result.as_ref().is_err_and(|error| error.is_retryable));
+    result
+}
+
 /// Records the result of a state write. After a failure its header may be pending, and the writer
 /// then holds the blob until a synchronization has finished that state.
 pub fn finish_state_write(

@@ -7,7 +7,7 @@ use super::WriteError;
 use certda_core::Quota;
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -26,6 +26,9 @@ const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// stops new uploads, without waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 
+/// The write's sequence, and its index in the order of arrival.
+type ReservationKey = (Option<u64>, u64);
+
 pub(super) struct Admission {
     state: Mutex<AdmissionState>,
     /// Orders the waiting uploads.
@@ -37,8 +40,10 @@ struct AdmissionState {
     quota: Quota,
     bytes: RateLimiter,
     requests: RateLimiter,
-    waiting_count: u64,
+    /// The upload bytes of each reservation, by its key.
+    waiting_writes: BTreeMap<ReservationKey, u64>,
     waiting_bytes: u64,
+    reservation_count: u64,
     /// When each running write started, in ascending order.
     running: VecDeque<Instant>,
     concurrency_limit: usize,
@@ -48,6 +53,7 @@ struct AdmissionState {
 /// A write that has not started.
 pub(super) struct Reservation {
     admission: Arc<Admission>,
+    key: ReservationKey,
     /// `None` for the state of a certified blob.
     upload_bytes: Option<u64>,
     /// Half of the call's timeout is left by then.
@@ -66,15 +72,22 @@ impl AdmissionState {
         self.bytes.get_delay(now).max(self.requests.get_delay(now))
     }
 
-    /// A lower bound on the time until the quota has admitted all waiting writes.
-    fn estimate_queue_delay(&self) -> Duration {
+    /// A lower bound on the time until the quota has admitted the writes that may start before
+    /// one at `sequence`.
+    fn estimate_queue_delay(&self, sequence: Option<u64>) -> Duration {
+        let (mut write_count, mut byte_count) = (self.waiting_writes.len(), self.waiting_bytes);
+        if sequence.is_some() {
+            for (_, upload_bytes) in self.waiting_writes.range((sequence, u64::MAX)..) {
+                (write_count, byte_count) = (write_count - 1, byte_count - upload_bytes);
+            }
+        }
         let estimate = |units: u64, units_per_second: u64, burst| {
             let delay_ms = units.saturating_mul(1000) / units_per_second.max(1);
             Duration::from_millis(delay_ms).saturating_sub(burst)
         };
         let request_rate = self.quota.requests_per_second.into();
-        let byte_delay = estimate(self.waiting_bytes, self.quota.bytes_per_second, BYTE_BURST);
-        let request_delay = estimate(self.waiting_count, request_rate, REQUEST_BURST);
+        let byte_delay = estimate(byte_count, self.quota.bytes_per_second, BYTE_BURST);
+        let request_delay = estimate(write_count as u64, request_rate, REQUEST_BURST);
         self.get_quota_delay().max(byte_delay).max(request_delay)
     }
 
@@ -109,8 +122,9 @@ impl Admission {
             quota,
             bytes: RateLimiter::new(quota.bytes_per_second, BYTE_BURST),
             requests: RateLimiter::new(quota.requests_per_second.into(), REQUEST_BURST),
-            waiting_count: 0,
+            waiting_writes: BTreeMap::new(),
             waiting_bytes: 0,
+            reservation_count: 0,
             running: VecDeque::new(),
             min_latency: None,
             concurrency_limit: MAX_CONCURRENCY,
@@ -133,17 +147,21 @@ impl Admission {
     pub fn reserve_write(
         self: &Arc<Self>,
         upload_bytes: Option<u64>,
+        sequence: Option<u64>,
         deadline: Instant,
     ) -> Result<Reservation, WriteError> {
         let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
         let mut state = self.state.lock();
-        if upload_bytes.is_some() && state.estimate_queue_delay() > max_delay {
+        if upload_bytes.is_some() && state.estimate_queue_delay(sequence) > max_delay {
             return Err(state.create_error());
         }
-        state.waiting_count += 1;
+        let key = (sequence, state.reservation_count);
+        state.reservation_count += 1;
+        state.waiting_writes.insert(key, upload_bytes.unwrap_or(0));
         state.waiting_bytes += upload_bytes.unwrap_or(0);
         Ok(Reservation {
             admission: self.clone(),
+            key,
             upload_bytes,
             start_deadline: deadline - max_delay,
         })
@@ -206,7 +224,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.admission.state.lock();
-        state.waiting_count -= 1;
+        state.waiting_writes.remove(&self.key);
         state.waiting_bytes -= self.upload_bytes.unwrap_or(0);
     }
 }

@@ -63,6 +63,8 @@ pub(super) struct Entry {
     pub blob: Option<EncodedBlob>,
     pub upload: Upload,
     pub is_logged: bool,
+    /// A new header that has never been synced, and so has no signature.
+    pub is_discardable: bool,
     /// `None` for a header that recovery has taken over. No new header follows it until it is certified.
     pub permits: Option<(Permit, OwnedSemaphorePermit)>,
     pub progress: Progress,
@@ -83,6 +85,7 @@ impl Entry {
             blob,
             upload: Upload::Eager,
             is_logged: false,
+            is_discardable: false,
             permits: None,
             progress: Progress::Unsent,
         }
@@ -227,6 +230,25 @@ impl Chain {
         };
         let log = self.log.clone();
         async move { log.write_state(state).await.map(|()| end_sequence) }
+    }
+
+    /// A failed write discards the new headers, or a block that the log cannot hold would block all others.
+    pub fn handle_log_result(&mut self, result: Result<u64, WriteError>) -> Result<(), WriteError> {
+        let end_sequence = result.inspect_err(|_| {
+            self.window.retain(|entry| !entry.is_discardable);
+            (self.context.unreturned.lock()).truncate_records(self.end_sequence());
+        })?;
+        let mut new_replacement = None;
+        for entry in (self.window.iter_mut()).filter(|own| own.header.sequence < end_sequence) {
+            if entry.is_discardable && entry.denials.is_some() {
+                new_replacement = Some(entry.header);
+            }
+            (entry.is_logged, entry.is_discardable) = (true, false);
+        }
+        if let Some(header) = new_replacement {
+            self.shorten_replacement_range(&header);
+        }
+        Ok(())
     }
 
     /// Records which states the callers have, so that after a restart the same content is a new

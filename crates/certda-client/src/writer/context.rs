@@ -4,6 +4,7 @@ use super::WriteError;
 use super::admission::Admission;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
+use super::expected_posts::ExpectedPosts;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use super::unreturned::UnreturnedStates;
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
     pub blob_cache: BlobCache,
+    pub expected_posts: ExpectedPosts,
     pub unreturned: Mutex<UnreturnedStates>,
 }
 
@@ -59,6 +61,7 @@ impl Context {
             observations: Mutex::default(),
             submissions: Submissions::new(),
             blob_cache: BlobCache::new(client.environment.clone()),
+            expected_posts: ExpectedPosts::default(),
             unreturned: Mutex::default(),
             client,
             key,

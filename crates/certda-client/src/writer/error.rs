@@ -31,7 +31,7 @@ pub enum WriteError {
         /// More than `f` validators reported overload or an exhausted quota.
         is_overloaded: bool,
     },
-    /// More than `f` validators gave the same reason, and a retry does not change it.
+    /// More than `f` validators gave the same reason, which needs an operator.
     #[error(
         "refused ({reason_code}) with {vote_count} of {quorum} votes; {}",
         format_failures(failures)
@@ -45,6 +45,9 @@ pub enum WriteError {
         quorum: usize,
         /// Each validator without a vote, and why.
         failures: Vec<(ValidatorIndex, String)>,
+        /// A signed header stays in the log, and is certified once that reason is gone. So the
+        /// outcome is unknown, and retrying the same call is safe.
+        is_pending: bool,
     },
     /// The timeout passed before the proposal was sent. Retrying the same call is safe.
     #[error("timed out waiting for {stage}; retry later")]
@@ -135,7 +138,14 @@ pub enum WriteError {
         /// The sequence at which no header reaches a quorum.
         sequence: u64,
     },
-    /// The write-ahead log could not be read, written or used.
+    /// A write or sync of the write-ahead log failed. Its record may still be on the disk, so the
+    /// outcome is unknown. Retrying the same call is safe.
+    #[error("outcome unknown, retry once the write-ahead log is writable: {cause}")]
+    LogWrite {
+        /// The I/O error.
+        cause: String,
+    },
+    /// The write-ahead log could not be read or used.
     #[error("write-ahead log: {cause}")]
     Log {
         /// The I/O or format error.
@@ -150,11 +160,16 @@ pub enum WriteError {
 }
 
 impl WriteError {
-    /// Whether the same call may succeed later with no other action.
+    /// Whether the same call may succeed later. If not, the call adds no state to the chain.
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,
             Self::NoQuorum { .. }
+                | Self::Refused {
+                    is_pending: true,
+                    ..
+                }
+                | Self::LogWrite { .. }
                 | Self::Timeout { .. }
                 | Self::Overloaded { .. }
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)

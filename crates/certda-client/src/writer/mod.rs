@@ -13,6 +13,7 @@ mod clock_offset;
 mod context;
 mod dispersal;
 mod error;
+mod expected_posts;
 mod flush;
 mod log;
 mod pipeline;
@@ -26,6 +27,7 @@ mod unreturned;
 mod vote_request;
 
 pub use error::WriteError;
+pub use expected_posts::AnnouncedPost;
 pub use log::{
     LOG_FILES, LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog,
     UnreturnedState,
@@ -118,11 +120,30 @@ impl Writer {
         self.chain.synchronize_chain(deadline).await
     }
 
+    /// For a caller that is still receiving the block for `sequence`: calls with later sequences get
+    /// a retryable error instead of [`WriteError::SequenceGap`].
+    pub fn announce_post(&self, sequence: u64) -> AnnouncedPost {
+        self.context.expected_posts.announce_post(sequence)
+    }
+
+    async fn run_announced_post(
+        &self,
+        sequence: Option<u64>,
+        post: impl Future<Output = Result<Verified<Certificate>, WriteError>>,
+    ) -> Result<Verified<Certificate>, WriteError> {
+        let announced_post = sequence.map(|sequence| self.announce_post(sequence));
+        let result = post.await;
+        if let Some(announced_post) = announced_post {
+            announced_post.finish_post(result.as_ref().is_err_and(WriteError::is_retryable));
+        }
+        result
+    }
+
     /// Stores `bytes` and returns the blob certificate. Does not use the write-ahead log.
     pub async fn post_blob(&self, bytes: Bytes) -> Result<Verified<Certificate>, WriteError> {
         let deadline = self.context.compute_deadline();
         let size = self.context.check_blob_size(&bytes)?;
-        let reservation = self.context.admission.reserve_write(Some(size), deadline)?;
+        let reservation = (self.context.admission).reserve_write(Some(size), None, deadline)?;
         let _permit = reservation.acquire_permit().await?;
         drop(reservation);
         let blob = self.context.encode_blob(bytes).await?;
@@ -166,13 +187,24 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
+        let post = self.certify_state(blob_certificate, cached_blob, state_root, sequence);
+        self.run_announced_post(sequence, post).await
+    }
+
+    async fn certify_state(
+        &self,
+        blob_certificate: &Verified<Certificate>,
+        cached_blob: Option<EncodedBlob>,
+        state_root: StateRoot,
+        sequence: Option<u64>,
+    ) -> Result<Verified<Certificate>, WriteError> {
         let (app_id, subject) = (self.app_id(), blob_certificate.subject);
         if !matches!(subject, Subject::Blob { .. }) || subject.app_id() != app_id {
             let subject = Box::new(subject);
             return Err(WriteError::WrongBlobCertificate { app_id, subject });
         }
         let deadline = self.context.compute_deadline();
-        let reservation = self.context.admission.reserve_write(None, deadline)?;
+        let reservation = (self.context.admission).reserve_write(None, sequence, deadline)?;
         let cached_blob = cached_blob.filter(|blob| blob.blob_id() == subject.blob_id());
         let mut prefetch = None;
         let blob = match cached_blob.clone() {
@@ -213,9 +245,19 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
+        let post = self.certify_block(bytes, state_root, sequence);
+        self.run_announced_post(sequence, post).await
+    }
+
+    async fn certify_block(
+        &self,
+        bytes: Bytes,
+        state_root: StateRoot,
+        sequence: Option<u64>,
+    ) -> Result<Verified<Certificate>, WriteError> {
         let deadline = self.context.compute_deadline();
         let (context, size) = (self.context.clone(), self.context.check_blob_size(&bytes)?);
-        let reservation = context.admission.reserve_write(Some(size), deadline)?;
+        let reservation = (context.admission).reserve_write(Some(size), sequence, deadline)?;
         let blob = async move { context.encode_blob(bytes).await };
         let content = Content {
             blob: blob.boxed().shared(),

@@ -80,10 +80,7 @@ impl Chain {
                 biased;
                 Some(result) = dispersals.next() => self.handle_dispersal_result(result)?,
                 Some(result) = OptionFuture::from(log_write.as_mut()) => {
-                    let end_sequence = result?;
-                    for entry in &mut self.window {
-                        entry.is_logged |= entry.header.sequence < end_sequence;
-                    }
+                    self.handle_log_result(result)?;
                     log_write = None;
                 }
                 Some(result) = OptionFuture::from(prepared) => {
@@ -149,7 +146,12 @@ impl Chain {
                 }
                 self.confirmed_at = None;
             }
-            Err(error) => return Err(error),
+            Err(mut error) => {
+                if let WriteError::Refused { is_pending, .. } = &mut error {
+                    *is_pending = true;
+                }
+                return Err(error);
+            }
         }
         Ok(())
     }
@@ -204,8 +206,12 @@ impl Chain {
         let is_expired = |call: &Call| get_expiry(call).is_some_and(|expiry| expiry <= now);
         // A call that reaches its deadline has timed out, and has no time left to read the head.
         let is_gap_expired = |call: &Call| is_after_gap(call) && call.deadline > now;
+        let is_post_expected = self.context.expected_posts.is_expected(next_sequence);
+        let is_gap = |call: &Call| {
+            is_gap_expired(call) && (!is_post_expected || call.sequence > Some(max_sequence))
+        };
         // Another copy of the app may have filled the gap.
-        let needs_view = |call: &Call| is_gap_expired(call) && !call.has_current_view;
+        let needs_view = |call: &Call| is_gap(call) && !call.has_current_view;
         let mut calls = self.calls.iter();
         if self.window.is_empty() && calls.any(|call| is_expired(call) && needs_view(call)) {
             self.confirmed_at = None;
@@ -213,9 +219,15 @@ impl Chain {
         }
         for call in self.take_calls(is_expired) {
             let error = match call.sequence.filter(|_| is_gap_expired(&call)) {
-                Some(sequence) => WriteError::SequenceGap {
+                Some(sequence) if is_gap(&call) => WriteError::SequenceGap {
                     sequence,
                     next_sequence,
+                },
+                // Waiting longer would hold memory that the missing post may need.
+                Some(_) => WriteError::Overloaded {
+                    cause: format!(
+                        "the post of sequence {next_sequence} is delayed or awaits its retry"
+                    ),
                 },
                 None => self.create_timeout_error(),
             };

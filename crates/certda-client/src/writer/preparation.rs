@@ -65,7 +65,9 @@ impl Chain {
             };
             let reservation = match content.reservation {
                 Some(reservation) => reservation,
-                None => context.admission.reserve_write(None, deadline)?.into(),
+                None => (context.admission)
+                    .reserve_write(None, Some(sequence), deadline)?
+                    .into(),
             };
             let window_permit =
                 acquire_window_permit(window_permits, size, reservation.start_deadline).await?;
@@ -122,11 +124,9 @@ impl Chain {
             }
         }
         call.sequence = Some(header.sequence);
-        if prepared.denials.is_some() {
-            self.shorten_replacement_range(&header);
-        }
         let entry = Entry {
             upload: prepared.upload,
+            is_discardable: true,
             permits: Some(prepared.permits),
             ..Entry::new(header, prepared.denials, Some(prepared.blob))
         };

@@ -94,6 +94,7 @@ impl VoteRequests {
                 vote_count,
                 quorum,
                 failures,
+                is_pending: false,
             },
             None => WriteError::NoQuorum {
                 vote_count,

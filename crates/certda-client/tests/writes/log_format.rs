@@ -145,7 +145,7 @@ async fn a_version_1_log_keeps_its_pending_proposal_through_a_torn_first_write()
         }
         log.crash_during_next_write(sector_mask);
         let result = post_block(&cluster.open_writer(&log), 2).await;
-        assert_matches!(result, Err(WriteError::Log { .. }));
+        assert_matches!(result, Err(WriteError::LogWrite { .. }));
         cluster.kill_writers();
         // Only the log has the block now.
         cluster.map_validators(ALL, |validator| validator.fragments.clear());

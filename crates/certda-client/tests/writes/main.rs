@@ -4,6 +4,7 @@
 
 mod cluster;
 mod dispersal;
+mod final_errors;
 mod log_format;
 mod overload;
 mod recovery;

@@ -31,7 +31,10 @@ async fn a_torn_log_write_sends_nothing_and_blocks_nothing() {
         post_block(&writer, 0).await.unwrap();
         post_block(&writer, 1).await.unwrap();
         log.crash_during_next_write(sector_mask);
-        assert_matches!(post_block(&writer, 2).await, Err(WriteError::Log { .. }));
+        assert_matches!(
+            post_block(&writer, 2).await,
+            Err(WriteError::LogWrite { .. })
+        );
         cluster.kill_writers();
         assert_eq!(cluster.list_signed_headers().len(), 2);
 

@@ -7,12 +7,14 @@ use super::schemas::{
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
-use crate::write_steps::finish_state_write;
+use crate::held_apps::HeldApp;
+use crate::write_steps::{finish_state_write, run_announced_write};
 use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum_extra::extract::WithRejection;
 use certda_core::{AppId, Artifact, Certificate, Network, StateRoot, Verified};
 use serde::Deserialize;
+use std::sync::Arc;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 const MAX_STATE_BODY_BYTES: u64 = 16 << 10;
@@ -93,17 +95,29 @@ pub async fn put_block(
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
+    let write = write_block(&context, app.clone(), sequence, state_root, request);
+    let certificate = run_announced_write(&app, sequence, write).await?;
+    describe_state_certificate(&context, &certificate)
+}
+
+async fn write_block(
+    context: &GatewayContext,
+    app: Arc<HeldApp>,
+    sequence: u64,
+    state_root: StateRoot,
+    request: Request,
+) -> Result<Verified<Certificate>, ApiError> {
     let ordered_write = context.order_write(&app, sequence).await?;
     let max_size = context.get_max_blob_bytes();
     let bytes = (context.receive_body(&app, request, max_size, Some(&ordered_write))).await?;
     let size = bytes.len() as u64;
+    (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
     let write = async move {
         let result = (app.writer.post_block(bytes, state_root, Some(sequence))).await;
         finish_state_write(&app, &ordered_write, Vec::new(), &result);
         result
     };
-    let certificate = context.spawn_write(size, write).await?;
-    describe_state_certificate(&context, &certificate)
+    context.spawn_write(size, write).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -133,8 +147,19 @@ pub async fn put_state(
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
-    let network = context.client.network.clone();
     let app = context.authorize_write(app_id, request.headers())?;
+    let write = write_state(&context, app.clone(), sequence, request);
+    let certificate = run_announced_write(&app, sequence, write).await?;
+    describe_state_certificate(&context, &certificate)
+}
+
+async fn write_state(
+    context: &GatewayContext,
+    app: Arc<HeldApp>,
+    sequence: u64,
+    request: Request,
+) -> Result<Verified<Certificate>, ApiError> {
+    let network = context.client.network.clone();
     let body = (context.receive_body(&app, request, MAX_STATE_BODY_BYTES, None)).await?;
     let body_size = body.len() as u64;
     // The job frees the body's reservation, which must not be held while the blob's is awaited.
@@ -150,7 +175,7 @@ pub async fn put_state(
         let size = (app.blob_sizes.find_size(blob_id)).unwrap_or(context.get_max_blob_bytes());
         reservations = context.reserve_blob(&app, size).await?;
     }
-    ordered_write.record_reservation();
+    (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
     let write = async move {
         let post =
             (app.writer).post_state_with_blob(&blob, cached_blob, state_root, Some(sequence));
@@ -158,8 +183,7 @@ pub async fn put_state(
         finish_state_write(&app, &ordered_write, reservations, &result);
         result
     };
-    let certificate = context.spawn_write(body_size, write).await?;
-    describe_state_certificate(&context, &certificate)
+    context.spawn_write(body_size, write).await
 }
 
 fn parse_state_body(

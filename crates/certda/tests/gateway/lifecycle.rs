@@ -145,7 +145,7 @@ async fn a_log_write_past_the_file_size_limit_fails_only_that_write() {
     };
     let bytes = generate_bytes(MAX_BLOB_BYTES);
     set_file_size_limit(Some(MAX_BLOB_BYTES as u64));
-    expect_error(gateway.put_block(1, &bytes), 500, "internal").await;
+    expect_error(gateway.put_block(1, &bytes), 503, "outcome_unknown").await;
     expect_bytes(gateway.put("/put", "a blob needs no log")).await;
     set_file_size_limit(None);
     expect_json(gateway.put_block(1, &bytes)).await;

@@ -17,5 +17,6 @@ mod lifecycle;
 mod limits;
 mod memory;
 mod openapi;
+mod sequences;
 mod support;
 mod waits;

@@ -155,7 +155,7 @@ impl WriteAheadLog {
             state,
         };
         let result = self.run_log_job(move || slots.write_record(record)).await;
-        result.map_err(|cause| WriteError::Log { cause })
+        result.map_err(|cause| WriteError::LogWrite { cause })
     }
 
     async fn lock_slots(&self) -> Result<OwnedMutexGuard<Slots>, WriteError> {

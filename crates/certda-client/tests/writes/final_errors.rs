@@ -1,0 +1,155 @@
+//! An error that is not retryable must be true, and its block must never be certified.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::*;
+use certda_core::*;
+use futures::future::{join, join_all};
+use std::io;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const MAX_SLOT_BYTES: u64 = 100_000;
+
+/// A log on a nearly full disk.
+struct LimitedLog(MemoryLog);
+
+impl LogStorage for LimitedLog {
+    fn read_slot(&mut self, slot: LogSlot, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
+        self.0.read_slot(slot, offset, max_bytes)
+    }
+
+    fn write_slot(&mut self, slot: LogSlot, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        if offset + parts.concat().len() as u64 > MAX_SLOT_BYTES {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.write_slot(slot, offset, parts)
+    }
+}
+
+async fn post_at_sequence(writer: &Writer, block_number: u8) -> WriteResult {
+    let (block, sequence) = (create_block(block_number), Some(block_number.into()));
+    writer.post_block(block, ROOT, sequence).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_the_log_cannot_hold_is_discarded_and_blocks_no_other() {
+    // The discarded replacement must not end the range in which the lost log may have signed.
+    for has_lost_headers in [false, true] {
+        // With a retention, the block of a replacement is logged too.
+        let cluster = Cluster::with_parameters(Parameters {
+            retention: Some(Duration::from_secs(600)),
+            ..Parameters::default()
+        });
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        if has_lost_headers {
+            crash_during_posts(&cluster, writer, 1..3, 0..1).await;
+        }
+        let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
+        let log = LimitedLog(MemoryLog::default());
+        let writer = Writer::with_log(cluster.create_client(), key, grant, log).unwrap();
+        let post = writer.post_block(vec![0; MAX_BLOB_BYTES].into(), ROOT, Some(1));
+        let error = post.await.unwrap_err();
+        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+        assert_eq!(get_header(post_block(&writer, 9).await).sequence, 2);
+        assert!(error.is_retryable(), "{error}");
+        cluster.assert_no_fork_attempt();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_that_leaves_its_record_is_an_unknown_outcome() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    log.crash_during_next_write(u64::MAX);
+    let error = post_block(&writer, 1).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    let writer = cluster.open_writer(&log.create_copy());
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_refusal_of_a_signed_header_is_an_unknown_outcome() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let app_id = writer.app_id();
+    cluster.set_fault(0..3, Fault::Refuses(Refusal::InvalidGrant { app_id }));
+    let error = post_block(&writer, 0).await.unwrap_err();
+    assert_matches!(
+        error,
+        WriteError::Refused {
+            reason_code: "invalid_grant",
+            ..
+        }
+    );
+    assert!(error.is_retryable(), "{error}");
+    cluster.clear_faults();
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelined_retries_in_an_outage_get_no_gap() {
+    for backoff in [Duration::ZERO, Duration::from_secs(5)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.set_fault(0..3, Fault::Unreachable);
+        let post_with_retries = async |block_number: u8| {
+            sleep(Duration::from_secs(block_number.into())).await;
+            loop {
+                match post_at_sequence(&writer, block_number).await {
+                    Err(error) if error.is_retryable() => sleep(backoff).await,
+                    result => break get_header(result).sequence,
+                }
+            }
+        };
+        let end_outage = async {
+            sleep(TIMEOUT - Duration::from_secs(2)).await;
+            cluster.clear_faults();
+        };
+        let (sequences, ()) = join(join_all((0..10).map(post_with_retries)), end_outage).await;
+        assert_eq!(sequences, Vec::from_iter(0..10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_call_that_is_not_retried_is_a_gap_after_30_seconds() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let post = post_at_sequence(&writer, 0);
+    timeout(ROUND_TRIP / 2, post).await.unwrap_err();
+    let started_at = Instant::now();
+    let result = post_at_sequence(&writer, 200).await;
+    assert_matches!(result, Err(WriteError::SequenceGap { .. }));
+    let error = loop {
+        match post_at_sequence(&writer, 1).await.unwrap_err() {
+            WriteError::Overloaded { .. } => {}
+            error => break error,
+        }
+    };
+    assert_matches!(
+        error,
+        WriteError::SequenceGap {
+            sequence: 1,
+            next_sequence: 0
+        }
+    );
+    assert_eq!(started_at.elapsed().as_secs(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_later_sequences_do_not_take_the_quota_of_the_first() {
+    let quota = Quota {
+        bytes_per_second: create_block(0).len() as u64,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    let writer = cluster.start_writer().await;
+    let later_posts = join_all((1..20).map(|number| post_at_sequence(&writer, number)));
+    let (later_results, first_result) = join(later_posts, post_at_sequence(&writer, 0)).await;
+    assert_eq!(get_header(first_result).sequence, 0);
+    for result in later_results {
+        assert_matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }));
+    }
+}
