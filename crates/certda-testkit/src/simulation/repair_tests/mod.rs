@@ -4,6 +4,8 @@ mod abandoned_uploads;
 mod chains;
 mod completion_load;
 mod expired_ranges;
+mod failover_app;
+mod failovers;
 mod late_completions;
 mod outage_charges;
 mod proof_retention;

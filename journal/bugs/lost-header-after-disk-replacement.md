@@ -1,0 +1,13 @@
+# A disk replacement makes a lost header irreplaceable
+
+**Found by** an independent test of the protocol, with only correct validators.
+
+**Symptom.** An app loses its directory while a header and its fragment are on one of four validators, and another validator's disk is replaced. Every post gets
+`PendingUnrecoverable` until the app posts the lost bytes, and `head` stays pending.
+
+**Cause.** A recovering validator adopts every reported header as a `Loss` lock, since it may have voted for it. That lock refuses denials and has no fragment. So more than
+f validators refuse the denial, and fewer than k hold the blob.
+
+**Open.** The planned fix is [storing the blob first](lost-header-with-silent-validator.md). Weakening a `Loss` lock would change a safety rule.
+
+**Test.** `known_issue_a_lost_header_is_replaced_after_a_disk_replacement`, which is expected to fail. Its control is `a_lost_header_on_one_validator_is_replaced_or_finished`.
