@@ -9,6 +9,6 @@
 **Fix.** It is listed in `contested_states`, and gives exit code 5 with a proof of equivocation, or 6 for a header and its replacement. With a proof nothing is awaited.
 Exit code 0 was rejected: one of the rivals may have a hidden certificate, and no audit may pass without an acknowledged write.
 
-`is_audit_complete` now expects that result of a dishonest app, refuses it for an honest one, and no longer excuses a dishonest app's `pending_states`.
+The promise check now requires that result of an app that signed rivals, and refuses it for any other. Its [other exceptions](../promise-check-pending-states.md) are narrower too.
 
 **Test.** `census_reports_rival_headers_as_the_result_of_their_app`.

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .history import OVERLOAD_POSTS, History, Violation
-from .liveness import WRITE_LIMIT_MS, is_replacement_promised
+from .liveness import WRITE_LIMIT_MS
+from .pending import is_replacement_promised
 from .records import HIDDEN_STATE_BEHAVIORS, RETRYABLE_OUTCOMES, Call, get_publication_limit_ms
 
 MIN_GOODPUT_FRACTION = 0.9

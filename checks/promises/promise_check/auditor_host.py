@@ -10,6 +10,7 @@ from .dishonest import BEHAVIORS, BLOB_SIZE, CHAIN_BEHAVIORS, LARGE_BLOB_BEHAVIO
 from .observer import Observer
 from .records import (
     ABANDONING_BEHAVIORS,
+    RIVAL_BEHAVIORS,
     CallLog,
     get_publication_limit_ms,
     get_time_ms,
@@ -19,6 +20,10 @@ from .settings import MAX_THREAD_COUNT, Settings, wait_for_tasks
 from .wire import FragmentClient, verify_openssl_version
 
 AVAILABILITY_PERIOD_MS = 20_000
+# Before any fault, so that no state may be pending for long.
+FIRST_AUDIT_OFFSET_MS = 3_000
+# Rival locks make every later audit exit with 5, so three audits precede them.
+FIRST_RIVAL_OFFSET_MS = 2 * AVAILABILITY_PERIOD_MS + 5_000
 FINAL_AVAILABILITY_SAMPLE_COUNT = 500
 HOLDER_PERIOD_MS = 10_000
 # The record holds every fragment, so only small blocks are sampled during the load.
@@ -95,7 +100,10 @@ class AuditorHost:
         settings, apps = self._settings, self._settings.apps
         schedule = [
             (
-                position * settings.duration_seconds * 1000 // len(indexes),
+                max(
+                    position * settings.duration_seconds * 1000 // len(indexes),
+                    FIRST_RIVAL_OFFSET_MS if behavior in RIVAL_BEHAVIORS else 0,
+                ),
                 index,
                 behavior,
                 BLOB_SIZE,
@@ -111,11 +119,11 @@ class AuditorHost:
         return sorted(schedule)
 
     def _sample_availability(self) -> None:
-        """The audits overlap, since each waits its whole timeout while any app has rival locks."""
+        """The audits overlap, since each waits its whole timeout while a state is pending."""
         settings, tasks = self._settings, []
         with ThreadPoolExecutor() as pool:
-            for due_ms in range(settings.start_ms, settings.end_ms, AVAILABILITY_PERIOD_MS)[1:]:
-                sleep_until(due_ms)
+            for due_ms in range(settings.start_ms, settings.end_ms, AVAILABILITY_PERIOD_MS):
+                sleep_until(max(due_ms, settings.start_ms + FIRST_AUDIT_OFFSET_MS))
                 tasks.append(pool.submit(self._auditor.audit_availability, "availability", 20))
         wait_for_tasks(tasks)
 

@@ -25,6 +25,9 @@ def count_workloads(history: History) -> dict[str, int]:
         "pipelined writes": sum(size for size in window_sizes.values() if size > 1),
         "directory losses": len(history.get_calls("directory_loss")),
         "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
+        "availability audits that exit with 0": sum(
+            call.outcome == "ok" for call in history.get_calls("availability")
+        ),
         "replayed blocks": len(history.get_calls("replay_block")),
         "writes refused by a quota": sum(
             call.outcome == "overloaded" for call in history.get_calls("overload_blob")

@@ -3,6 +3,7 @@
 import json
 import tempfile
 import time
+import tomllib
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -61,7 +62,8 @@ class DishonestApps:
 
     def run_app(self, directory: Path, behavior: str, blob_size: str) -> None:
         """Runs one attack, and adds the reads of what it got certified to `read_tasks`."""
-        call = Call(f"dishonest_app:{behavior}")
+        app_id = tomllib.loads((directory / "grant.toml").read_text())["app_id"]
+        call = Call(f"dishonest_app:{behavior}", app_id=app_id)
         options = [f"--behavior={behavior}", f"--app-dir={directory}", f"--size={blob_size}"]
         output = self.testkit.run_command(call, "dishonest-app", *options)
         log = self.testkit.log
@@ -69,7 +71,7 @@ class DishonestApps:
         if not output:
             return
         report = json.loads(output)
-        app_id, entries = report["app_id"], report["certificates"]
+        entries = report["certificates"]
         for request in report["invalid_requests"]:
             log.append_call(Call("invalid_request", app_id=app_id, detail=json.dumps(request)))
         for entry in entries:

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -54,19 +55,27 @@ def find_state_time(statuses: list[Call], index: int, after_ms: int, letters: st
     return UNBOUNDED_MS
 
 
-def count_faulty(faults: list[Fault], statuses: list[Call], letters: str) -> list[tuple[int, int]]:
-    """Returns each time at which a validator's condition changed, with the faulty count after it.
+def list_faulty_intervals(
+    faults: list[Fault], statuses: list[Call], letters: str
+) -> Iterator[tuple[int, Interval]]:
+    """Yields each validator of each fault, and the interval in which it counts as faulty.
 
     A validator that lost its disk counts until it reports one of the states `letters`, and a
     Byzantine one for ever.
     """
-    changes = []
     for fault in faults:
         for index in fault.validators:
             end_ms = UNBOUNDED_MS if fault.kind == BYZANTINE_KIND else fault.end_ms
             if fault.kind in DISK_LOSS_KINDS:
                 end_ms = find_state_time(statuses, index, end_ms, letters)
-            changes += [(fault.start_ms, 1, index), (end_ms, -1, index)]
+            yield index, Interval(fault.start_ms, end_ms)
+
+
+def count_faulty(faults: list[Fault], statuses: list[Call], letters: str) -> list[tuple[int, int]]:
+    """Returns each time at which a validator's condition changed, and the faulty count then."""
+    changes = []
+    for index, interval in list_faulty_intervals(faults, statuses, letters):
+        changes += [(interval.start_ms, 1, index), (interval.end_ms, -1, index)]
     fault_counts: Counter[int] = Counter()
     timeline = []
     for time_ms, change, index in sorted(changes):

@@ -12,6 +12,7 @@ from .faults import (
     Interval,
     count_faulty,
     find_intervals_above,
+    list_faulty_intervals,
 )
 from .network import Network
 from .records import Call
@@ -58,7 +59,11 @@ class History:
         self._calls_by_operation: dict[str, list[Call]] = defaultdict(list)
         # The latest end of a promise on each blob.
         self.blob_expiry_ms: dict[str, int] = {}
+        # By app, the runs of the test kit's dishonest behaviors.
+        self.attacks: dict[str, list[Call]] = defaultdict(list)
         for call in self.calls:
+            if call.operation.startswith("dishonest_app:") and call.app_id:
+                self.attacks[call.app_id].append(call)
             self._calls_by_operation[call.operation].append(call)
             if call.artifact and call.artifact not in self.certificates:
                 self._index_artifact(call)
@@ -68,6 +73,7 @@ class History:
         for call in self.get_calls("replay_block"):
             self._replayed_sequences[call.app_id, call.start_ms].add(call.sequence)
         self.statuses = [call for call in self.get_calls("status") if call.detail]
+        self._nonvoting_intervals = list(list_faulty_intervals(faults, self.statuses, "rR"))
         self.nonvoting_counts = count_faulty(faults, self.statuses, "rR")
         self.unready_counts = count_faulty(faults, self.statuses, "R")
         self.write_outages = find_intervals_above(self.nonvoting_counts, network.fault_bound)
@@ -128,6 +134,14 @@ class History:
             elif time_ms <= end_ms:
                 counts.append(count)
         return max(counts)
+
+    def find_faulty_validators(self, start_ms: int, end_ms: int) -> set[int]:
+        """Returns the validators that were Byzantine or not voting at any time in the range."""
+        return {
+            index
+            for index, interval in self._nonvoting_intervals
+            if interval.overlaps_range(start_ms, end_ms)
+        }
 
     def count_disk_losses(self, start_ms: int, end_ms: int) -> int:
         return sum(

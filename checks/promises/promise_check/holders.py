@@ -9,8 +9,8 @@ from .artifacts import INVALID_ENCODING_SUBJECT, Certificate
 from .codec import Codec
 from .faults import RESTART_KINDS, Fault
 from .history import CLOCK_ERROR_MS, History, Violation
-from .liveness import RECOVERY_LIMIT_MS, find_recovery_time
-from .records import Call, get_publication_limit_ms
+from .liveness import find_recovery_time
+from .records import RECOVERY_LIMIT_MS, Call, get_publication_limit_ms
 from .wire import FRAGMENT_PREFIX, INVALID_ENCODING_PREFIX, PROOF_BLOB_ID_RANGE
 
 

@@ -3,17 +3,16 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
 from itertools import pairwise
 
 from .faults import LOST_MACHINE_KIND, RESTART_KINDS, Fault, Interval, find_state_time
 from .history import BLOB_READS, CLOCK_ERROR_MS, POSTS, History, Violation
-from .records import REPLAY_BLOCK_COUNT, RETRYABLE_OUTCOMES, Call
+from .pending import is_audit_correct, may_be_pending
+from .records import RECOVERY_LIMIT_MS, REPLAY_BLOCK_COUNT, RETRYABLE_OUTCOMES, Call
 from .safety import PROBE_OUTCOMES
 
 WRITE_LIMIT_MS = 10_000
 RESUMPTION_LIMIT_MS = 5_000
-RECOVERY_LIMIT_MS = 240_000
 UNREACHABLE_LIMIT_MS = 10_000
 # How long a validator may still report a full disk after the fault has freed the space.
 FULL_DISK_LIMIT_MS = 30_000
@@ -134,71 +133,25 @@ def check_retrieval(history: History) -> Iterator[Violation]:
             yield Violation("not read back after the last fault", write)
 
 
-def is_replacement_promised(history: History, loss: Call, end_ms: int) -> bool:
-    """With c faulty validators, an unretrievable header on over f - c needs its own bytes.
-
-    Validators that lost their disks count as holders too, and `loss.size` bounds the others.
-    """
-    faulty_count = history.count_faulty_validators(loss.start_ms, end_ms)
-    holder_count = loss.size + history.count_disk_losses(loss.start_ms, end_ms)
-    return faulty_count == 0 or holder_count <= history.network.fault_bound - faulty_count
-
-
-def may_stay_pending(history: History, read: Call) -> bool:
-    """A lost header is pending for as long as it cannot be replaced."""
-    pairs = zip(*map(history.get_calls, ("directory_loss", "directory_recovery")), strict=False)
-    return any(
-        loss.app_id == read.app_id
-        and Interval(loss.start_ms, recovery.end_ms).overlaps_range(read.start_ms, read.end_ms)
-        and not is_replacement_promised(history, loss, read.end_ms)
-        for loss, recovery in pairs
-    )
-
-
-def is_audit_complete(history: History, audit: Call) -> bool:
-    """Rival headers are their app's result: exit code 5 with a proof, and otherwise 6."""
-    if audit.outcome == "ok" or not audit.detail.startswith("{"):
-        return audit.outcome == "ok"
-    summary = json.loads(audit.detail)
-    pending_states, contested_states = summary["pending_states"], summary["contested_states"]
-    accused_apps = {state["app_id"] for state in contested_states if state["has_equivocation"]}
-    waiting_apps = {state["app_id"] for state in contested_states} & history.honest_apps
-    waiting_apps |= {state["app_id"] for state in pending_states}
-    contested_outcome = "invalid_encoding" if accused_apps else "exit_6"
-    return bool(
-        (pending_states or contested_states)
-        and audit.outcome == ("unavailable" if pending_states else contested_outcome)
-        and summary["is_listing_complete"]
-        and not summary["unavailable_count"]
-        and not accused_apps & history.honest_apps
-        and all(may_stay_pending(history, replace(audit, app_id=app_id)) for app_id in waiting_apps)
-    )
-
-
 def check_read_availability(history: History) -> Iterator[Violation]:
     """While at most f validators are faulty, no read is unavailable, except of an expired id."""
     for read in history.get_calls(*BLOB_READS, "get_head", "get_state", "replay", "availability"):
-        is_unavailable = read.outcome in ("unavailable", "connection_error")
         if any(
             outage.overlaps_range(read.start_ms, read.end_ms) for outage in history.read_outages
         ):
             continue
-        is_pending = read.outcome == "pending" or ": pending: " in read.detail
-        if is_pending and may_stay_pending(history, read):
-            continue
-        if read.operation == "get_blob":
+        if read.outcome == "pending" or ": pending: " in read.detail:
+            # The command line gives a pending state the exit code of an unavailable one.
+            if not may_be_pending(history, read.app_id, read.end_ms, None):
+                yield Violation("a state stayed pending", read)
+        elif read.operation == "availability":
+            if not is_audit_correct(history, read):
+                yield Violation("the audit has a finding that is not permitted", read)
+        elif read.outcome in ("unavailable", "connection_error"):
             # An id has no timestamp, so after expiry it needs a quorum's denials.
             expiry_ms = history.blob_expiry_ms.get(history.find_blob_id(read), 0)
-            is_unavailable &= read.end_ms < expiry_ms
-        elif read.operation in ("get_head", "get_state", "replay"):
-            # The command line reports a pending state, which a dishonest app can cause, likewise.
-            is_unavailable &= read.app_id in history.honest_apps
-        elif read.operation == "availability":
-            is_unavailable = not is_audit_complete(history, read)
-        if is_unavailable:
-            yield Violation("unavailable with at most f faulty validators", read)
-        elif read.outcome == "pending" and read.app_id in history.honest_apps:
-            yield Violation("an honest app's state stayed pending", read)
+            if read.operation != "get_blob" or read.end_ms < expiry_ms:
+                yield Violation("unavailable with at most f faulty validators", read)
 
 
 def check_replays(history: History) -> Iterator[Violation]:
@@ -333,7 +286,7 @@ def check_recovery(history: History) -> Iterator[Violation]:
         lost_validators = set() if audit is audits[-1] else find_lost_validators(history, audit)
         holder_count = len(honest_validators - lost_validators)
         if (
-            not is_audit_complete(history, audit)
+            not is_audit_correct(history, audit)
             or json.loads(audit.detail)["min_holder_count"] < holder_count
         ):
             yield Violation(f"expected at least {holder_count} holders of every blob", audit)

@@ -11,7 +11,7 @@ from pathlib import Path
 from .auditor_host import AuditorHost
 from .dishonest import LARGE_BLOB_SIZE
 from .load_host import LoadHost
-from .settings import Settings
+from .settings import SETTLE_SECONDS, Settings
 
 
 def main() -> None:
@@ -50,7 +50,9 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=3100, help="the first of three loopback ports")
     parser.add_argument("--start-ms", type=int, required=True, help="Unix time of the first write")
     parser.add_argument("--duration-seconds", type=int, required=True)
-    parser.add_argument("--settle-seconds", type=int, default=30, help="before the final audit")
+    parser.add_argument(
+        "--settle-seconds", type=int, default=SETTLE_SECONDS, help="before the final audit"
+    )
     options = vars(parser.parse_args())
     host_index, is_auditor = options.pop("host_index"), options.pop("auditor")
     has_app_faults = options.pop("app_faults")

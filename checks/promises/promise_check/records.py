@@ -17,7 +17,10 @@ REPLAY_BLOCK_COUNT = 20
 # Dishonest apps whose states have no rival, and lack certificates that validators must produce.
 HIDDEN_STATE_BEHAVIORS = frozenset({"hidden-state", "hidden-chain", "top-certificate-only"})
 ABANDONING_BEHAVIORS = ("abandon-on-one", "abandon-below-k", "abandon-on-k")
+# Dishonest apps that sign two headers at sequence 0. Only that state may stay pending for ever.
+RIVAL_BEHAVIORS = frozenset({"equivocation", "forked-chains"})
 PUBLICATION_LIMIT_MS = 60_000
+RECOVERY_LIMIT_MS = 240_000
 
 
 def get_publication_limit_ms(retention_ms: int) -> int:

@@ -30,6 +30,14 @@ NETWORK = Network(
     addresses=(),
 )
 VERIFIER = Verifier(NETWORK)
+AUDIT_SUMMARY = {
+    "blob_count": 3,
+    "min_holder_count": 4,
+    "is_listing_complete": True,
+    "unavailable_count": 0,
+    "pending_states": [],
+    "contested_states": [],
+}
 
 
 def build_fault(kind: str, validators: list[int], start_ms: int, end_ms: int) -> list[Fault]:
@@ -76,5 +84,5 @@ def build_calls() -> dict[str, Call]:
             )
     end_ms = START_MS + 100_000
     calls["status"] = Call("status", start_ms=end_ms, end_ms=end_ms, detail="RRRR")
-    calls["audit"] = Call("final_availability", detail=json.dumps({"min_holder_count": 4}))
+    calls["audit"] = Call("final_availability", detail=json.dumps(AUDIT_SUMMARY))
     return calls

@@ -96,6 +96,17 @@ VIOLATING_CASES: list[Case] = [
         [*WRITES, LOSS, RECOVERY, replace(PENDING_HEAD, outcome="unavailable")],
         LIAR,
     ),
+    (
+        liveness.check_read_availability,
+        [*WRITES, replace(LOSS, size=3), RECOVERY, PENDING_HEAD],
+        LIAR,
+    ),
+    (
+        liveness.check_read_availability,
+        [*WRITES, LOSS, RECOVERY, replace(PENDING_HEAD, end_ms=RECOVERY.end_ms + 2001)],
+        LIAR,
+    ),
+    (app_faults.check_directory_losses, [replace(LOSS, size=3), *REFUSED], LIAR),
     (liveness.check_retrieval, [replace(WRITES[0], operation="overload_state")], []),
     (liveness.check_resumption, [LATE_WRITE, replace(RECOVERY, end_ms=START_MS)], OUTAGE),
 ]

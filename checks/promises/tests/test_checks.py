@@ -9,11 +9,13 @@ from promise_check import coverage, holders, liveness, safety
 from promise_check.check import CHECKS
 from promise_check.faults import Fault
 from promise_check.history import History
-from promise_check.records import Call
+from promise_check.pending import MIN_AUDIT_WAIT_MS
+from promise_check.records import PUBLICATION_LIMIT_MS, RECOVERY_LIMIT_MS, Call
 
 from . import test_app_faults
 from .builders import (
     APP_ID,
+    AUDIT_SUMMARY,
     NETWORK,
     RETENTION_MS,
     START_MS,
@@ -50,18 +52,26 @@ def build_replay(outcome: str, end_ms: int, *sequences: int) -> dict[str, Call]:
 
 
 def build_audit(
-    operation: str, *equivocating_apps: str, outcome: str = "invalid_encoding", **changes: object
+    operation: str,
+    *pending_apps: str,
+    behavior: str = "equivocation",
+    sequence: int = 0,
+    start_ms: int = START_MS,
+    outcome: str = "",
+    **changes: object,
 ) -> dict[str, Call]:
-    summary = {
-        "min_holder_count": 4,
-        "is_listing_complete": True,
-        "unavailable_count": 0,
-        "pending_states": [],
-        "contested_states": [
-            {"app_id": app_id, "has_equivocation": True} for app_id in equivocating_apps
-        ],
+    """Returns an audit, and an attack by `DISHONEST_APP_ID` that ends at time 0."""
+    states = [{"app_id": app_id, "sequence": sequence} for app_id in pending_apps]
+    field, expected_outcome = "pending_states", "unavailable"
+    if behavior == "equivocation":
+        field, expected_outcome = "contested_states", "invalid_encoding"
+        states = [state | {"has_equivocation": True} for state in states]
+    detail = json.dumps(AUDIT_SUMMARY | {field: states} | changes)
+    outcome = outcome or expected_outcome
+    return {
+        "audit": Call(operation, start_ms=start_ms, outcome=outcome, detail=detail),
+        "attack": Call(f"dishonest_app:{behavior}", app_id=DISHONEST_APP_ID),
     }
-    return {"audit": Call(operation, outcome=outcome, detail=json.dumps(summary | changes))}
 
 
 DISHONEST_APP_ID = "08" * 32
@@ -77,13 +87,16 @@ BACKLOG = Call("backlog", detail="-RRR")
 LATE_BACKLOG = Call("backlog", start_ms=EXPIRY_MS, end_ms=EXPIRY_MS, detail="RRRR")
 INVALID_REQUEST = Call("invalid_request", detail='{"accepted_by": [1]}')
 UNREACHABLE = replace(STATUS, start_ms=STATUS.end_ms, end_ms=STATUS.end_ms + 10_001, detail="-RRR")
-SHORT_AUDIT = replace(CALLS["audit"], detail='{"min_holder_count": 3}')
+SHORT_AUDIT = replace(CALLS["audit"], detail=json.dumps(AUDIT_SUMMARY | {"min_holder_count": 3}))
+LAST_AUDIT_MS = PUBLICATION_LIMIT_MS - MIN_AUDIT_WAIT_MS
+DISHONEST_HEAD = replace(HEAD, app_id=DISHONEST_APP_ID, outcome="unavailable")
+PENDING_HEAD = replace(DISHONEST_HEAD, detail="error: head of app: pending: a locked header")
 FULL_DISK = replace(STATUS, operation="full_disk", validator_index=0, detail="")
 FREED_MS = FULL_DISK.start_ms - liveness.FULL_DISK_LIMIT_MS
 REPEATED_AUDIT = replace(CALLS["audit"], start_ms=STATUS.end_ms + 1, end_ms=STATUS.end_ms + 1)
 # Validator 0 is first seen `ready` 300 s after this fault, and 100 s after the lost machine.
 EARLY_PAUSE = build_fault("pause", [0], 0, START_MS - 200_000)
-LAST_LIMIT_MS = EARLY_PAUSE[0].end_ms + liveness.RECOVERY_LIMIT_MS
+LAST_LIMIT_MS = EARLY_PAUSE[0].end_ms + RECOVERY_LIMIT_MS
 LOST_MACHINE = build_fault("lost_machine", [0], 0, START_MS)
 LATE_BYZANTINE = build_fault("byzantine", [0, 1], EXPIRY_MS, EXPIRY_MS)
 
@@ -161,17 +174,31 @@ VIOLATING_CASES: list[Case] = [
         build_audit("availability", DISHONEST_APP_ID, is_listing_complete=False),
         [],
     ),
-    (
-        liveness.check_read_availability,
-        build_audit("availability", DISHONEST_APP_ID, outcome="unavailable"),
-        [],
-    ),
-    (
-        liveness.check_read_availability,
-        build_audit(
-            "availability", outcome="unavailable", pending_states=[{"app_id": DISHONEST_APP_ID}]
-        ),
-        [],
+    *(
+        (liveness.check_read_availability, calls, [])
+        for calls in (
+            build_audit("availability", "09" * 32),
+            build_audit("availability", DISHONEST_APP_ID, outcome="unavailable"),
+            build_audit(
+                "availability",
+                outcome="unavailable",
+                pending_states=[{"app_id": DISHONEST_APP_ID, "sequence": 0}],
+            ),
+            build_audit("availability", DISHONEST_APP_ID, sequence=1),
+            build_audit(
+                "availability",
+                DISHONEST_APP_ID,
+                behavior="hidden-chain",
+                start_ms=LAST_AUDIT_MS + 1,
+            ),
+            build_audit("availability", DISHONEST_APP_ID, outcome="ok"),
+            build_audit("availability", outcome="ok", unavailable_count=1),
+            build_audit("availability", outcome="ok", blob_count=0),
+            build_audit("availability", outcome="exit_1"),
+            build_audit("availability", outcome="ok") | {"new": DISHONEST_HEAD},
+            build_audit("availability", outcome="ok", behavior="broken-chain")
+            | {"new": PENDING_HEAD},
+        )
     ),
     (liveness.check_recovery, build_audit("final_availability", APP_ID), []),
     (
@@ -229,6 +256,18 @@ PERMITTED_CASES: list[Case] = [
     (liveness.check_replays, build_replay("ok", READ.end_ms, 0, 1, 2), []),
     (liveness.check_replays, build_replay("expired", FIRST_EXPIRY_MS, 1, 2), []),
     (liveness.check_read_availability, build_audit("availability", DISHONEST_APP_ID), []),
+    (
+        liveness.check_read_availability,
+        build_audit("availability", outcome="ok") | {"new": PENDING_HEAD},
+        [],
+    ),
+    (
+        liveness.check_read_availability,
+        build_audit(
+            "availability", DISHONEST_APP_ID, behavior="hidden-chain", start_ms=LAST_AUDIT_MS
+        ),
+        [],
+    ),
     (liveness.check_recovery, build_audit("final_availability", DISHONEST_APP_ID), []),
     (safety.check_one_state, {"new": replace(READ, artifact=sign(SUBJECT, 1, 0b1111))}, []),
     (safety.check_denials, {"new": replace(FAILED_READ, outcome="expired", end_ms=EXPIRY_MS)}, []),

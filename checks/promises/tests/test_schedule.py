@@ -50,3 +50,8 @@ def test_a_single_part_starts_after_the_warm_up() -> None:
     crash = next(step for step in schedule.steps if step.hosts == VALIDATORS)
     assert (crash.start_seconds, schedule.large_blob_seconds) == (285, [425])
     assert (schedule.duration_seconds, SCHEDULE.duration_seconds) == (735, 1830)
+
+
+def test_a_run_outlasts_the_recovery_limit_of_its_last_disk_loss() -> None:
+    durations = [join_parts([part], warm_up_seconds=5).duration_seconds for part in PARTS]
+    assert durations == [585, 5 + 628 + 240 - 30, 620]

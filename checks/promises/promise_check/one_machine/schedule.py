@@ -3,6 +3,9 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+from ..faults import DISK_LOSS_KINDS
+from ..records import RECOVERY_LIMIT_MS
+from ..settings import SETTLE_SECONDS
 from .topology import LOAD_HOSTS, VALIDATORS
 
 GROUP_SIZE = 11
@@ -132,7 +135,10 @@ PARTS = {
 
 
 def join_parts(part_numbers: list[int], warm_up_seconds: int) -> Schedule:
-    """Joins each part once, in ascending order, since Byzantine validators stay Byzantine."""
+    """Joins each part once, in ascending order, since Byzantine validators stay Byzantine.
+
+    The load continues if the run would otherwise end within a disk loss's recovery limit.
+    """
     offset = warm_up_seconds
     large_blob_seconds: list[int] = []
     overload_seconds: list[int] = []
@@ -143,7 +149,11 @@ def join_parts(part_numbers: list[int], warm_up_seconds: int) -> Schedule:
         overload_seconds += [offset + seconds for seconds in part.overload_seconds]
         steps += [replace(step, start_seconds=offset + step.start_seconds) for step in part.steps]
         offset += part.duration_seconds
-    return Schedule(offset, large_blob_seconds, overload_seconds, steps)
+    loss_end_seconds = max(
+        step.start_seconds + step.duration_seconds for step in steps if step.kind in DISK_LOSS_KINDS
+    )
+    duration_seconds = max(offset, loss_end_seconds + RECOVERY_LIMIT_MS // 1000 - SETTLE_SECONDS)
+    return Schedule(duration_seconds, large_blob_seconds, overload_seconds, steps)
 
 
 def scale_schedule(schedule: Schedule, validator_count: int) -> Schedule:
