@@ -134,6 +134,7 @@ fn is_public_read(request: &Request) -> bool {
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
+            | Request::GetUnresolvedAge
     )
 }
 
@@ -329,6 +330,7 @@ impl ValidatorSession {
             } => validator.read_states(app_id, from, count).await,
             Request::ListApps { after } => Ok(validator.list_apps(after)),
             Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
+            Request::GetUnresolvedAge => validator.read_unresolved_age().await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
             Request::GetSummaries { parent } => {
                 let is_peer = self.state.lock().peer.is_some();
@@ -344,7 +346,6 @@ impl ValidatorSession {
                 self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
-                    Request::GetUnresolvedAge => validator.read_unresolved_age().await,
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
                     Request::GetProofFragments {
                         proof_blob_id,

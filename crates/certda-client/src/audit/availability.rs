@@ -2,7 +2,10 @@
 
 use super::Auditor;
 use super::chain::compute_range_length;
-use super::inventory::{KeyPages, read_certificates, sample_keys, wait_for_complete_inventories};
+use super::inventory::{
+    KeyPages, read_certificates, sample_keys, wait_for_complete_inventories,
+    wait_for_resolved_votes,
+};
 use super::listed_states::ListedStates;
 use super::pending::{ContestedState, PendingState, wait_for_heads};
 use crate::ReadError;
@@ -40,8 +43,8 @@ pub struct AvailabilityOptions {
 /// How many validators served a verified fragment of each checked blob.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AvailabilityReport {
-    /// Whether a quorum had caught up and compared its inventory within the client's timeout. Otherwise
-    /// the blobs that the most validators have lost may be missing from this report.
+    /// Whether a quorum had caught up and compared its inventory in time and, unless this is a sample,
+    /// resolved its earlier votes. Otherwise lost or hidden blobs may be missing from this report.
     pub is_listing_complete: bool,
     /// By app id. The blobs of these states may be certified, and were not checked.
     pub pending_states: Vec<PendingState>,
@@ -116,9 +119,15 @@ impl Auditor {
         report_progress: impl FnMut(&AvailabilityReport),
     ) -> Result<AvailabilityReport, ReadError> {
         let thresholds = self.reader.client().network.thresholds();
+        let started_at = Instant::now();
         let inventories = wait_for_complete_inventories(&self.reader);
         let (inventories, heads) = join(inventories, wait_for_heads(&self.reader)).await;
-        let is_listing_complete = inventories.is_ok() && heads.is_ok();
+        let is_listing_complete = inventories.is_ok()
+            && heads.is_ok()
+            && (options.sample_count.is_some()
+                || wait_for_resolved_votes(&self.reader, started_at)
+                    .await
+                    .is_ok());
         let heads = heads.unwrap_or_default();
         // Every later judgement of expiry extrapolates this sample.
         self.reader.get_validator_time().await?;

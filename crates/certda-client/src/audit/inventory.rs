@@ -5,7 +5,7 @@
 //! report nothing, so a listing is complete only if a quorum has compared its inventory.
 
 use super::minority_keys::MinorityKeys;
-use crate::reader::{Attempt, Poll, retry_read};
+use crate::reader::{Attempt, Poll, PollAnswer, retry_read};
 use crate::{ReadError, Reader};
 use certda_core::{
     AppId, Bucket, Certificate, CertificateKey, List, MAX_LIST_LENGTH, Request, Response,
@@ -23,6 +23,8 @@ const KEYS_PER_PAGE: usize = MAX_LIST_LENGTH / 2;
 /// How long after a quorum's answers the others are awaited.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_CONCURRENT_BUCKETS: usize = 8;
+/// Added to the client's timeout. An abandoned upload beside a silent validator is resolved after about 90 s.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A bucket, its certificate count (for the root, up to one page), and how many of its certificates to sample.
 #[derive(Clone, Copy)]
@@ -245,22 +247,46 @@ async fn collect_certificates(
 
 /// Waits until a quorum claims a complete inventory, which takes seconds after a start.
 pub(super) async fn wait_for_complete_inventories(reader: &Reader) -> Result<(), ReadError> {
+    let request = Request::GetStates {
+        app_id: AppId::ZERO,
+        from: 0,
+        count: 0,
+    };
+    let is_complete = |answer: &PollAnswer| matches!(&answer.response, Response::States(states) if states.is_history_complete);
+    wait_for_quorum(reader, reader.client().timeout, &request, &is_complete).await
+}
+
+/// Waits until a quorum has resolved its votes from before `started_at`. An acknowledged blob
+/// without a state has no lock, and its certificate may not have been submitted yet (S15).
+pub(super) async fn wait_for_resolved_votes(
+    reader: &Reader,
+    started_at: Instant,
+) -> Result<(), ReadError> {
+    let is_resolved = |answer: &PollAnswer| {
+        matches!(answer.response, Response::UnresolvedAge { age_ms }
+            if Duration::from_millis(age_ms) <= answer.sent_at - started_at)
+    };
+    let timeout = reader.client().timeout.saturating_add(RESOLUTION_TIMEOUT);
+    wait_for_quorum(reader, timeout, &Request::GetUnresolvedAge, &is_resolved).await
+}
+
+async fn wait_for_quorum(
+    reader: &Reader,
+    timeout: Duration,
+    request: &Request,
+    is_accepted: &(dyn Fn(&PollAnswer) -> bool + Sync),
+) -> Result<(), ReadError> {
     let quorum = reader.client().network.thresholds().quorum();
-    retry_read(reader.client().timeout, |attempt| async move {
-        let request = Request::GetStates {
-            app_id: AppId::ZERO,
-            from: 0,
-            count: 0,
-        };
-        let mut poll = Poll::new_broadcast(reader, request, attempt);
-        let mut complete_count = 0;
-        while complete_count < quorum {
+    retry_read(timeout, |attempt| async move {
+        let mut poll = Poll::new_broadcast(reader, request.clone(), attempt);
+        let mut accepted_count = 0;
+        while accepted_count < quorum {
             let Some(answer) = poll.receive_answer().await else {
-                return Err(poll.describe_missing_quorum(complete_count));
+                return Err(poll.describe_missing_quorum(accepted_count));
             };
-            match answer.response {
-                Response::States(states) if states.is_history_complete => complete_count += 1,
-                _ => poll.repeat_request(answer.validator),
+            match is_accepted(&answer) {
+                true => accepted_count += 1,
+                false => poll.repeat_request(answer.validator),
             }
         }
         Ok(())

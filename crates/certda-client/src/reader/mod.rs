@@ -39,7 +39,7 @@ pub(crate) use blob_fetch::CheckedAnswer;
 pub(crate) use fragment_check::{
     check_fragment_answer, count_fragment_bytes, is_full_response, parse_fragments_response,
 };
-pub(crate) use poll::{MAX_CHEAP_CERTIFICATE_COUNT, Poll};
+pub(crate) use poll::{MAX_CHEAP_CERTIFICATE_COUNT, Poll, PollAnswer};
 pub(crate) use retry::{Attempt, retry_read};
 pub(crate) use state::StateRange;
 

@@ -237,3 +237,22 @@ async fn census_reports_rival_headers_as_the_result_of_their_app() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn census_waits_for_an_acknowledged_blob_whose_certificate_is_not_submitted() {
+    let network = ScriptedNetwork::new(4);
+    let app_id = network.add_app().app_id();
+    let (blob_id, _) = network.store_blob(app_id, 10);
+    let certificate = network.certify_subject(Subject::Blob { app_id, blob_id });
+    network.update_validators(0..3, |validator| validator.has_unresolved_vote = true);
+    network.set_behavior(0..1, Behavior::Deny);
+    assert!(!check_availability(&network, None).await.is_listing_complete);
+    let (report, ()) = tokio::join!(check_availability(&network, None), async {
+        sleep(COMPLETION_DELAY).await;
+        network.update_all(|validator| {
+            validator.store_certificate(&certificate);
+            validator.has_unresolved_vote = false;
+        });
+    });
+    assert_eq!((report.blob_count, report.is_listing_complete), (1, true));
+}

@@ -58,6 +58,7 @@ pub struct ScriptedValidator {
     pub apps: BTreeMap<AppId, AppState>,
     pub usage: BTreeMap<AppId, AppUsage>,
     pub last_expired: Option<Certificate>,
+    pub has_unresolved_vote: bool,
     pub apps_per_page: Option<usize>,
     pub clock_offset_ms: i64,
     /// Its clock at the latest request.
@@ -339,6 +340,13 @@ impl ScriptedValidator {
                 let get_usage = |app_id| self.usage.get(app_id).copied().unwrap_or_default();
                 Response::Usage(take_page(app_ids.0.iter().map(get_usage)))
             }
+            Request::GetUnresolvedAge => Response::UnresolvedAge {
+                age_ms: if self.has_unresolved_vote {
+                    u64::MAX
+                } else {
+                    1
+                },
+            },
             _ => panic!("a reader sent {request:?}"),
         }
     }

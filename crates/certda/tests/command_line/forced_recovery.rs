@@ -55,6 +55,28 @@ fn forced_recovery_adopts_a_single_survivors_lock_and_resumes_writes() {
     workspace.assert_retrieves("--certificate certificate", "block");
 }
 
+#[test]
+fn a_blob_post_restores_a_block_that_lost_its_fragments() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 5s");
+    workspace.write_blob("block", 50_000);
+    workspace.run_json("localnet down --dir net 3");
+    workspace.run_json(&format!("post block --state-root {}", format_root(1)));
+    workspace.run_json("localnet wipe --dir net 0-1");
+    workspace.run_json("localnet start --dir net 1 3");
+    workspace.run_json(FORCE_COMMAND);
+    workspace.run_json("localnet start --dir net 0");
+    let selector = format!("--app-id {} --sequence 0", workspace.get_app_id());
+    workspace.assert_failure(
+        &format!("get {selector} --output - --timeout 2s"),
+        3,
+        "unavailable",
+    );
+
+    workspace.run_json("post block --timeout 2min");
+    workspace.wait_until_ready();
+    workspace.assert_retrieves(&selector, "block");
+}
+
 /// Sends one request as the first app.
 pub fn call_validator(
     workspace: &Workspace,
