@@ -110,6 +110,11 @@ impl Store {
         })
     }
 
+    /// Gives expiry the evidence of a certificate: the clocks of a quorum have reached `timestamp`.
+    pub fn record_quorum_time(&self, timestamp: Timestamp) {
+        self.lock_index(|index| index.record_quorum_time(timestamp));
+    }
+
     /// Makes [`Self::read_summaries`] cover every committed certificate. The cost follows the
     /// buckets that changed since the last call.
     pub fn update_summaries(&self) -> Result<(), StoreError> {
@@ -191,8 +196,10 @@ impl Store {
         let mut target = None;
         for _ in 0..CHECKPOINT_CHANGE_COUNT / PAGE_LENGTH {
             let has_arrived = self.update_index(|index| {
-                let advance_time = || index.progress.clock.advance_time(retention, now, interval);
-                let target = *target.get_or_insert_with(advance_time);
+                let target = match target {
+                    Some(target) => target,
+                    None => *target.insert(index.advance_clock(retention, now, interval)?),
+                };
                 index.advance_horizon(target)
             })?;
             if has_arrived {

@@ -268,6 +268,33 @@ impl Store {
             })
         })?)
     }
+
+    /// Up to `limit` missing blobs with a timestamp from `since` on, all read at one instant.
+    pub fn list_missing_since(
+        &self,
+        since: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<MissingBlob>, StoreError> {
+        Ok(self.read_index(|index| {
+            let (mut blobs, mut start) = (Vec::new(), index.missing_floor.clone());
+            // Each turn reads one holder count, and skips its earlier entries without a scan.
+            while blobs.len() < limit
+                && let Some((key, _)) = index
+                    .tables
+                    .scan_range(&start, &[keys::MISSING + 1], 1)?
+                    .pop()
+            {
+                let holder_count = keys::decode_missing_key(&key)?.holder_count;
+                let [first, end] = [since, Timestamp(u64::MAX)]
+                    .map(|timestamp| keys::encode_missing_bound(holder_count, timestamp));
+                for (key, _) in index.tables.scan_range(&first, &end, limit - blobs.len())? {
+                    blobs.push(keys::decode_missing_key(&key)?);
+                }
+                start = compute_successor(&end.max(key));
+            }
+            Ok(blobs)
+        })?)
+    }
 }
 
 /// The first `limit` entries in `start..end` for which `convert` returns a value.

@@ -35,6 +35,8 @@ impl Relocation {
 struct SegmentScan {
     segment_id: SegmentId,
     offset: u32,
+    /// That of the index at the start. After a rise, the records that were skipped may be live.
+    horizon_decrease_count: u64,
     /// What the last step returned, in the order of the segment.
     unconfirmed: Vec<(Location, RecordKey)>,
 }
@@ -79,6 +81,7 @@ impl Store {
             None => (self.peek_index(find_segment)).map(|segment_id| SegmentScan {
                 segment_id,
                 offset: 0,
+                horizon_decrease_count: self.peek_index(|index| index.horizon_decrease_count),
                 unconfirmed: Vec::new(),
             }),
         };
@@ -96,7 +99,9 @@ impl Store {
         else {
             self.update_index(|index| {
                 let segment = index.segments.get(&segment_id);
-                if segment.is_some_and(|segment| index.can_release_segment(segment)) {
+                if index.horizon_decrease_count == scan.horizon_decrease_count
+                    && segment.is_some_and(|segment| index.can_release_segment(segment))
+                {
                     index.release_segment(segment_id);
                 }
                 Ok(())

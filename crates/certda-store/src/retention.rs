@@ -37,6 +37,11 @@ impl Retention {
         timestamp + self.promise_slack < horizon
     }
 
+    /// Whether `horizon` lies above a promise that has not ended at `now`.
+    pub fn is_premature(&self, horizon: Timestamp, now: Timestamp) -> bool {
+        horizon > now - self.period
+    }
+
     /// The end of the time slot that holds `timestamp`.
     pub fn round_up_to_slot(&self, timestamp: Timestamp) -> Timestamp {
         let slot_ms = self.compute_slot_ms();
@@ -70,7 +75,7 @@ pub(crate) struct ExpiryClock {
 enum TimeEvidence {
     #[default]
     None,
-    /// The latest certificate's timestamp.
+    /// The latest timestamp that a quorum's clocks accepted, unless it was ahead of the own clock.
     Certificate(Timestamp),
     /// Only this validator's clock accepted `timestamp`. It counts after a whole retention period
     /// without any certificate, so that such a store still expires its fragments. The time that
@@ -92,6 +97,15 @@ impl ExpiryClock {
                 self.evidence = TimeEvidence::Certificate(timestamp);
             }
         }
+    }
+
+    /// Whether the evidence is a certificate that is ahead of `now`.
+    pub fn has_future_evidence(&self, retention: &Retention, now: Timestamp) -> bool {
+        matches!(self.evidence, TimeEvidence::Certificate(latest) if latest > now + retention.clock_allowance)
+    }
+
+    pub fn replace_evidence(&mut self, timestamp: Timestamp) {
+        self.evidence = TimeEvidence::Certificate(timestamp);
     }
 
     pub fn observe_fragment(&mut self, timestamp: Timestamp) {

@@ -13,7 +13,7 @@ use crate::{
 };
 use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
 use parking_lot::{Mutex, RwLock};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
 /// Has no threads and no clock. Methods block on the disk unless they say otherwise. A read that
@@ -33,6 +33,7 @@ pub struct Store {
     pub(crate) relocation: Mutex<Relocation>,
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
+    proven_horizon_ms: AtomicU64,
     /// Last, so that the directory stays locked until the index is closed.
     pub(crate) disk: Arc<dyn Disk>,
 }
@@ -100,6 +101,7 @@ impl Store {
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),
             published: Mutex::default(),
+            proven_horizon_ms: AtomicU64::new(0),
             disk,
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
@@ -168,6 +170,12 @@ impl Store {
         })
     }
 
+    /// Certificates and promises below this are not kept. It is zero while only the own clock supports
+    /// expiry, because a new record lowers such a horizon. Never blocks on the disk.
+    pub fn get_horizon(&self) -> Timestamp {
+        Timestamp(self.proven_horizon_ms.load(Ordering::SeqCst))
+    }
+
     /// Never blocks on the disk.
     pub fn get_statistics(&self) -> StoreStatistics {
         let write_error = self.log.get_error();
@@ -224,6 +232,12 @@ impl Store {
         statistics.missing_count = index.progress.missing_count;
         statistics.segment_count = index.segments.len() as u64;
         *horizon = index.progress.horizon;
+        let proven_ms = if index.progress.clock.is_provisional() {
+            0
+        } else {
+            horizon.0
+        };
+        self.proven_horizon_ms.store(proven_ms, Ordering::SeqCst);
         result
     }
 

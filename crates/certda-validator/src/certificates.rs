@@ -76,12 +76,10 @@ impl Validator {
         let key = CertificateKey::from_certificate(&certificate);
         let app_id = certificate.subject.app_id();
         let is_new_head = (self.log.lock_apps().get_state(app_id)).is_new_head(&certificate);
-        let is_expired =
-            (self.network.parameters()).is_expired(key.timestamp, self.environment.now());
         let is_stored = self.run_on_store(JobClass::Read, move |store| {
             store.contains_certificate(&key)
         });
-        if (is_stored.await? || is_expired) && !is_new_head {
+        if (is_stored.await? || self.is_expired(key.timestamp)) && !is_new_head {
             return Ok(());
         }
         completer.charge_cost(PAIRING_COST);

@@ -1,5 +1,6 @@
 //! Compares this validator's clock with the committee's. See journal/health-reporting.md.
 
+use crate::expiry::ClockSample;
 use crate::validator::Validator;
 use certda_core::{
     Parameters, Request, Response, Thresholds, Timestamp, ValidatorIndex, check_vote_window,
@@ -21,7 +22,7 @@ const MEASUREMENT_ERROR: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct ClockMonitor {
     /// Each peer's time at a monotonic instant, so that a step of the own clock shows at once.
-    samples: Mutex<BTreeMap<ValidatorIndex, (Timestamp, Instant)>>,
+    samples: Mutex<BTreeMap<ValidatorIndex, ClockSample>>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -82,6 +83,7 @@ impl Validator {
                 })
                 .await;
                 self.sample_peer_clock(peer).await;
+                self.update_agreed_time(self.list_times(self.environment.now()));
             }
             is_first_round = false;
         }
@@ -95,17 +97,17 @@ impl Validator {
             // Of the times that the peer can have now, the nearest to the own.
             let latest_time = status.time + sent_at.elapsed();
             let time = self.environment.now().min(latest_time).max(status.time);
-            samples.insert(peer, (time, Instant::now()));
+            samples.insert(peer, ClockSample::new(time));
         } else {
             samples.remove(&peer);
         }
     }
 
-    pub(crate) fn assess_clock(&self) -> ClockAssessment {
-        let own_time = self.environment.now();
+    /// The present times of the reachable peers, and `own_time`.
+    fn list_times(&self, own_time: Timestamp) -> Vec<Timestamp> {
         let equal_times = own_time - MEASUREMENT_ERROR..=own_time + MEASUREMENT_ERROR;
-        let times = (self.health.clock.samples.lock().values())
-            .map(|(time, sampled_at)| *time + sampled_at.elapsed())
+        (self.health.clock.samples.lock().values())
+            .map(|sample| sample.extrapolate_time())
             .map(|time| {
                 if equal_times.contains(&time) {
                     own_time
@@ -114,8 +116,12 @@ impl Validator {
                 }
             })
             .chain([own_time])
-            .collect();
-        let network = &self.network;
+            .collect()
+    }
+
+    pub(crate) fn assess_clock(&self) -> ClockAssessment {
+        let (network, own_time) = (&self.network, self.environment.now());
+        let times = self.list_times(own_time);
         assess_times(network.parameters(), network.thresholds(), own_time, times)
     }
 }

@@ -4,7 +4,7 @@ use crate::tuning::{MIN_MAINTENANCE_INTERVAL, RECORDS_PER_MAINTENANCE};
 use crate::validator::Validator;
 use certda_core::Refusal;
 use certda_net::JobClass;
-use certda_store::{Phase, Store};
+use certda_store::{Phase, Store, StoreError};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -40,11 +40,18 @@ impl Validator {
                 false => JobClass::Background,
             };
             self.metrics.update_repair_rate();
-            let (now, elapsed) = (self.environment.now(), started_at.elapsed());
-            let error = self
-                .run_on_store(class, move |store| store.maintain_storage(now, elapsed))
-                .await
-                .err();
+            let (now, agreed_time) = (self.advance_deletion_time(), self.get_agreed_time());
+            let elapsed = started_at.elapsed();
+            let maintain = move |store: &Store| {
+                // A full disk stores no certificate, which is the usual evidence of time.
+                if let Some(agreed_time) = agreed_time
+                    && store.get_statistics().write_error == Some(StoreError::DiskFull)
+                {
+                    store.record_quorum_time(agreed_time.min(now));
+                }
+                store.maintain_storage(now, elapsed)
+            };
+            let error = self.run_on_store(class, maintain).await.err();
             match &error {
                 _ if error == last_error => {}
                 Some(error) => tracing::error!(%error, "store maintenance failed"),

@@ -5,6 +5,7 @@ use crate::catch_up::CatchUpStatus;
 use crate::certificates::CertificateQueue;
 use crate::completion::CompletionState;
 use crate::config::Limits;
+use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::log::Log;
 use crate::metrics::Metrics;
@@ -77,6 +78,7 @@ pub struct Validator {
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
     pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
+    pub(crate) expiry: Expiry,
     pub(crate) health: Health,
     pub(crate) metrics: Metrics,
 }
@@ -167,6 +169,7 @@ impl Validator {
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
+            expiry: Expiry::default(),
             health: Health::default(),
             metrics,
             network,

@@ -44,7 +44,12 @@ impl Validator {
         })?;
         // An upload that outlasted the window is kept, so that its retry needs no fragment (S4).
         let window_check = check_vote_window(self.network.parameters(), timestamp, now);
-        let promised = window_check.as_ref().map_or(now, |()| timestamp);
+        let promised = match window_check {
+            Ok(()) => timestamp,
+            // The own clock may be what is wrong, and must not decide how long the upload stays.
+            Err(_) => (self.get_corrected_time().unwrap_or(timestamp.min(now)))
+                .max(self.store.get_horizon()),
+        };
         let promise = self
             .create_unchecked_promise(&subject, promised, fragment)
             .await?;
@@ -119,6 +124,10 @@ impl Validator {
         self.admission.load.record_vote_delay(delay);
         // A sign of lost locks may have appeared during the sync.
         self.check_can_vote()?;
+        // The clock was set back, and the store would cut the promise short until it has followed.
+        if timestamp < self.store.get_horizon() {
+            return Err(Refusal::CatchingUp);
+        }
         self.metrics.votes.inc();
         Ok(vote)
     }

@@ -3,7 +3,7 @@
 use super::Auditor;
 use super::chain::compute_range_length;
 use super::inventory::{
-    KeyPages, read_certificates, sample_keys, wait_for_complete_inventories,
+    KeyPages, find_listing_end, read_certificates, sample_keys, wait_for_complete_inventories,
     wait_for_resolved_votes,
 };
 use super::listed_states::ListedStates;
@@ -156,10 +156,7 @@ impl Auditor {
                 return Ok(holder_check.report);
             }
         } else {
-            // Ends at the present, or a busy network would never let it end.
-            let client = self.reader.client();
-            let until =
-                self.reader.estimate_validator_time() + client.network.parameters().clock_allowance;
+            let until = find_listing_end(&self.reader).await?;
             let mut pages = KeyPages::new(&self.reader, Bucket::ROOT.time_range().start..until)
                 .with_minority_keys(options.response_timeout);
             while let Some(page) = pages.read_page().await? {

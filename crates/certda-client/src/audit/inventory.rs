@@ -103,6 +103,23 @@ impl<'a> KeyPages<'a> {
     }
 }
 
+/// A timestamp above every certificate that exists now, without which the listing of a busy network
+/// would never end. Clocks that were ahead leave certificates beyond the present.
+pub(super) async fn find_listing_end(reader: &Reader) -> Result<Timestamp, ReadError> {
+    let allowance = reader.client().network.parameters().clock_allowance;
+    let present_end = reader.estimate_validator_time() + allowance;
+    // The latest bucket is last. Faulty validators can make one appear that has no accepted child.
+    let mut buckets = vec![Bucket::ROOT];
+    while let Some(bucket) = buckets.pop_if(|bucket| bucket.time_range().end > present_end) {
+        if bucket.level == 0 {
+            return Ok(bucket.time_range().end);
+        }
+        let children = read_children(reader, bucket).await?;
+        buckets.extend(children.iter().map(|child| child.bucket));
+    }
+    Ok(present_end)
+}
+
 /// Up to `sample_count` distinct keys, drawn uniformly by descending the tree of time buckets.
 /// Also returns whether they are known to be all keys.
 pub(super) async fn sample_keys(

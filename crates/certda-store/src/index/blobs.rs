@@ -123,7 +123,9 @@ impl Index {
     }
 
     pub fn locate_fragment(&self, blob_id: BlobId) -> io::Result<Option<Location>> {
-        Ok(self.check_fragment(self.load_blob(blob_id)?).get_location())
+        Ok(self
+            .check_fragment(self.load_blob(blob_id)?)?
+            .get_location())
     }
 
     /// The promise on the blob's fragment, if that is at `location` and must be kept.
@@ -139,7 +141,7 @@ impl Index {
 
     pub fn get_blob_status(&self, blob_id: BlobId) -> io::Result<BlobStatus> {
         let horizon = self.progress.horizon;
-        let entry = self.check_fragment(self.load_blob(blob_id)?);
+        let entry = self.check_fragment(self.load_blob(blob_id)?)?;
         if entry.is_expired(horizon) {
             return Ok(BlobStatus::default());
         }
@@ -162,7 +164,7 @@ impl Index {
         update: impl FnOnce(&mut BlobEntry),
     ) -> io::Result<()> {
         let stored = self.load_blob(blob_id)?;
-        let mut entry = self.check_fragment(stored);
+        let mut entry = self.check_fragment(stored)?;
         update(&mut entry);
         if let Some(app_id) = app_id {
             self.count_blob(app_id, &mut entry);
@@ -175,10 +177,10 @@ impl Index {
     }
 
     /// [`Self::refresh_blob`] for an entry already read. Returns whether its fragment is newly lost.
-    pub(super) fn sweep_blob(&mut self, blob_id: BlobId, stored: BlobEntry) -> bool {
-        let entry = self.check_fragment(stored);
+    pub(super) fn sweep_blob(&mut self, blob_id: BlobId, stored: BlobEntry) -> io::Result<bool> {
+        let entry = self.check_fragment(stored)?;
         self.store_blob(blob_id, stored, entry);
-        entry.fragment != stored.fragment
+        Ok(entry.fragment != stored.fragment)
     }
 
     pub(super) fn load_blob(&self, blob_id: BlobId) -> io::Result<BlobEntry> {
@@ -187,14 +189,23 @@ impl Index {
         Ok(entry.unwrap_or_default())
     }
 
-    pub(super) fn check_fragment(&self, mut entry: BlobEntry) -> BlobEntry {
-        if entry
+    pub(super) fn check_fragment(&self, mut entry: BlobEntry) -> io::Result<BlobEntry> {
+        let Some(location) = entry
             .get_location()
-            .is_some_and(|location| !self.is_intact(location))
+            .filter(|location| !self.is_intact(*location))
+        else {
+            return Ok(entry);
+        };
+        entry.fragment = FragmentState::Lost;
+        // What expired before the horizon decreased is missing only if a peer still has its certificate.
+        if let Some(certified) = entry.get_certified_timestamp()
+            && certified >= self.progress.horizon
+            && !self.segments.contains_key(&location.segment_id)
+            && !self.has_certificate_at(certified)?
         {
-            entry.fragment = FragmentState::Lost;
+            (entry.certified, entry.usage_slot) = (None, None);
         }
-        entry
+        Ok(entry)
     }
 
     /// Replaces `stored` with `entry`, and updates the missing list.

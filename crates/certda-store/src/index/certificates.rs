@@ -4,7 +4,7 @@ use super::{Index, keys, overlay::decode_value};
 use crate::log::{Location, SegmentId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{Bucket, Certificate, CertificateKey, StateHeader, Subject, Timestamp};
-use std::io;
+use std::{io, time::Duration};
 
 /// The latest certificate of one app and sequence.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -20,8 +20,7 @@ impl Index {
         location: Location,
     ) -> io::Result<()> {
         let key = CertificateKey::from_certificate(certificate);
-        self.limit_provisional_horizon(Timestamp(0));
-        self.progress.clock.observe_certificate(key.timestamp);
+        self.record_quorum_time(key.timestamp);
         self.retain_segment(location.segment_id, key.timestamp);
         let signer_count = u16::try_from(certificate.signers.signer_count()).unwrap_or(u16::MAX);
         let app_id = Some(certificate.subject.app_id());
@@ -131,6 +130,13 @@ impl Index {
     pub fn locate_certificate(&self, key: &CertificateKey) -> io::Result<Option<Location>> {
         let location = self.tables.get_value(&keys::encode_certificate_key(key))?;
         Ok(location.filter(|location| self.is_intact(*location)))
+    }
+
+    /// Whether the inventory has a key with `timestamp`.
+    pub(super) fn has_certificate_at(&self, timestamp: Timestamp) -> io::Result<bool> {
+        let [start, end] =
+            [timestamp, timestamp + Duration::from_millis(1)].map(keys::encode_certificate_bound);
+        Ok(!self.tables.scan_range(&start, &end, 1)?.is_empty())
     }
 
     pub fn remove_certificate(&mut self, key: &CertificateKey) {

@@ -5,8 +5,8 @@
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
 use super::{Index, StateEntry, blobs::BlobEntry, keys};
-use crate::MissingBlob;
 use crate::log::{SegmentId, segment::SegmentInfo};
+use crate::retention::Retention;
 use certda_core::{BlobId, Timestamp};
 use std::{io, time::Duration};
 
@@ -15,6 +15,32 @@ use std::{io, time::Duration};
 const EXPIRED_SHARE_DIVISOR: u64 = 4;
 
 impl Index {
+    /// Advances the expiry clock, and returns the target of the horizon. A horizon that `now`
+    /// contradicts decreases to it.
+    pub fn advance_clock(
+        &mut self,
+        retention: &Retention,
+        now: Timestamp,
+        interval: Duration,
+    ) -> io::Result<Timestamp> {
+        // Its signers' clocks or this one are wrong. If it stayed, one clock could move the time later.
+        if self.progress.clock.has_future_evidence(retention, now) {
+            self.update_summaries()?;
+            let timestamp = self.find_latest_leaf_start(now)?;
+            self.progress.clock.replace_evidence(timestamp);
+        }
+        let target = self.progress.clock.advance_time(retention, now, interval);
+        if retention.is_premature(self.progress.horizon, now) {
+            let step = self.progress.horizon.duration_since(target);
+            tracing::warn!(?step, "the clock was set back; expiry follows it");
+            self.progress.horizon = target;
+            self.progress.is_restored = false;
+            self.horizon_decrease_count += 1;
+        }
+        self.is_horizon_checked = true;
+        Ok(target)
+    }
+
     /// Moves the horizon towards `target` by about a page of certificates, which leave the
     /// inventory. Returns whether it has arrived.
     pub fn advance_horizon(&mut self, target: Timestamp) -> io::Result<bool> {
@@ -53,14 +79,8 @@ impl Index {
             else {
                 break;
             };
-            let first = keys::decode_missing_key(&key)?;
-            let encode_bound = |timestamp| {
-                keys::encode_missing_key(&MissingBlob {
-                    timestamp,
-                    blob_id: BlobId::ZERO,
-                    ..first
-                })
-            };
+            let holder_count = keys::decode_missing_key(&key)?.holder_count;
+            let encode_bound = |timestamp| keys::encode_missing_bound(holder_count, timestamp);
             for (key, _) in
                 self.tables
                     .scan_range(&key, &encode_bound(self.progress.horizon), limit)?
@@ -85,8 +105,9 @@ impl Index {
     }
 
     pub(super) fn is_deletable(&self, timestamp: Timestamp) -> bool {
-        (self.retention)
-            .is_some_and(|retention| retention.is_deletable(timestamp, self.progress.horizon))
+        self.is_horizon_checked
+            && (self.retention)
+                .is_some_and(|retention| retention.is_deletable(timestamp, self.progress.horizon))
     }
 
     fn list_closed_segments(&self) -> impl Iterator<Item = (SegmentId, &SegmentInfo)> {
@@ -127,9 +148,16 @@ impl Index {
         segment.damaged_ranges.is_empty() || self.progress.is_restored
     }
 
-    /// Makes a segment droppable whose live records all have committed copies.
+    /// Makes a segment droppable whose live records all have committed copies. If the horizon
+    /// decreases first, the other records keep it.
     pub fn release_segment(&mut self, segment_id: SegmentId) {
-        self.update_segment(segment_id, |segment| segment.latest_promise = Timestamp(0));
+        let slack = self
+            .retention
+            .map_or(Duration::ZERO, |retention| retention.promise_slack);
+        let latest_deletable = self.progress.horizon - slack - Duration::from_millis(1);
+        self.update_segment(segment_id, |segment| {
+            segment.latest_promise = latest_deletable
+        });
     }
 
     /// Forgets the droppable segments, and returns them. Their files may be removed after the
@@ -176,7 +204,7 @@ impl Index {
     fn sweep_entry(&mut self, key: Vec<u8>, value: &[u8]) -> io::Result<bool> {
         match key.first() {
             Some(&keys::BLOBS) => {
-                Ok(self.sweep_blob(BlobId(keys::decode_id(&key)?), BlobEntry::decode(value)?))
+                self.sweep_blob(BlobId(keys::decode_id(&key)?), BlobEntry::decode(value)?)
             }
             Some(&keys::CERTIFICATES) => {
                 let is_dead = !self.is_intact(decode_value(value)?);

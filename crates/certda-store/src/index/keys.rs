@@ -105,6 +105,14 @@ pub(crate) fn encode_missing_key(blob: &MissingBlob) -> Vec<u8> {
     )
 }
 
+/// Below every missing key of `holder_count` and `timestamp`, and above all earlier ones.
+pub(crate) fn encode_missing_bound(holder_count: u16, timestamp: Timestamp) -> Vec<u8> {
+    build_key(
+        MISSING,
+        &[&holder_count.to_be_bytes(), &timestamp.0.to_be_bytes()],
+    )
+}
+
 pub(crate) fn decode_missing_key(key: &[u8]) -> io::Result<MissingBlob> {
     let (_, holder_count, timestamp, blob_id) = decode_value::<(u8, _, _, BlobId)>(key)?;
     Ok(MissingBlob {

@@ -36,8 +36,8 @@ pub(crate) struct Progress {
     app_count: u64,
     pub missing_count: u64,
     pub clock: ExpiryClock,
-    /// Promises and certificates below this have expired. Never decreases after the first
-    /// certificate.
+    /// Promises and certificates below this have expired. After the first certificate, it decreases
+    /// only when the clock is set back.
     pub horizon: Timestamp,
     /// Where the sweep for dead entries resumes; empty at the start of a pass.
     sweep_key: Vec<u8>,
@@ -67,6 +67,10 @@ pub(crate) struct Index {
     pub damage_count: u64,
     /// No key in the missing list is below this. Saves scans over the tombstones of repaired blobs.
     pub missing_floor: Vec<u8>,
+    /// Since `open`.
+    pub horizon_decrease_count: u64,
+    /// Whether the horizon was compared with a clock since `open`. Nothing is deleted before that.
+    is_horizon_checked: bool,
     retention: Option<Retention>,
     changed_segments: BTreeSet<SegmentId>,
     changed_apps: BTreeSet<AppId>,
@@ -99,6 +103,8 @@ impl Index {
             loaded_version: 1,
             damage_count: 0,
             missing_floor: vec![keys::MISSING],
+            horizon_decrease_count: 0,
+            is_horizon_checked: false,
             retention,
             changed_segments: BTreeSet::new(),
             changed_apps: BTreeSet::new(),
@@ -201,6 +207,12 @@ impl Index {
 
     pub fn update_app(&mut self, record: &Record) {
         (self.changed_apps).extend(apply_to_apps(&mut self.apps, record));
+    }
+
+    /// Records that the clocks of a quorum have reached `timestamp`.
+    pub fn record_quorum_time(&mut self, timestamp: Timestamp) {
+        self.limit_provisional_horizon(Timestamp(0));
+        self.progress.clock.observe_certificate(timestamp);
     }
 
     /// Takes back a horizon that only this validator's clock supports. No certificate has left the

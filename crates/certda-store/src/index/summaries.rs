@@ -1,7 +1,7 @@
 //! The tree of time buckets over the certificate keys.
 
 use super::{Index, keys, overlay::decode_value};
-use certda_core::{Bucket, BucketHash, BucketSummary, hash_with_domain};
+use certda_core::{Bucket, BucketHash, BucketSummary, Timestamp, hash_with_domain};
 use std::io;
 
 impl Index {
@@ -23,6 +23,22 @@ impl Index {
             .iter()
             .map(|(_, value)| decode_value(value))
             .collect()
+    }
+
+    /// The latest start of a non-empty leaf that is at most `limit`, or zero.
+    pub(super) fn find_latest_leaf_start(&self, limit: Timestamp) -> io::Result<Timestamp> {
+        let mut buckets = vec![Bucket::ROOT];
+        while let Some(bucket) = buckets.pop() {
+            if bucket.level == 0 {
+                return Ok(bucket.time_range().start);
+            }
+            let children = self
+                .read_summaries(bucket)?
+                .into_iter()
+                .map(|child| child.bucket);
+            buckets.extend(children.filter(|child| child.time_range().start <= limit));
+        }
+        Ok(Timestamp(0))
     }
 
     /// Recomputes the leaves whose keys changed, and their ancestors.

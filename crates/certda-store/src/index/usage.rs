@@ -83,18 +83,23 @@ impl Index {
         if previous_slot == slot {
             return;
         }
-        let changes: [(_, Operation); 2] = [
-            (previous_slot, u64::saturating_sub),
-            (slot, u64::saturating_add),
-        ];
-        for (slot, operation) in changes {
-            if let Some(slot) = slot.filter(|slot| *slot >= self.progress.horizon) {
-                let blob = AppUsage {
-                    blob_count: 1,
-                    blob_bytes,
-                };
-                self.update_usage((slot, app_id), operation, blob);
-            }
+        let blob = AppUsage {
+            blob_count: 1,
+            blob_bytes,
+        };
+        // A slot that expired before the horizon decreased may count less than this blob.
+        if let Some(slot) = previous_slot
+            && let Some(&counter) = self.usage.by_slot.get(&(slot, app_id))
+        {
+            let is_last = counter.blob_count == 1 || counter.blob_bytes < blob_bytes;
+            self.update_usage(
+                (slot, app_id),
+                u64::saturating_sub,
+                if is_last { counter } else { blob },
+            );
+        }
+        if let Some(slot) = slot.filter(|slot| *slot >= self.progress.horizon) {
+            self.update_usage((slot, app_id), u64::saturating_add, blob);
         }
     }
 

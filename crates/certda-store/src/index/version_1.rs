@@ -82,7 +82,7 @@ impl Index {
         &self,
         blob_id: BlobId,
     ) -> io::Result<Option<(Location, Timestamp)>> {
-        let entry = self.check_fragment(self.load_blob(blob_id)?);
+        let entry = self.check_fragment(self.load_blob(blob_id)?)?;
         let covered = (entry.get_certified_timestamp()).max(entry.get_invalid_timestamp());
         let promised = (entry.get_intact_promise())
             .filter(|promised| Some(*promised) > covered && *promised >= self.progress.horizon);
@@ -97,7 +97,7 @@ impl Index {
         let entries = (self.tables).scan_range(start, &[keys::BLOBS + 1], PAGE_LENGTH)?;
         let mut fragments = Vec::new();
         for (key, value) in &entries {
-            let entry = self.check_fragment(BlobEntry::decode(value)?);
+            let entry = self.check_fragment(BlobEntry::decode(value)?)?;
             if let (Some(location), None) = (entry.get_location(), entry.size) {
                 fragments.push((BlobId(keys::decode_id(key)?), location));
             }

@@ -3,6 +3,7 @@
 
 mod app_usage;
 mod capacity;
+mod clock_steps;
 mod concurrency;
 mod crash;
 mod current_format;

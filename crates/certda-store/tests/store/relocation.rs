@@ -369,3 +369,20 @@ fn a_relocation_starts_only_with_free_space_for_twice_its_copies() {
     finish_relocation(&fixture, &store);
     check_live_blocks(&store, &live);
 }
+
+#[test]
+fn a_clock_that_is_set_back_during_a_relocation_keeps_the_skipped_records() {
+    for is_released in [false, true] {
+        let (fixture, _, store, _) = create_mixed_store();
+        let skipped = create_fixture().2.remove(0);
+        commit_records(&store, &store.prepare_relocation().unwrap().unwrap());
+        if is_released {
+            assert_eq!(store.prepare_relocation(), Ok(Some(Vec::new())));
+        }
+        maintain_at(&store, 10);
+        relocate_records(&store);
+        store.flush().unwrap();
+        assert_eq!(fixture.list_segments()[0], "segment-0000000001.log");
+        assert_eq!(read_fragment(&store, &skipped), Some(skipped.fragment));
+    }
+}

@@ -191,7 +191,7 @@ fn cut_power(world: &World, target: ValidatorIndex, downtime: Duration) {
     node.disk.crash(world.random.draw_seed());
 }
 
-fn count_used_bytes(disk: &MemoryDisk) -> u64 {
+pub(super) fn count_used_bytes(disk: &MemoryDisk) -> u64 {
     disk.set_capacity(None);
     (disk.get_space()).map_or(0, |space| space.total_bytes - space.free_bytes)
 }

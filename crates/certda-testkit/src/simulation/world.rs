@@ -47,6 +47,10 @@ struct Conditions {
     host_count: usize,
     /// How far each host's clock is ahead of the true time: at most the clock allowance.
     clock_offsets: BTreeMap<Host, Duration>,
+    /// The error of the time source that all hosts share. The checks follow it too.
+    common_clock_offset: Duration,
+    /// The errors of faulty clocks, in milliseconds. They are negative for a clock that is behind.
+    clock_errors_ms: BTreeMap<Host, i64>,
     /// Added to each message between two hosts, the lower of which comes first.
     added_latencies: BTreeMap<(Host, Host), Duration>,
     /// When each blocked link, from a host to a host, opens again.
@@ -124,13 +128,32 @@ impl World {
         self.conditions.lock().clock_offsets.insert(host, offset);
     }
 
-    /// No clock is behind this one.
+    #[cfg(test)]
+    pub fn set_common_clock_offset(&self, offset: Duration) {
+        self.conditions.lock().common_clock_offset = offset;
+    }
+
+    #[cfg(test)]
+    pub fn set_clock_error(&self, host: Host, error_ms: i64) {
+        self.conditions
+            .lock()
+            .clock_errors_ms
+            .insert(host, error_ms);
+    }
+
+    /// No correct clock is behind this one.
     pub fn read_true_time(&self) -> Timestamp {
-        START_TIME + self.started_at.elapsed()
+        START_TIME + self.started_at.elapsed() + self.conditions.lock().common_clock_offset
     }
 
     pub fn read_clock(&self, host: Host) -> Timestamp {
-        self.read_true_time() + self.conditions.lock().clock_offsets[&host]
+        let (true_time, conditions) = (self.read_true_time(), self.conditions.lock());
+        let error_ms = conditions.clock_errors_ms.get(&host).copied().unwrap_or(0);
+        Timestamp(
+            (true_time + conditions.clock_offsets[&host])
+                .0
+                .saturating_add_signed(error_ms),
+        )
     }
 
     /// Whether any host may regard the retention from `timestamp` as ended.

@@ -84,7 +84,7 @@ impl Validator {
     /// The outcome of `task`, if it needs no other validator.
     pub(super) async fn resolve_locally(&self, task: &Task) -> Result<Option<Outcome>, Refusal> {
         let (parameters, now) = (self.network.parameters(), self.environment.now());
-        if parameters.is_expired(task.body.timestamp(), now) {
+        if self.is_deletable(task.body.timestamp()) {
             return Ok(Some(Outcome::Resolved));
         }
         let outcome = match &task.body {

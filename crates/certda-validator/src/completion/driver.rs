@@ -168,14 +168,14 @@ impl Validator {
         let _ = self.log.write(&[]).await;
         let blob_ids = blobs.iter().map(|(blob_id, _)| *blob_id).collect();
         let statuses = self.read_blob_statuses(blob_ids).await?;
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let parameters = self.network.parameters();
         let lost = blobs
             .iter()
             .zip(statuses)
             .filter(|((_, timestamp), status)| {
                 status.promised.is_none()
                     && !super::is_covered(parameters, status, *timestamp)
-                    && !parameters.is_expired(*timestamp, now)
+                    && !self.is_deletable(*timestamp)
             });
         let mut summary = self.completion.summary.lock();
         summary.lost_fragments = BTreeSet::from_iter(lost.map(|((blob_id, _), _)| *blob_id));

@@ -11,7 +11,7 @@ use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{Refusal, ValidatorIndex};
+use certda_core::{Refusal, Timestamp, ValidatorIndex};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -36,30 +36,20 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 impl Validator {
     /// Whether this validator has the certificates of a full comparison.
     pub(crate) fn is_history_compared(&self) -> bool {
-        (self.repair.progress).has_reached(self.get_current_comparison(), Stage::HistoryCompared)
+        self.has_reached_stage(Stage::HistoryCompared)
     }
 
     /// Whether every blob that this validator has lost is listed as missing.
     pub(crate) fn is_inventory_scanned(&self) -> bool {
-        (self.repair.progress).has_reached(self.get_current_comparison(), Stage::Scanned)
+        self.has_reached_stage(Stage::Scanned)
     }
 
-    /// Whether this validator has restored what the last full comparison found missing. Later additions
-    /// to the backlog are writes that it did not receive, of which it promised nothing.
-    pub(crate) fn is_inventory_restored(&self) -> bool {
-        let (progress, current) = (&self.repair.progress, self.get_current_comparison());
-        // Sampled first, because a comparison adds to the backlog before it ends.
-        let is_scanned = progress.has_reached(current, Stage::Scanned);
-        let statistics = self.store.get_statistics();
-        let is_complete = is_scanned
-            && statistics.missing_count == 0
-            && !self
-                .completion
-                .may_lack_fragment(None, current.damage_count);
-        if is_complete {
-            progress.record_stage(current, Stage::Restored);
-        }
-        progress.has_reached(current, Stage::Restored)
+    fn has_reached_stage(&self, stage: Stage) -> bool {
+        !self.may_cutoff_decrease()
+            && self
+                .repair
+                .progress
+                .has_reached(self.get_current_comparison(), stage)
     }
 
     /// Lets later starts report `ready` without the second comparison, until the next loss.
@@ -79,11 +69,12 @@ impl Validator {
         self.is_inventory_restored() && !self.completion.has_undecided_peer()
     }
 
-    fn get_current_comparison(&self) -> Comparison {
+    pub(super) fn get_current_comparison(&self) -> Comparison {
         let lock_loss_count = self.catch_up.borrow().loss_count;
         Comparison {
             lock_loss_count,
             damage_count: self.store.get_statistics().damage_count,
+            cutoff_decrease_count: self.get_expiry_cutoff().decrease_count,
         }
     }
 
@@ -211,15 +202,15 @@ impl Validator {
 
     /// Returns whether this validator has all of `peer`'s certificates. A periodic exchange leaves out the latest writes.
     pub(crate) async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
-        let now = self.environment.now();
-        let until = match is_full {
-            true => now + 2 * self.network.parameters().clock_allowance,
+        let skipped = match is_full {
+            true => Timestamp(u64::MAX)..Timestamp(u64::MAX),
             false => {
-                now - (SUBMISSION_GRACE_PERIOD + self.admission.write_lag.compute_grace_extension())
+                let extension = self.admission.write_lag.compute_grace_extension();
+                self.get_recent_range(SUBMISSION_GRACE_PERIOD + extension, EXCHANGE_DURATION)
             }
         };
         let exchange = async {
-            let is_complete = self.fetch_missing_certificates(peer, until).await?;
+            let is_complete = self.fetch_missing_certificates(peer, skipped).await?;
             if is_complete && is_full {
                 self.fetch_expired_states(peer).await?;
             }

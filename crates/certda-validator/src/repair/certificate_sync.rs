@@ -32,15 +32,15 @@ impl Validator {
         imported_at.is_some_and(|instant| instant.elapsed() < MAX_HISTORY_IMPORT_INTERVAL)
     }
 
+    /// Covers every unexpired timestamp outside `skipped`, however far ahead of the clock.
     /// Returns whether it reached the end, rather than leaving buckets to a later exchange.
     pub(super) async fn fetch_missing_certificates(
         &self,
         peer: ValidatorIndex,
-        until: Timestamp,
+        skipped: Range<Timestamp>,
     ) -> Result<bool, PeerError> {
         let deadline = Instant::now() + EXCHANGE_DURATION;
-        let retention = self.network.parameters().retention;
-        let oldest = retention.map_or(Timestamp(0), |retention| self.environment.now() - retention);
+        let oldest = self.get_expiry_cutoff().timestamp;
         let mut deferred = Vec::new();
         let mut stack = self.find_differing_children(peer, Bucket::ROOT).await?;
         while let Some(BucketSummary {
@@ -50,15 +50,21 @@ impl Validator {
         }) = stack.pop()
         {
             let range = bucket.time_range();
-            if range.end <= oldest || until <= range.start {
+            if range.end <= oldest || (skipped.start <= range.start && range.end <= skipped.end) {
                 continue;
             }
+            let until = match range.start < skipped.end {
+                true => skipped.start,
+                false => Timestamp(u64::MAX),
+            };
             // Validators expire certificates at different moments, so the oldest leaf always differs.
             let is_inside = oldest <= range.start && range.end <= until;
             if bucket.level == 0 || (is_inside && certificate_count < MAX_LIST_LENGTH as u64) {
-                let end = merge_adjacent_buckets(&mut stack, range.end, certificate_count);
+                let end = merge_adjacent_buckets(&mut stack, range.end, until, certificate_count);
                 let range = range.start.max(oldest)..end.min(until);
-                self.fetch_range(peer, range, &mut deferred).await?;
+                if !range.is_empty() {
+                    self.fetch_range(peer, range, &mut deferred).await?;
+                }
             } else {
                 stack.extend(self.find_differing_children(peer, bucket).await?);
             }
@@ -225,15 +231,17 @@ impl Validator {
     }
 }
 
-/// Takes from `stack` the buckets that directly follow `end` and fit the same list, and returns
-/// their end. A larger batch needs fewer pairings for each certificate.
+/// Takes from `stack` the buckets that directly follow `end`, end by `until` and fit the same list,
+/// and returns their end. A larger batch needs fewer pairings for each certificate.
 fn merge_adjacent_buckets(
     stack: &mut Vec<BucketSummary>,
     mut end: Timestamp,
+    until: Timestamp,
     mut certificate_count: u64,
 ) -> Timestamp {
     while let Some(next) = stack.pop_if(|next| {
         next.bucket.time_range().start == end
+            && next.bucket.time_range().end <= until
             && certificate_count.saturating_add(next.certificate_count) < MAX_LIST_LENGTH as u64
     }) {
         certificate_count += next.certificate_count;

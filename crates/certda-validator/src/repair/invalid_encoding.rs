@@ -156,8 +156,7 @@ impl Validator {
     /// honest validator then learns of the blob, and so votes in the end.
     async fn has_uncovered_certificate(&self, blob_id: BlobId) -> Result<bool, Refusal> {
         let status = self.read_blob_status(blob_id).await?;
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let certified = (status.certified).filter(|since| !parameters.is_expired(*since, now));
+        let certified = (status.certified).filter(|since| !self.is_expired(*since));
         Ok(certified > status.invalid_encoding.map(|key| key.timestamp))
     }
 

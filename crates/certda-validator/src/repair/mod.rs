@@ -1,6 +1,6 @@
 //! Repair: every certified blob returns to all validators, with no client involved.
 //!
-//! `anti_entropy` finds what is missing, through `certificate_sync`.
+//! `anti_entropy` finds what is missing, through `certificate_sync`, and `restoration` decides when that is restored.
 //! `requester` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
 //! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
 //! which the others check in `proof_voting`.
@@ -17,6 +17,7 @@ mod receiver;
 mod repairer;
 mod repairer_selection;
 mod requester;
+mod restoration;
 mod window;
 
 use crate::config::Limits;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use progress::ComparisonProgress;
 use proof_voting::ProofVoting;
 use repairer::Repairer;
+use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -37,6 +39,8 @@ const CONCURRENT_IMPORT_COUNT: usize = 3;
 
 pub(crate) struct Repair {
     progress: ComparisonProgress,
+    /// The entries of the missing list that had expired at the last sweep. The store removes them later.
+    expired_missing_count: AtomicU64,
     leases: KeyLeases,
     imports: Semaphore,
     /// Held while a proof or a large blob is decoded or encoded, which takes up to four times its size.
@@ -51,6 +55,7 @@ impl Repair {
     pub fn new(thresholds: Thresholds, limits: &Limits) -> Self {
         Self {
             progress: ComparisonProgress::default(),
+            expired_missing_count: AtomicU64::new(0),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             coding_lock: tokio::sync::Mutex::default(),
@@ -80,8 +85,16 @@ impl Validator {
         self.repair.proof_queue.contains_blob(&blob_id)
     }
 
+    fn count_unexpired_missing(&self) -> u64 {
+        let expired_count = self.repair.expired_missing_count.load(Ordering::Relaxed);
+        self.store
+            .get_statistics()
+            .missing_count
+            .saturating_sub(expired_count)
+    }
+
     /// The blobs whose fragments this validator is known to lack.
     pub(crate) fn get_repair_backlog(&self) -> u64 {
-        self.store.get_statistics().missing_count + self.completion.count_lost_fragments() as u64
+        self.count_unexpired_missing() + self.completion.count_lost_fragments() as u64
     }
 }

@@ -2,12 +2,14 @@
 
 use parking_lot::Mutex;
 
-/// The losses that a full comparison covers. It is out of date once either count rises. Neither
+/// The losses that a full comparison covers. It is out of date once a count rises. No
 /// count falls, so the current comparison is the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Comparison {
     pub lock_loss_count: u32,
     pub damage_count: u64,
+    /// See `ExpiryCutoff::decrease_count`.
+    pub cutoff_decrease_count: u64,
 }
 
 /// In ascending order. A stage allows everything that the earlier ones allow.
@@ -17,7 +19,7 @@ pub(super) enum Stage {
     HistoryCompared,
     /// So are the certificates of the votes that those peers had not resolved, if there was a loss.
     Scanned,
-    /// No fragment was missing.
+    /// So are the fragments that were missing then.
     Restored,
 }
 
@@ -49,6 +51,7 @@ mod tests {
         Comparison {
             lock_loss_count,
             damage_count,
+            cutoff_decrease_count: 0,
         }
     }
 

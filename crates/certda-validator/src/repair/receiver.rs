@@ -30,9 +30,8 @@ impl Validator {
     }
 
     fn find_need(&self, status: &BlobStatus) -> Option<Need> {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
         Some(Need {
-            timestamp: (status.missing).filter(|since| !parameters.is_expired(*since, now))?,
+            timestamp: (status.missing).filter(|since| !self.is_expired(*since))?,
             is_renewal: status.promised.is_some(),
         })
     }

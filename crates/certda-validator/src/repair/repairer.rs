@@ -178,7 +178,7 @@ impl Validator {
         let is_own = index == self.index;
         if !is_own
             && (self.catch_up.borrow().has_lost_locks
-                || self.store.get_statistics().missing_count > MAX_OWN_BACKLOG)
+                || self.count_unexpired_missing() > MAX_OWN_BACKLOG)
         {
             return Err(Refusal::CatchingUp);
         }

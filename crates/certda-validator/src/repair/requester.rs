@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -57,6 +58,8 @@ struct Schedule {
     /// Queued or requested.
     scheduled: BTreeSet<BlobId>,
     failures: BTreeMap<BlobId, Failure>,
+    /// The expired entries that the current sweep has passed.
+    expired_count: u64,
 }
 
 impl Schedule {
@@ -114,10 +117,11 @@ impl Validator {
             queues: BTreeMap::new(),
             scheduled: BTreeSet::new(),
             failures: BTreeMap::new(),
+            expired_count: 0,
         };
         let mut batches = FuturesUnordered::new();
         let mut stalled_batches = FuturesUnordered::new();
-        let mut cursor = None;
+        let (mut cursor, mut snapshot) = (None, None);
         let mut next_page_at = Instant::now();
         loop {
             tokio::select! {
@@ -135,11 +139,21 @@ impl Validator {
                     }
                 }
                 () = sleep_until(next_page_at), if batches.is_empty() || schedule.needs_more_blobs() => {
+                    if cursor.is_none() {
+                        snapshot = self.advance_restoration(snapshot).await.unwrap_or_else(|refusal| {
+                            tracing::debug!(%refusal, "cannot check the missing blobs");
+                            None
+                        });
+                    }
                     self.persist_restoration().await;
                     cursor = self.schedule_page(&mut schedule, cursor).await.unwrap_or_else(|refusal| {
                         tracing::debug!(%refusal, "cannot read the missing list");
                         None
                     });
+                    if cursor.is_none() {
+                        let expired_count = std::mem::take(&mut schedule.expired_count);
+                        self.repair.expired_missing_count.store(expired_count, Ordering::Relaxed);
+                    }
                     next_page_at = Instant::now() + cursor.map_or(SWEEP_INTERVAL, |_| Duration::ZERO);
                 }
             }
@@ -184,13 +198,16 @@ impl Validator {
             (self.metrics).set_fewest_holders(signer_count.min(thresholds.validator_count() - 1));
         }
         let mut candidates = Vec::from_iter(page.iter().map(|blob| (blob.blob_id, blob.timestamp)));
+        let cutoff = self.get_expiry_cutoff().timestamp;
+        candidates.retain(|(_, timestamp)| *timestamp >= cutoff);
+        schedule.expired_count += (page.len() - candidates.len()) as u64;
 
         // Until the inventory is restored, a missing blob may be one that this validator signed for.
         let extension = self.admission.write_lag.compute_grace_extension() * u32::from(is_restored);
-        let latest_due = self.environment.now() - (UPLOAD_GRACE_PERIOD + extension);
+        let recent = self.get_recent_range(UPLOAD_GRACE_PERIOD + extension, Duration::ZERO);
         let now = Instant::now();
         candidates.retain(|(blob_id, timestamp)| {
-            *timestamp <= latest_due
+            !recent.contains(timestamp)
                 && !schedule.scheduled.contains(blob_id)
                 && schedule
                     .failures

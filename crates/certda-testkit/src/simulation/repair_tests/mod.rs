@@ -2,6 +2,7 @@
 
 mod abandoned_uploads;
 mod chains;
+mod clock_steps;
 mod completion_load;
 mod expired_ranges;
 mod failover_app;

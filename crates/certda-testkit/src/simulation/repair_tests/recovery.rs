@@ -136,3 +136,38 @@ async fn the_history_is_incomplete_until_enough_peers_are_compared() {
     }
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+async fn blobs_that_are_certified_after_the_comparison_do_not_delay_ready() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    let post_past_target = async || {
+        let draft = app.create_draft(None, true);
+        let certificate = app.propose_blob(&draft, &all[1..]).await.unwrap();
+        tokio::join!(
+            app.submit_certificate(&certificate, &all),
+            sleep(Duration::from_millis(100))
+        );
+        draft.header.blob_id
+    };
+    let mut blob_ids = Vec::new();
+    for _ in 0..10 {
+        blob_ids.push(post_past_target().await);
+    }
+    wipe_target(&world);
+    let keep_posting = async {
+        loop {
+            post_past_target().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        is_in_time = world.wait_until(Duration::from_secs(30), || is_ready(&world)) => assert!(is_in_time),
+        () = keep_posting => {}
+    }
+    assert!(get_status(&world).unwrap().repair_backlog > 0);
+    for blob_id in blob_ids {
+        assert_eq!(list_holders(&world, blob_id).await, all);
+    }
+    finish_test(&world);
+}

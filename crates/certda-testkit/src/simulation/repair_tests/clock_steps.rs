@@ -1,0 +1,211 @@
+//! Steps of one clock and of all clocks, far beyond the allowance.
+
+use super::*;
+use crate::simulation::faults::count_used_bytes;
+use certda_client::{Auditor, AvailabilityOptions};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = Duration::from_secs(86_400);
+const DAY_MS: i64 = 86_400_000;
+const SHORT_RETENTION: Duration = Duration::from_secs(60);
+/// Long enough for every validator to sample all clocks.
+const SAMPLING_DURATION: Duration = Duration::from_secs(10);
+
+/// Certifies a blob at the hosts' common time on `voters`, and submits the certificate to them.
+async fn certify_blob_on(app: &ScriptedApp, voters: &[ValidatorIndex]) -> BlobId {
+    let draft = app.create_draft(None, true);
+    let certificate = app.propose_blob(&draft, voters).await.unwrap();
+    app.submit_certificate(&certificate, voters).await;
+    draft.header.blob_id
+}
+
+async fn certify_blob(app: &ScriptedApp) -> BlobId {
+    certify_blob_on(app, &app.world.scenario.list_honest()).await
+}
+
+/// Reads and verifies every validator's fragment of each blob.
+async fn assert_stored(world: &World, blob_ids: &[BlobId]) {
+    for (index, blob_id) in blob_ids.iter().enumerate() {
+        let holders = list_holders(world, *blob_id).await;
+        assert_eq!(holders, world.scenario.list_honest(), "blob {index}");
+    }
+}
+
+async fn wait_until_validator_is_ready(world: &World, index: ValidatorIndex) {
+    let is_recovered = || {
+        let mut cluster = world.cluster.lock();
+        let node = cluster.get_node(index);
+        !node.is_faulty()
+            && node
+                .get_status()
+                .is_some_and(|status| status.state == ValidatorState::Ready)
+    };
+    assert!(
+        world
+            .wait_until(Duration::from_secs(20), is_recovered)
+            .await,
+        "validator {index} is not ready"
+    );
+}
+
+/// Checks the stored bytes of `blob_ids` as soon as the validator is `ready`.
+async fn replace_disk(world: &Arc<World>, index: ValidatorIndex, blob_ids: &[BlobId]) {
+    assert!(inject_fault(world, Fault::Wipe, index, Duration::ZERO));
+    wait_until_validator_is_ready(world, index).await;
+    assert_stored(world, blob_ids).await;
+}
+
+async fn step_all_clocks(world: &World, offset: Duration) {
+    world.set_common_clock_offset(offset);
+    sleep(SAMPLING_DURATION).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_with_a_wrong_clock_is_ready_only_with_all_fragments() {
+    for (retention, error_ms) in [(None, -DAY_MS), (Some(HOUR), -DAY_MS), (Some(HOUR), DAY_MS)] {
+        let world = start_custom_network(4, &[], retention).await;
+        let app = create_app(&world);
+        let blob_ids = [certify_blob(&app).await, certify_blob(&app).await];
+        for index in world.scenario.list_honest() {
+            world.set_clock_error(index.to_usize(), error_ms);
+            replace_disk(&world, index, &blob_ids).await;
+            world.set_clock_error(index.to_usize(), 0);
+        }
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn certificates_from_clocks_that_were_ahead_are_repaired_and_audited() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    let mut blob_ids = vec![certify_blob(&app).await];
+    step_all_clocks(&world, DAY).await;
+    blob_ids.push(certify_blob(&app).await);
+    blob_ids.push(certify_blob_on(&app, &all[1..]).await);
+    step_all_clocks(&world, Duration::ZERO).await;
+    // A periodic comparison has found the blob that `TARGET` missed.
+    assert_stored(&world, &blob_ids).await;
+    blob_ids.push(certify_blob(&app).await);
+    for index in all {
+        replace_disk(&world, index, &blob_ids).await;
+    }
+    let options = AvailabilityOptions {
+        sample_count: None,
+        response_timeout: Duration::from_secs(5),
+    };
+    let auditor = Auditor::new(create_reader(&world), 1);
+    let report = auditor.check_availability(options, |_| {}).await.unwrap();
+    assert_eq!(Vec::from_iter(report.holder_counts), [(4, 4)]);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_step_of_all_clocks_loses_no_earlier_or_later_blob() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let mut blob_ids = Vec::new();
+    for offset in [Duration::ZERO, DAY, Duration::ZERO] {
+        step_all_clocks(&world, offset).await;
+        blob_ids.push(certify_blob(&app).await);
+        // The segment closes after a sixth of the retention.
+        sleep(Duration::from_secs(52)).await;
+        assert_stored(&world, &blob_ids).await;
+    }
+    for index in world.scenario.list_honest() {
+        replace_disk(&world, index, &blob_ids).await;
+    }
+    sleep(Duration::from_secs(400)).await;
+    assert_eq!(list_holders(&world, blob_ids[2]).await, []);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_expired_blobs_early_restores_them_after_the_correction() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    sleep(Duration::from_secs(60)).await;
+    step_all_clocks(&world, DAY).await;
+    // After a restart, a day of downtime looks the same.
+    restart_target(&world);
+    wait_until_ready(&world).await;
+    certify_blob(&app).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(list_holders(&world, blob_id).await, to_indexes(&[1, 2, 3]));
+
+    world.set_common_clock_offset(Duration::ZERO);
+    assert_eq!(
+        read_fragment_answer(&world, blob_id).await,
+        FragmentAnswer::CatchingUp
+    );
+    // The horizon follows at the next maintenance. A vote before that would be cut short.
+    let draft = app.create_draft(None, true);
+    assert_eq!(
+        app.propose_blob(&draft, &to_indexes(&[0, 1, 2])).await,
+        None
+    );
+    let is_restored = async || match read_fragment_answer(&world, blob_id).await {
+        FragmentAnswer::Found(_) => Ok(()),
+        FragmentAnswer::CatchingUp => Err("the fragment is missing".to_owned()),
+        answer => panic!("expected no denial, found {answer:?}"),
+    };
+    wait_for_success(20, is_restored).await;
+    wait_until_validator_is_ready(&world, TARGET).await;
+    let later_id = certify_blob_on(&app, &to_indexes(&[0, 1, 2])).await;
+    sleep(Duration::from_secs(100)).await;
+    assert_stored(&world, &[blob_id, later_id]).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_head_on_an_idle_network_does_not_delay_ready() {
+    for error_ms in [0, -DAY_MS, DAY_MS] {
+        let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+        let (app, all) = (create_app(&world), world.scenario.list_honest());
+        let certificates = app
+            .propose_chain(&app.create_chain(None, 1, 1.0), None, &all)
+            .await;
+        app.submit_certificate(certificates[0].as_ref().unwrap(), &all)
+            .await;
+        sleep(2 * SHORT_RETENTION).await;
+        world.set_clock_error(TARGET.to_usize(), error_ms);
+        replace_disk(&world, TARGET, &[]).await;
+        assert_eq!(get_status(&world).unwrap().repair_backlog, 0);
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_expires_its_data_after_downtime() {
+    let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+    let app = create_app(&world);
+    let blob_id = certify_blob(&app).await;
+    sleep(SHORT_RETENTION / 3).await;
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    disk.set_capacity(Some(count_used_bytes(&disk)));
+    world
+        .cluster
+        .lock()
+        .get_node(TARGET)
+        .stop_for(2 * SHORT_RETENTION);
+    sleep(2 * SHORT_RETENTION).await;
+    certify_blob(&app).await;
+    sleep(SAMPLING_DURATION).await;
+    assert_eq!(list_holders(&world, blob_id).await, []);
+    assert!(get_status(&world).is_some());
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_under_a_fast_clock_expires_with_the_other_fragments() {
+    let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+    world.set_clock_error(TARGET.to_usize(), DAY_MS);
+    let blob_id = certify_blob(&create_app(&world)).await;
+    world.set_clock_error(TARGET.to_usize(), 0);
+    sleep(SHORT_RETENTION - Duration::from_secs(2)).await;
+    assert_stored(&world, &[blob_id]).await;
+    sleep(SHORT_RETENTION).await;
+    assert_eq!(list_holders(&world, blob_id).await, []);
+    finish_test(&world);
+}

@@ -1,0 +1,115 @@
+//! Bounds the time by which the store deletes, so that a brief step of all clocks loses nothing (S13).
+
+use crate::expiry::{ClockSample, compute_max_lag};
+use certda_core::{Parameters, Timestamp};
+
+/// The limit advances at most this many times as fast as the monotonic clock.
+const MAX_RATE: u32 = 2;
+
+/// It starts at the own clock, and again at the first agreed time: no monotonic clock spans a restart.
+#[derive(Default)]
+pub(crate) struct DeletionLimit {
+    limit: Option<ClockSample>,
+    has_agreed_time: bool,
+    /// The target of the forward step that the limit has not reached.
+    step: Option<ClockSample>,
+}
+
+impl DeletionLimit {
+    /// Returns the time for the store's maintenance, which is at most `now`.
+    pub fn advance_time(
+        &mut self,
+        parameters: &Parameters,
+        now: Timestamp,
+        agreed_time: Option<Timestamp>,
+    ) -> Timestamp {
+        let Some(retention) = parameters.retention else {
+            return now;
+        };
+        if agreed_time.is_some() && !self.has_agreed_time {
+            (self.limit, self.step, self.has_agreed_time) = (None, None, true);
+        }
+        let max_lag = compute_max_lag(parameters);
+        let target = agreed_time.unwrap_or(now) + max_lag;
+        let mut limit = self.limit.map_or(target, |limit| {
+            limit.extrapolate_time() + (MAX_RATE - 1) * limit.sampled_at.elapsed()
+        });
+        self.step
+            .take_if(|step| target + max_lag < step.extrapolate_time());
+        // Whatever was promised before such a step has had its whole retention.
+        if let Some(step) = self
+            .step
+            .take_if(|step| step.sampled_at.elapsed() > retention + max_lag)
+        {
+            limit = limit.max(step.extrapolate_time());
+        }
+        if target <= limit + max_lag {
+            self.step = None;
+        } else if self.step.is_none() {
+            let step = target.duration_since(limit);
+            tracing::warn!(
+                ?step,
+                "the clocks stepped forward; deletion catches up gradually"
+            );
+            self.step = Some(ClockSample::new(target));
+        }
+        limit = limit.min(target);
+        self.limit = Some(ClockSample::new(limit));
+        limit.min(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use tokio::time::{Instant, advance};
+
+    const START_S: u64 = 1_800_000_000;
+    const YEAR_S: i64 = 365 * 86_400;
+    /// `compute_max_lag` of the default parameters.
+    const MAX_LAG_S: i64 = 12;
+
+    /// Each phase has a duration, and the offsets of the own clock and of the agreed time. Returns
+    /// the offset of the result at the end of each. All are in seconds, and the retention is 1,000.
+    async fn run_phases(phases: &[(u64, i64, Option<i64>)]) -> Vec<i64> {
+        let retention = Some(Duration::from_secs(1000));
+        let parameters = Parameters {
+            retention,
+            ..Parameters::default()
+        };
+        let (mut limit, started_at) = (DeletionLimit::default(), Instant::now());
+        let read_clock = |offset_s| {
+            Timestamp((START_S + started_at.elapsed().as_secs()).strict_add_signed(offset_s) * 1000)
+        };
+        let mut offsets_s = Vec::new();
+        for &(duration_s, own_s, agreed_s) in phases {
+            let mut time = Timestamp(0);
+            for _ in 0..duration_s {
+                advance(Duration::from_secs(1)).await;
+                time = limit.advance_time(&parameters, read_clock(own_s), agreed_s.map(read_clock));
+            }
+            offsets_s.push((time.0.cast_signed() - read_clock(0).0.cast_signed()) / 1000);
+        }
+        offsets_s
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_step_of_all_clocks_counts_only_after_a_retention() {
+        let (correct, ahead) = (|s| (s, 0, Some(0)), |s| (s, YEAR_S, Some(YEAR_S)));
+        let phases = [correct(5), ahead(900), correct(1), ahead(900), ahead(200)];
+        let lead_s = 900 + MAX_LAG_S;
+        assert_eq!(run_phases(&phases).await, [0, lead_s, 0, lead_s, YEAR_S]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_own_clock_lowers_the_time_only_while_it_is_behind() {
+        let phases = [
+            (5, -YEAR_S, None),
+            (5, -YEAR_S, Some(0)),
+            (1, 0, Some(0)),
+            (5000, YEAR_S, Some(0)),
+        ];
+        assert_eq!(run_phases(&phases).await, [-YEAR_S, -YEAR_S, 0, MAX_LAG_S]);
+    }
+}
