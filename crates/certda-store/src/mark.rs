@@ -8,7 +8,7 @@ use crate::disk::{BLOCK_BYTES, Disk, FileIdentity};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::{allow_missing, is_disk_full};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{NetworkId, ValidatorIndex};
+use certda_core::{NetworkId, Timestamp, ValidatorIndex};
 use std::io;
 
 const MARK_FILE: &str = "format";
@@ -44,6 +44,9 @@ pub(crate) struct Mark {
     pub lock_loss: Option<String>,
     /// Corruption was found while running, so the next open rebuilds the index.
     pub is_index_corrupt: bool,
+    /// The last recovery accounts for every lost vote with an earlier timestamp.
+    #[borsh(skip)]
+    pub recovered_until: Timestamp,
     #[borsh(skip)]
     pub is_saved: bool,
     /// The previous process could read birth times, and this one cannot.
@@ -59,17 +62,23 @@ impl Mark {
             anchor_identity: FileIdentity::default(),
             lock_loss: None,
             is_index_corrupt: false,
+            recovered_until: Timestamp(0),
             is_saved: false,
             has_lost_birth_times: false,
         }
     }
 
-    /// The payload ends with the anchor's `has_reserved_blocks`, which release 0.1.0 did not write.
+    /// The payload ends with the anchor's `has_reserved_blocks`, which release 0.1.0 did not write,
+    /// and after a recovery with `recovered_until`.
     fn decode_payload(bytes: &[u8]) -> io::Result<Option<Self>> {
-        let Some((mut mark, has_reserved_blocks)) = unseal_value::<(Self, bool)>(bytes, MARK_FILE)?
-        else {
+        let payload = match unseal_value::<(Self, bool)>(bytes, MARK_FILE)? {
+            Some(earlier_payload) => Some((earlier_payload, Timestamp(0))),
+            None => unseal_value(bytes, MARK_FILE)?,
+        };
+        let Some(((mut mark, has_reserved_blocks), recovered_until)) = payload else {
             return unseal_value(bytes, MARK_FILE);
         };
+        mark.recovered_until = recovered_until;
         mark.anchor_identity.has_reserved_blocks = has_reserved_blocks;
         Ok(Some(mark))
     }
@@ -123,7 +132,11 @@ impl Mark {
         anchor.sync_all()?;
         self.anchor_identity = anchor.get_identity()?;
         let payload = (&*self, self.anchor_identity.has_reserved_blocks);
-        file.write_blocks(0, &[&seal_value(&payload)])?;
+        let bytes = match self.recovered_until {
+            Timestamp(0) => seal_value(&payload),
+            recovered_until => seal_value(&(payload, recovered_until)),
+        };
+        file.write_blocks(0, &[&bytes])?;
         file.sync_all()?;
         disk.sync_directory()?;
         disk.rename_file(TEMPORARY_MARK_FILE, MARK_FILE)?;

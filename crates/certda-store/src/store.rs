@@ -126,12 +126,19 @@ impl Store {
 
     /// First flushes, so that the recovered locks are durable and the signs of loss are behind the
     /// checkpoint. Fragments that were lost with the locks may still be missing.
-    pub fn clear_lock_loss(&self) -> Result<(), StoreError> {
+    /// Every lost vote has a timestamp before `recovered_until`, and no later vote will.
+    pub fn clear_lock_loss(&self, recovered_until: Timestamp) -> Result<(), StoreError> {
         self.lock_index(|index| index.progress.is_restored = false);
         self.flush()?;
         let mut mark = self.mark.lock();
         (mark.lock_loss, mark.is_saved) = (None, false);
+        mark.recovered_until = recovered_until;
         Ok(mark.save(&*self.disk)?)
+    }
+
+    /// The argument of the last `clear_lock_loss` on this disk, or zero.
+    pub fn get_recovered_until(&self) -> Timestamp {
+        self.mark.lock().recovered_until
     }
 
     /// Records whether every loss so far has been repaired. `is_restored` runs with the index locked,

@@ -3,7 +3,8 @@
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppState, BootId, CatchUp, LockKind, Record, Refusal, Request, Response, ValidatorIndex,
+    AppId, AppState, BootId, CatchUp, LockKind, Record, Refusal, Request, Response, Timestamp,
+    ValidatorIndex,
 };
 use certda_net::JobClass;
 use certda_store::Store;
@@ -90,6 +91,28 @@ impl Validator {
             });
         }
         Ok(())
+    }
+
+    /// Handles a certificate at `timestamp` that holds a vote of which the log has no record. After a
+    /// forced recovery no peer may have known of it, so a vote from before the last recovery is no new loss.
+    pub(crate) async fn report_unrecorded_vote(&self, timestamp: Timestamp) -> Result<(), Refusal> {
+        let read = |store: &Store| Ok(store.get_recovered_until());
+        let recovered_until = self.run_on_store(JobClass::Read, read).await?;
+        // A bound in the future came from a wrong clock, and would cover new votes.
+        if timestamp < recovered_until && recovered_until <= self.environment.now() {
+            tracing::warn!(%timestamp, "adopting a certificate that the last recovery did not find");
+            return Ok(());
+        }
+        self.report_lock_loss("a certificate holds a vote of which the log has no record")
+            .await
+    }
+
+    /// Clears the sign of lost locks. The delay of a full pass has elapsed since the last vote.
+    pub(crate) async fn finish_recovery(&self) -> Result<(), Refusal> {
+        let parameters = self.network.parameters();
+        let until = self.environment.now() - (parameters.vote_window + parameters.clock_allowance);
+        self.run_on_store(JobClass::Commit, move |store| store.clear_lock_loss(until))
+            .await
     }
 
     pub(crate) async fn run_catch_up(self: Arc<Self>) {
@@ -180,10 +203,7 @@ impl Validator {
         }
         drop(queries);
         if initial.has_lost_locks {
-            while let Err(refusal) = self
-                .run_on_store(JobClass::Commit, Store::clear_lock_loss)
-                .await
-            {
+            while let Err(refusal) = self.finish_recovery().await {
                 tracing::warn!(%refusal, "cannot record the end of the full pass");
                 sleep(MAX_FULL_PASS_ROUND_PAUSE).await;
             }

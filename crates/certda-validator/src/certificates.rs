@@ -202,17 +202,18 @@ impl Validator {
         &self,
         certificates: Vec<Verified<Certificate>>,
     ) -> Result<(), Refusal> {
-        let has_unrecorded_vote = certificates.chunks(ITEMS_PER_APPS_LOCK).any(|chunk| {
+        let find_unrecorded_vote = |chunk: &[Verified<Certificate>]| {
             let apps = self.log.lock_apps();
-            chunk.iter().any(|certificate| {
+            let unrecorded = chunk.iter().filter(|certificate| {
                 apps.get_state(certificate.subject.app_id())
                     .is_unrecorded_vote(certificate, self.index)
-            })
-        });
-        if has_unrecorded_vote {
+            });
+            unrecorded.map(|certificate| certificate.timestamp).max()
+        };
+        let chunks = certificates.chunks(ITEMS_PER_APPS_LOCK);
+        if let Some(timestamp) = chunks.filter_map(find_unrecorded_vote).max() {
             // Marked first, because the certificate, once it is the head, hides the evidence.
-            self.report_lock_loss("a certificate holds a vote of which the log has no record")
-                .await?;
+            self.report_unrecorded_vote(timestamp).await?;
         }
         let records: Vec<_> = certificates
             .into_iter()

@@ -8,8 +8,7 @@
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BootId, CatchUp, LockKind, Refusal, ValidatorIndex};
-use certda_net::{CallError, JobClass};
-use certda_store::Store;
+use certda_net::CallError;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::Mutex;
@@ -80,8 +79,7 @@ impl Validator {
         if self.merge_all_peers(skipped_peers).await? != survivors {
             return Err(ForcedRecoveryError::PeersChanged);
         }
-        self.run_on_store(JobClass::Commit, Store::clear_lock_loss)
-            .await?;
+        self.finish_recovery().await?;
         Ok(survivors.into_keys().collect())
     }
 

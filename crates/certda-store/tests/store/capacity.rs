@@ -240,7 +240,7 @@ fn expiry_frees_a_full_disk_with_lost_locks_and_keeps_the_sign() {
         disk.set_capacity(None);
         let opened = fixture.open_store();
         assert!(opened.lock_loss.is_some());
-        opened.store.clear_lock_loss().unwrap();
+        opened.store.clear_lock_loss(START).unwrap();
         drop(opened);
         fixture.open_intact();
     }

@@ -147,7 +147,7 @@ fn a_truncated_or_deleted_segment_loses_only_its_records() {
             let store = store.unwrap_or_else(|| {
                 let opened = fixture.open_store();
                 assert!(opened.lock_loss.unwrap().contains(&name));
-                opened.store.clear_lock_loss().unwrap();
+                opened.store.clear_lock_loss(START).unwrap();
                 opened.store
             });
             store.maintain_storage(START, Duration::ZERO).unwrap();
@@ -278,7 +278,7 @@ fn a_restored_store_stays_so_across_restarts_until_its_next_loss() {
             match loss {
                 "read" => assert_eq!(read_fragment(&store, &chain[1]), None),
                 "scrub" => scrub_in_steps(&store),
-                "locks" => store.clear_lock_loss().unwrap(),
+                "locks" => store.clear_lock_loss(START).unwrap(),
                 _ => {}
             }
             if loss != "replay" {

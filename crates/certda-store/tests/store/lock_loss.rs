@@ -21,7 +21,7 @@ fn an_unmarked_disk_reports_a_loss_until_it_is_cleared() {
                 .contains("format mark")
         );
     }
-    fixture.open_store().store.clear_lock_loss().unwrap();
+    fixture.open_store().store.clear_lock_loss(START).unwrap();
     fixture
         .open_intact()
         .mark_lock_loss("operator request")

@@ -80,7 +80,7 @@ impl Directory {
         let reason = opened.lock_loss.unwrap_or_default();
         assert!(reason.contains("restored"), "{restore}: {reason:?}");
         assert!(read_fragment(&opened.store, &self.chain[0]).is_some());
-        opened.store.clear_lock_loss().unwrap();
+        opened.store.clear_lock_loss(START).unwrap();
         drop(opened.store);
         assert_eq!(self.open_store(edit).lock_loss, None);
     }
@@ -154,7 +154,7 @@ fn a_backup_from_before_the_last_start_is_a_loss() {
                 store, lock_loss, ..
             } = directory.open_store(edit);
             assert_eq!(lock_loss.is_some(), is_loss_expected, "{backup}");
-            store.clear_lock_loss().unwrap();
+            store.clear_lock_loss(START).unwrap();
             commit_blocks(&store, &directory.chain[1..]);
             drop(store);
             directory.assert_restore_detected(edit, restore);

@@ -112,7 +112,7 @@ fn every_segment_is_verified_after_a_restore_and_a_restart_does_not_end_that() {
             store.mark_lock_loss("operator request").unwrap();
         }
         assert_eq!(store.verify_segments(20_000), Ok(false));
-        store.clear_lock_loss().unwrap();
+        store.clear_lock_loss(START).unwrap();
         drop(store);
         let store = fixture.open_intact();
         check_index(&store);

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, JobClass};
-use certda_store::Store;
+use certda_store::{MemoryDisk, Store};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -111,4 +111,47 @@ async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
     fixture.connect_app(1).await;
     let page = query_page().await;
     assert_eq!(page.apps.0[0].1.locks, Locks::from_iter([lock]));
+}
+
+/// Returns whether the validator reports lost locks after a new certificate with its vote.
+async fn submit_unrecorded_vote(fixture: &Fixture, certificate: Certificate) -> bool {
+    let request = Request::from_certificate(certificate);
+    assert_eq!(
+        call(&fixture.connect_peer(1).await, request).await,
+        Response::Done
+    );
+    fixture.open_disk_copy().lock_loss.is_some()
+}
+
+async fn certify_first_header(fixture: &Fixture, app_seed: u8) -> Certificate {
+    let header = fixture.connect_app(app_seed).await.create_first_header();
+    fixture.certify(Subject::State(header), [0, 1, 2])
+}
+
+/// Restarts a validator that has recovered from an empty disk, with its clock back at the time of the loss.
+async fn restart_after_recovery() -> Fixture {
+    let network = testing::create_network(4, Parameters::default());
+    let fixture = Fixture::start_on_disk(network.clone(), MemoryDisk::new()).await;
+    sleep(2 * FULL_PASS_DELAY).await;
+    assert_eq!(fixture.open_disk_copy().lock_loss, None);
+    Fixture::start_on_disk(network, fixture.disk.duplicate()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_unrecorded_vote_from_after_the_recovery_is_a_new_loss() {
+    let fixture = restart_after_recovery().await;
+    let earlier = certify_first_header(&fixture, 1).await;
+    // About the earliest timestamp that the vote window admits at the end of the recovery.
+    sleep(FULL_PASS_DELAY - Parameters::default().vote_window).await;
+    let later = certify_first_header(&fixture, 2).await;
+    sleep(2 * FULL_PASS_DELAY).await;
+    assert!(!submit_unrecorded_vote(&fixture, earlier).await);
+    assert!(submit_unrecorded_vote(&fixture, later).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_ahead_of_the_clock_hides_no_loss() {
+    let fixture = restart_after_recovery().await;
+    let certificate = certify_first_header(&fixture, 1).await;
+    assert!(submit_unrecorded_vote(&fixture, certificate).await);
 }
