@@ -62,7 +62,8 @@ impl AppState {
             return Ok(Accepted { record });
         }
         self.check_uncertified(header.sequence)?;
-        if let Some(fence) = self.fence.filter(|fence| proposal.timestamp() <= *fence) {
+        let fence = self.find_fence(header);
+        if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
         self.check_ancestors(header, parameters, now)?;
@@ -94,10 +95,21 @@ impl AppState {
         if let Some(lock) = locks.iter().find(|lock| lock.is_binding()) {
             return Err(refuse_locked(lock));
         }
+        // The fence covers every sequence, so it would block the completion of a lower one.
+        let next_sequence = self.next_sequence();
+        if denial.sequence > next_sequence {
+            return Err(Refusal::MissingPredecessor { next_sequence });
+        }
         let app_id = denial.app_id;
         Ok(Accepted {
             record: (self.fence < Some(timestamp)).then_some(Record::Fence { app_id, timestamp }),
         })
+    }
+
+    /// A fence that follows a vote for `header` is for a higher sequence, which earlier releases denied.
+    fn find_fence(&self, header: &StateHeader) -> Option<Timestamp> {
+        let vote = (self.locks.find_lock(header)).filter(|lock| lock.kind == LockKind::Own);
+        (self.fence).filter(|fence| vote.is_none_or(|vote| vote.proposal.timestamp() > *fence))
     }
 
     fn check_uncertified(&self, sequence: u64) -> Result<(), Refusal> {

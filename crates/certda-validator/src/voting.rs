@@ -68,7 +68,10 @@ impl Validator {
         drop(order);
         let position = match decision {
             Err(Refusal::MissingPredecessor { .. }) => {
-                Box::pin(self.wait_for_predecessor(account, &body, timestamp)).await?
+                let decide = |state: &AppState, records: &mut Vec<Record>| {
+                    self.apply_voting_rule(state, records, &body, timestamp, None)
+                };
+                Box::pin(self.wait_for_predecessor(account, decide)).await?
             }
             decision => decision?,
         };
@@ -94,12 +97,19 @@ impl Validator {
         let order = self.admit_proposal(connection, account, None).await?;
         // A submitted head ends the locks of a replaced branch.
         self.wait_for_submitted_state(account.app_id).await;
-        let position = self.record_decision(account, None, |state, records| {
+        let decide = |state: &AppState, records: &mut Vec<Record>| {
             let (parameters, now) = (self.network.parameters(), self.environment.now());
             records.extend((state.handle_denial(denial, timestamp, parameters, now)?).record);
             Ok(())
-        })?;
+        };
+        let decision = self.record_decision(account, None, decide);
         drop(order);
+        let position = match decision {
+            Err(Refusal::MissingPredecessor { .. }) => {
+                self.wait_for_predecessor(account, decide).await?
+            }
+            decision => decision?,
+        };
         Ok(self
             .sign_after_sync(position, &denial, timestamp)
             .await?
@@ -189,16 +199,13 @@ impl Validator {
     async fn wait_for_predecessor(
         &self,
         account: &AppAccount,
-        body: &VerifiedBody,
-        timestamp: Timestamp,
+        decide: impl Fn(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
     ) -> Result<LogPosition, Refusal> {
         let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
         loop {
             let has_new_predecessor = account.has_new_predecessor.notified();
             let has_appended = self.certificates.has_appended.notified();
-            let decision = self.record_decision(account, None, |state, records| {
-                self.apply_voting_rule(state, records, body, timestamp, None)
-            });
+            let decision = self.record_decision(account, None, &decide);
             if !matches!(decision, Err(Refusal::MissingPredecessor { .. })) {
                 return decision;
             }

@@ -70,13 +70,14 @@ impl Submissions {
         }
     }
 
-    /// The last submitted state certificate, if `request` proposes its successor. Its signers need
+    /// The last submitted state certificate, if `request` is for its successor. Its signers need
     /// no copy. While the predecessor is in flight or scheduled, a validator waits for it.
     pub fn find_predecessor(&self, request: &Request) -> Option<Certificate> {
-        let Request::Propose(proposal) = request else {
-            return None;
+        let sequence = match request {
+            Request::Propose(proposal) => proposal.body.subject().state_header()?.sequence,
+            Request::Deny { denial, .. } => denial.sequence,
+            _ => return None,
         };
-        let sequence = proposal.body.subject().state_header()?.sequence;
         let state = self.state.lock();
         let submitted = state.last_submitted_state.as_ref()?;
         let is_predecessor =

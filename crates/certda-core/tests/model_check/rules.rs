@@ -238,3 +238,14 @@ fn a_restart_needs_2f_answers() {
     }
     assert!(catch_up.can_vote(RESTART_GRACE_PERIOD));
 }
+
+#[test]
+fn no_fence_of_a_higher_sequence_blocks_a_repeated_vote() {
+    let (mut state, timestamp) = (create_state(&["a"], Own), Timestamp(5));
+    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
+    assert_eq!(deny_sequence(&mut state, 1, timestamp), Err(refusal));
+    // An earlier release has stored that denial's fence.
+    let app_id = create_denial(1).app_id;
+    state.apply_record(&Record::Fence { app_id, timestamp });
+    assert_eq!(cast_vote(&mut state, "a"), Ok(()));
+}

@@ -14,6 +14,7 @@ mod proofs;
 mod quotas;
 mod recovery;
 mod repeated_proposals;
+mod replacements;
 mod returning_apps;
 mod scripted_responses;
 mod storage_faults;
