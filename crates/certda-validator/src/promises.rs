@@ -106,8 +106,8 @@ impl Validator {
         self.run_on_store(JobClass::Read, load).await
     }
 
-    pub(crate) fn check_blob_size(&self, fragment: Option<&Fragment>) -> Result<u64, Refusal> {
-        let size = fragment.map_or(0, |fragment| fragment.header.size);
+    /// The limit of an app's blobs. The stored blob of a proof may exceed it.
+    pub(crate) fn check_blob_size(&self, size: u64) -> Result<u64, Refusal> {
         let max_size = self.network.parameters().max_blob_bytes;
         (size <= max_size)
             .then_some(size)

@@ -58,6 +58,7 @@ impl Validator {
             self.charge_renewal(account, &promise, app_check.is_ok());
         }
         app_check?;
+        self.check_blob_size(promise.header.size)?;
         let decision = self.record_decision(account, Some(promise.record), |state, records| {
             let (parameters, now) = (self.network.parameters(), self.environment.now());
             let refusal = window_check
@@ -149,7 +150,7 @@ impl Validator {
         account: &'a AppAccount,
         fragment: Option<&Fragment>,
     ) -> Result<tokio::sync::MutexGuard<'a, ()>, Refusal> {
-        let size = self.check_blob_size(fragment)?;
+        let size = self.check_blob_size(fragment.map_or(0, |fragment| fragment.header.size))?;
         if let Some(Fragment { index, data, .. }) = fragment {
             // The quota counts `size`, so no longer fragment may hold memory in the queue.
             let length_check = self

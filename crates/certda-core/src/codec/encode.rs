@@ -95,6 +95,16 @@ impl fmt::Debug for EncodedBlob {
 impl Codec {
     pub fn encode_blob(&self, app_id: AppId, bytes: Bytes) -> Result<EncodedBlob, CodecError> {
         check_blob_size(bytes.len() as u64, self.max_blob_bytes)?;
+        self.encode_stored_blob(app_id, bytes)
+    }
+
+    /// Like [`Self::encode_blob`], but up to the size of a proof's blob, which can have a certificate too.
+    pub fn encode_stored_blob(
+        &self,
+        app_id: AppId,
+        bytes: Bytes,
+    ) -> Result<EncodedBlob, CodecError> {
+        check_blob_size(bytes.len() as u64, self.max_stored_blob_bytes())?;
         Ok(self.build_encoding(app_id, bytes, hash_leaf))
     }
 
@@ -105,8 +115,7 @@ impl Codec {
     ) -> Result<EncodedBlob, CodecError> {
         check_fragment_count(self.thresholds.data_fragment_count(), proof.fragments.len())?;
         let bytes = Bytes::from(crate::encode(&**proof));
-        check_blob_size(bytes.len() as u64, self.max_stored_blob_bytes())?;
-        Ok(self.build_encoding(proof.fragments[0].header.app_id, bytes, hash_leaf))
+        self.encode_stored_blob(proof.fragments[0].header.app_id, bytes)
     }
 
     /// Commits to `n` arbitrary fragments of the right length, in fragment index order.

@@ -80,11 +80,7 @@ impl Validator {
         if let Some(receipts) = receipts {
             self.verify_receipts(receipts, receipt).await?;
         }
-        // Only a blob that a correct validator has stored passes without a signature, and that of a
-        // proof may exceed the limit.
-        if !body.is_unsigned() {
-            self.check_blob_size(fragment.as_ref())?;
-        }
+        let is_unsigned = body.is_unsigned();
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
         if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob) {
@@ -100,6 +96,12 @@ impl Validator {
         }
         let promise = self.prepare_completion_promise(&subject, kept_from, fragment, &status);
         let promise = promise.await?;
+        // The limit does not apply to a proof, nor to a header that is final already.
+        let is_own_blob =
+            self.network.codec().compute_blob_id(&promise.header) == subject.blob_id();
+        if is_own_blob && !is_unsigned && !is_ancestor {
+            self.check_blob_size(promise.header.size)?;
+        }
         completer.charge_cost(promise.header.size / BYTES_PER_COST_UNIT);
         let (parameters, blob_id) = (self.network.parameters(), subject.blob_id());
         let is_unlocked = |header| {

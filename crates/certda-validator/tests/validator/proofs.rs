@@ -284,3 +284,43 @@ async fn a_client_that_requests_a_proof_holds_no_read_permit_during_its_penalty(
         assert_eq!(refusal.await.unwrap(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_state_on_the_stored_blob_of_a_proof_cannot_exceed_the_blob_limit() {
+    let max_size = 8192;
+    let fixture = Fixture::start(Parameters {
+        max_blob_bytes: max_size,
+        ..Parameters::default()
+    })
+    .await;
+    let (app, peer) = (fixture.connect_app(1).await, fixture.connect_peer(1).await);
+    let fragments = post_invalid_blob_as(&fixture, &app).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    let response = call(&peer, create_proposal(&fixture, &fragments, proof_blob_id)).await;
+    assert!(matches!(response, Response::Vote(_)), "{response:?}");
+
+    let (app_id, timestamp) = (app.key.app_id(), fixture.host.now());
+    let header = StateHeader::new_successor(app_id, None, proof_blob_id, StateRoot::ZERO);
+    let signed_at = timestamp - Duration::from_secs(5);
+    let state = StateProposal::sign(&app.key, fixture.network.id(), header, signed_at, None);
+    let proposal = Proposal {
+        body: ProposalBody::State(state),
+        fragment: None,
+    };
+    let completion = Request::Complete(Box::new(Completion {
+        grant: fixture.open_disk_copy().apps[&app_id]
+            .grant
+            .clone()
+            .unwrap(),
+        proposal: proposal.clone(),
+        timestamp,
+        receipts: None,
+    }));
+    let size = encode(&fragments[..2].to_vec()).len() as u64;
+    let expected = Response::Refused(Refusal::BlobTooLarge { size, max_size });
+    assert_eq!(
+        call(&app.session, Request::Propose(proposal)).await,
+        expected
+    );
+    assert_eq!(call(&peer, completion).await, expected);
+}

@@ -106,7 +106,7 @@ fn check_blob(network: &Network, artifact: &VerifiedArtifact, path: &Path) -> Re
     if let Subject::InvalidEncoding { .. } = subject {
         return reject("the certificate states that the blob is an invalid encoding");
     }
-    let max_bytes = network.parameters().max_blob_bytes;
+    let max_bytes = network.codec().max_stored_blob_bytes();
     let Some(bytes) = read_bounded(path, max_bytes)? else {
         return reject(&format!(
             "it exceeds the network's limit of {max_bytes} bytes"
@@ -114,7 +114,7 @@ fn check_blob(network: &Network, artifact: &VerifiedArtifact, path: &Path) -> Re
     };
     let blob = network
         .codec()
-        .encode_blob(subject.app_id(), bytes.into())?;
+        .encode_stored_blob(subject.app_id(), bytes.into())?;
     let (actual, expected) = (blob.blob_id(), subject.blob_id());
     if actual != expected {
         return reject(&format!("it has blob id {actual}, expected {expected}"));

@@ -224,12 +224,12 @@ impl AppChecker {
 
     fn check_blob(&self, header: &StateHeader) -> Result<u64> {
         let name = AppFileNames(self.app_id).format_blob_name(header.sequence);
-        let max_bytes = self.network.parameters().max_blob_bytes;
+        let max_bytes = self.network.codec().max_stored_blob_bytes();
         let bytes = self.files.read_file(&name, max_bytes)?;
         let blob = self
             .network
             .codec()
-            .encode_blob(self.app_id, bytes.into())?;
+            .encode_stored_blob(self.app_id, bytes.into())?;
         ensure!(
             blob.blob_id() == header.blob_id,
             "{name} has blob id {}, and the certificate is for {}",
