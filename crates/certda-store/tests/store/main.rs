@@ -17,6 +17,7 @@ mod model;
 mod portable_disk;
 mod relocation;
 mod relocation_model;
+mod replacement_forks;
 mod restores;
 mod stored_formats;
 mod verification;
