@@ -101,9 +101,7 @@ impl AppState {
     /// Whether a certificate for `header` may hold a vote of the validator that has this state. If
     /// this is false for `q` answers, `header` had no certificate before the first of them.
     pub fn may_have_voted(&self, header: &StateHeader) -> bool {
-        header.sequence < self.next_sequence()
-            || self.locks.is_saturated(header.sequence)
-            || self.locks.find_lock(header).is_some_and(Lock::is_binding)
+        header.sequence < self.next_sequence() || self.locks.may_be_bound(header)
     }
 
     /// Whether [`Self::apply_record`] would make `certificate` the head.

@@ -96,7 +96,24 @@ impl Locks {
         locks.iter().find(|lock| lock.header() == header)
     }
 
-    /// Whether a lock at `sequence` may have been discarded.
+    /// Whether a binding lock at `sequence` may have been discarded. Format version 1 kept only two
+    /// siblings, which became `Loss` locks, here or on a peer that this validator has recovered from.
+    pub fn may_have_discarded(&self, sequence: u64) -> bool {
+        let locks = self.get_at_sequence(sequence);
+        let mut predecessors = (locks.iter())
+            .filter(|lock| lock.kind == LockKind::Loss && lock.proposal.denials.is_none())
+            .map(|lock| lock.header().previous_header_hash);
+        is_saturated(locks)
+            || (predecessors.next()).is_some_and(|first| predecessors.next() == Some(first))
+    }
+
+    /// Whether there is a binding lock on `header`, or one may have been discarded.
+    pub fn may_be_bound(&self, header: &StateHeader) -> bool {
+        self.may_have_discarded(header.sequence)
+            || self.find_lock(header).is_some_and(Lock::is_binding)
+    }
+
+    /// Whether further adopted locks at `sequence` are discarded.
     pub fn is_saturated(&self, sequence: u64) -> bool {
         is_saturated(self.get_at_sequence(sequence))
     }

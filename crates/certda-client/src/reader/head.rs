@@ -169,7 +169,7 @@ pub(super) fn find_highest_lock(
                 claims.push((validator, &lock.proposal));
             }
         }
-        let is_saturated = |locks: &Locks| locks.is_saturated(sequence);
+        let is_saturated = |locks: &Locks| locks.may_have_discarded(sequence);
         let saturated_count = answers.values().filter(|locks| is_saturated(locks)).count();
         claims_by_header.values().any(|claims| {
             let holders = claims.iter().map(|(validator, _)| &answers[validator]);

@@ -171,7 +171,8 @@ async fn rival_certificate_ends_the_wait_for_a_whole_branch() {
 
 #[tokio::test(start_paused = true)]
 async fn saturated_answer_lacks_no_header() {
-    for (lock_count, is_pending) in [(2, false), (3, true)] {
+    // Format version 1 was saturated with two locks.
+    for (lock_count, is_pending) in [(1, false), (2, true), (3, true)] {
         let network = ScriptedNetwork::new(4);
         let key = network.add_app();
         let (head, _) = network.append_block(key.app_id(), 1);

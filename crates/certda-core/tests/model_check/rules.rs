@@ -249,3 +249,28 @@ fn no_fence_of_a_higher_sequence_blocks_a_repeated_vote() {
     state.apply_record(&Record::Fence { app_id, timestamp });
     assert_eq!(cast_vote(&mut state, "a"), Ok(()));
 }
+
+#[test]
+fn two_locks_of_format_version_1_may_hide_a_third() {
+    let mut upgraded = AppState::default();
+    for path in ["a", "b"] {
+        assert!(!upgraded.may_have_voted(&create_header("c")));
+        upgraded.apply_record(&Record::LockV1(
+            create_proposal(path, START, false).signed_header,
+        ));
+    }
+    let mut recovered = AppState::default();
+    merge_answer(&mut recovered, &upgraded, Loss, None);
+    for state in [upgraded, recovered] {
+        assert!(state.create_report().may_have_voted(&create_header("c")));
+    }
+    // An honest app's replacement and the successors of two branches are no such pair.
+    let mut replaced = create_state(&["a", "aa", "ba"], Loss);
+    let proposal = create_proposal("b", START, true).into_inner();
+    replaced.apply_record(&Record::Lock(certda_core::Lock {
+        proposal,
+        kind: Loss,
+    }));
+    assert!(!replaced.may_have_voted(&create_header("c")));
+    assert!(!replaced.may_have_voted(&create_header("ca")));
+}
