@@ -1,10 +1,12 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, Certificate, EquivocationProof, LOCK_WINDOW, Lock, LockKind, Locks, Record,
-    StateHeader, StateProposal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
+    AppGrant, AppId, AttestedHeaders, Certificate, EquivocationProof, LOCK_WINDOW, Lock, LockKind,
+    Locks, Record, StateHeader, StateProposal, Timestamp, UnresolvedVotes, ValidatorIndex,
+    Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// Kept for ever, whatever the retention. One received from a peer is unverified.
@@ -21,6 +23,9 @@ pub struct AppState {
     /// Never sent. The store encodes it after the other fields.
     #[borsh(skip)]
     pub unresolved: UnresolvedVotes,
+    /// Collected after a loss, and sent only on request. The store encodes it after `unresolved`.
+    #[borsh(skip)]
+    pub attested: AttestedHeaders,
 }
 
 /// Applies a verified record, and returns the app whose state it may have changed.
@@ -44,6 +49,7 @@ impl AppState {
         equivocation: None,
         fence: None,
         unresolved: UnresolvedVotes::EMPTY,
+        attested: AttestedHeaders::EMPTY,
     };
 
     /// A copy of what readers and peers are told.
@@ -53,6 +59,7 @@ impl AppState {
             head: self.head.clone(),
             locks: self.locks.clone(),
             unresolved: UnresolvedVotes::EMPTY,
+            attested: AttestedHeaders::EMPTY,
             ..*self
         }
     }
@@ -102,6 +109,20 @@ impl AppState {
     /// this is false for `q` answers, `header` had no certificate before the first of them.
     pub fn may_have_voted(&self, header: &StateHeader) -> bool {
         header.sequence < self.next_sequence() || self.locks.may_be_bound(header)
+    }
+
+    /// The proposal of this validator's vote at `sequence`, if its locks lead from the head to that
+    /// vote with no binding lock on a sibling. Such a lock may stand for a later vote that was lost.
+    pub fn find_attestable_vote(&self, sequence: u64) -> Option<&StateProposal> {
+        let mut top: Option<&Lock> = None;
+        for sequence in self.next_sequence()..=sequence {
+            let previous = top.map(Lock::header).or(self.head_header());
+            let mut successors = (self.locks.get_at_sequence(sequence).iter())
+                .filter(|lock| lock.is_binding() && lock.header().is_successor_of(previous));
+            top = Some(successors.next().filter(|_| successors.next().is_none())?);
+        }
+        top.filter(|lock| lock.kind == LockKind::Own)
+            .map(|lock| &lock.proposal)
     }
 
     /// Whether [`Self::apply_record`] would make `certificate` the head.
@@ -156,6 +177,11 @@ impl AppState {
             Record::Grant(grant) if self.is_new_grant(grant) => self.grant = Some(grant.clone()),
             Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
             Record::Fence { timestamp, .. } => self.fence = self.fence.max(Some(*timestamp)),
+            Record::AttestedHeader(attested)
+                if self.is_in_window(attested.proposal.header().sequence) =>
+            {
+                self.attested.insert_header(attested)
+            }
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
             Record::Settlement { subject, timestamp } => {
                 self.unresolved.apply_settlement(subject, *timestamp);
@@ -171,6 +197,23 @@ impl AppState {
         }
     }
 
+    /// The attested headers up to `sequence` that may stand for lost votes. A liar can supply a
+    /// signature that is too old or too new to complete, so those nearest to `certified_at` come last.
+    fn take_attested_ancestors(
+        &mut self,
+        sequence: u64,
+        certified_at: Timestamp,
+    ) -> Vec<StateProposal> {
+        let mut proposals = self.attested.take_covered(sequence);
+        proposals.retain(|proposal| {
+            let lock = self.locks.find_lock(proposal.header());
+            self.locks.may_be_bound(proposal.header())
+                && lock.is_none_or(|lock| lock.kind != LockKind::Own)
+        });
+        proposals.sort_by_key(|proposal| Reverse(proposal.timestamp().0.abs_diff(certified_at.0)));
+        proposals
+    }
+
     fn apply_certificate(&mut self, certificate: &Certificate) {
         if self.is_new_head(certificate) {
             self.head = Some(certificate.clone());
@@ -179,9 +222,12 @@ impl AppState {
         if let Some(header) = certificate.subject.state_header()
             && self.head_header() == Some(header)
         {
+            let attested = self.take_attested_ancestors(header.sequence, certificate.timestamp);
             let covered = self.locks.apply_head(header).into_iter();
             let votes = covered.filter(|lock| lock.is_binding());
-            (self.unresolved.ancestors).extend(votes.map(|lock| (*lock.header(), lock.proposal)));
+            let proposals = votes.map(|lock| lock.proposal).chain(attested);
+            (self.unresolved.ancestors)
+                .extend(proposals.map(|proposal| (*proposal.header(), proposal)));
         }
         self.unresolved.apply_certificate(certificate);
     }

@@ -5,6 +5,7 @@
 
 mod app_state;
 mod artifact;
+mod attestation;
 mod bls;
 mod catch_up;
 mod certificate;
@@ -44,6 +45,7 @@ mod voting_rule;
 
 pub use app_state::*;
 pub use artifact::*;
+pub use attestation::*;
 pub use bls::*;
 pub use catch_up::*;
 pub use certificate::*;

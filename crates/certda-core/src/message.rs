@@ -2,9 +2,9 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, AppState, AppUsage, Authentication, BlobHeader, BlobId, BootId, Bucket, BucketSummary,
-    Certificate, CertificateKey, Codec, Completion, Denial, Fragment, Proposal, Refusal,
-    SignatureHint, Timestamp, ValidatorStatus, Vote,
+    AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId, BootId, Bucket,
+    BucketSummary, Certificate, CertificateKey, Codec, Completion, Denial, Fragment, Proposal,
+    Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -109,6 +109,8 @@ pub enum Request {
     },
     /// `UndecidedBlobs`. Needs a validator's authentication.
     GetUndecidedBlobs,
+    /// `AttestedHeaders` at `sequence`. Needs a validator's authentication, and is refused like `CatchUp`.
+    GetAttestedHeaders { app_id: AppId, sequence: u64 },
 }
 
 impl Request {
@@ -150,6 +152,7 @@ pub enum Response {
         #[borsh(deserialize_with = "deserialize_list::<MAX_UNDECIDED_BLOB_COUNT, _, _>")]
         prefixes: Vec<u64>,
     },
+    AttestedHeaders(List<AttestedHeader>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,8 +1,8 @@
 //! The facts that a validator writes to its log.
 
 use crate::{
-    AppGrant, AppId, BlobId, BlobProposal, Certificate, EquivocationProof, Fragment, Lock,
-    SignedHeader, Subject, Timestamp,
+    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, EquivocationProof,
+    Fragment, Lock, SignedHeader, Subject, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -37,6 +37,7 @@ pub enum Record {
         subject: Subject,
         timestamp: Timestamp,
     },
+    AttestedHeader(AttestedHeader),
 }
 
 impl Record {
@@ -49,6 +50,7 @@ impl Record {
             Self::Grant(grant) => Some(grant.app_id),
             Self::Equivocation(proof) => Some(proof.first.header.app_id),
             Self::Lock(lock) => Some(lock.header().app_id),
+            Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } => Some(*app_id),
             Self::Settlement { subject, .. } => Some(subject.app_id()),

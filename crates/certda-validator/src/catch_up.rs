@@ -109,6 +109,7 @@ impl Validator {
 
     /// Clears the sign of lost locks. The delay of a full pass has elapsed since the last vote.
     pub(crate) async fn finish_recovery(&self) -> Result<(), Refusal> {
+        self.log.write(&[]).await?;
         let parameters = self.network.parameters();
         let until = self.environment.now() - (parameters.vote_window + parameters.clock_allowance);
         self.run_on_store(JobClass::Commit, move |store| store.clear_lock_loss(until))
@@ -203,6 +204,15 @@ impl Validator {
         }
         drop(queries);
         if initial.has_lost_locks {
+            let peer_count = self.network.thresholds().full_pass_peer_count();
+            let mut sequences = self.list_bound_sequences();
+            loop {
+                sequences = self.collect_attestations(sequences, peer_count).await;
+                if sequences.is_empty() {
+                    break;
+                }
+                sleep(round_pause).await;
+            }
             while let Err(refusal) = self.finish_recovery().await {
                 tracing::warn!(%refusal, "cannot record the end of the full pass");
                 sleep(MAX_FULL_PASS_ROUND_PAUSE).await;

@@ -79,6 +79,10 @@ impl Validator {
         if self.merge_all_peers(skipped_peers).await? != survivors {
             return Err(ForcedRecoveryError::PeersChanged);
         }
+        let unanswered = self.collect_attestations(self.list_bound_sequences(), survivors.len());
+        if !unanswered.await.is_empty() {
+            return Err(ForcedRecoveryError::PeersChanged);
+        }
         self.finish_recovery().await?;
         Ok(survivors.into_keys().collect())
     }

@@ -6,6 +6,7 @@
 
 mod admission;
 mod app_usage;
+mod attestations;
 mod catch_up;
 mod certificates;
 mod clock_monitor;

@@ -292,7 +292,8 @@ impl ValidatorSession {
                     Request::GetStates { count: 0, .. }
                     | Request::ListApps { .. }
                     | Request::GetStatus
-                    | Request::CatchUp { .. } => ReadKind::Head,
+                    | Request::CatchUp { .. }
+                    | Request::GetAttestedHeaders { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
                 };
                 let read = |limits: ReadLimits| {
@@ -346,6 +347,9 @@ impl ValidatorSession {
                 self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
+                    Request::GetAttestedHeaders { app_id, sequence } => {
+                        validator.list_attested_headers(app_id, sequence)
+                    }
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
                     Request::GetProofFragments {
                         proof_blob_id,

@@ -14,8 +14,8 @@ use crate::signing::VoteSigner;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
-    AppGrant, BootId, Credential, FallbackReason, Network, Principal, Record, Refusal,
-    ValidatorIndex, ValidatorKeys, get_fallback_reason,
+    AppGrant, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal, Record,
+    Refusal, ValidatorIndex, ValidatorKeys, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -73,6 +73,7 @@ pub struct Validator {
     pub(crate) store: Arc<Store>,
     pub(crate) log: Log,
     pub(crate) signer: VoteSigner,
+    pub(crate) identity_key: Ed25519SecretKey,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
@@ -157,6 +158,7 @@ impl Validator {
         let metrics = Metrics::default();
         let validator = Arc::new(Self {
             signer: VoteSigner::new(keys.vote_key, metrics.signing_batches.clone()),
+            identity_key: keys.identity_key,
             reader: Reader::new(client),
             log: Log::new(
                 store.clone(),

@@ -274,3 +274,44 @@ fn two_locks_of_format_version_1_may_hide_a_third() {
     assert!(!replaced.may_have_voted(&create_header("c")));
     assert!(!replaced.may_have_voted(&create_header("ca")));
 }
+
+#[test]
+fn only_an_own_vote_on_the_single_branch_from_the_head_is_attested() {
+    let find_header = |state: &AppState| state.find_attestable_vote(1).map(|vote| *vote.header());
+    assert_eq!(find_header(&create_state(&["a", "aa"], Loss)), None);
+    assert_eq!(find_header(&create_state(&["a", "ba"], Own)), None);
+    let mut state = create_state(&["a", "aa"], Own);
+    state.apply_record(&Record::Lock(create_lock("b", Restart)));
+    assert_eq!(find_header(&state), Some(create_header("aa")));
+    state.apply_record(&Record::Lock(create_lock("b", Loss)));
+    assert_eq!(find_header(&state), None);
+    assert_eq!(state.find_attestable_vote(u64::MAX), None);
+}
+
+#[test]
+fn each_validator_keeps_one_attested_header_until_a_certificate_covers_it() {
+    let attest = |(path, voter, time)| {
+        let key = certda_core::Ed25519SecretKey::from_seed([0; 32]);
+        let (network_id, proposal) = (
+            certda_core::NetworkId::ZERO,
+            create_lock(path, Own).proposal,
+        );
+        certda_core::AttestedHeader::sign(
+            &key,
+            network_id,
+            ValidatorIndex(voter),
+            proposal,
+            Timestamp(time),
+        )
+    };
+    let mut state = AppState::default();
+    for attested in [("a", 0, 2), ("b", 0, 1), ("c", 1, 3), ("d", 1, 4)].map(attest) {
+        state.apply_record(&Record::AttestedHeader(attested));
+    }
+    assert_eq!(
+        state.attested.get_at_sequence(0),
+        [("a", 0, 2), ("d", 1, 4)].map(attest)
+    );
+    state.apply_record(&create_head_record("a"));
+    assert_eq!(state.attested.get_at_sequence(0), []);
+}

@@ -98,6 +98,7 @@ pub fn create_app_state() -> AppState {
         }]),
         fence: Some(LATER_TIMESTAMP),
         unresolved: UnresolvedVotes::EMPTY,
+        attested: AttestedHeaders::EMPTY,
         equivocation: Some(EquivocationProof {
             first: create_signed_header(0x52),
             second: create_signed_header(0x53),

@@ -102,6 +102,10 @@ pub fn list_requests() -> Vec<Request> {
             proof_blob_id: PROOF_BLOB_ID,
         },
         Request::GetUndecidedBlobs,
+        Request::GetAttestedHeaders {
+            app_id: APP_ID,
+            sequence: 258,
+        },
     ]
 }
 
@@ -145,6 +149,14 @@ pub fn list_responses() -> Vec<Response> {
             age_ms: 259,
             prefixes: vec![0x0102_0304_0506_0708],
         },
+        Response::AttestedHeaders(List(vec![AttestedHeader {
+            proposal: create_app_state().locks[0].proposal.clone(),
+            attestations: vec![Attestation {
+                voter: ValidatorIndex(259),
+                timestamp: LATER_TIMESTAMP,
+                signature: Ed25519Signature([0xf6; 64]),
+            }],
+        }])),
     ]
 }
 

@@ -20,7 +20,7 @@ use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
+use certda_core::{AppId, AppState, AttestedHeaders, Bucket, Record, Timestamp, apply_to_apps};
 use checks::PendingChecks;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,9 +82,15 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
         .ok_or_else(|| report_corrupt_index(format_args!("{name} is damaged")))
 }
 
+/// An entry that has not changed since version 2 lacks the attested headers.
 fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
-    let (app_id, mut state, unresolved): (_, AppState, _) = unseal_entry(bytes, "an app's state")?;
-    state.unresolved = unresolved;
+    let name = "an app's state";
+    let ((app_id, mut state, unresolved), attested): ((_, AppState, _), _) =
+        match unseal_value(bytes, name)? {
+            Some(entry) => entry,
+            None => (unseal_entry(bytes, name)?, AttestedHeaders::EMPTY),
+        };
+    (state.unresolved, state.attested) = (unresolved, attested);
     Ok((app_id, state))
 }
 
@@ -300,7 +306,7 @@ impl Index {
             if let Some(state) = self.apps.get(&app_id) {
                 self.tables.put_bytes(
                     keys::encode_app_key(app_id),
-                    seal_value(&(app_id, state, &state.unresolved)),
+                    seal_value(&(app_id, state, &state.unresolved, &state.attested)),
                 );
             }
         }

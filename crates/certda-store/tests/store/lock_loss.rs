@@ -248,3 +248,31 @@ fn no_damage_to_the_real_index_gives_a_wrong_answer() {
         }
     }
 }
+
+#[test]
+fn an_attested_header_is_read_from_the_log_and_then_from_the_checkpoint() {
+    let (fixture, _) = Fixture::in_memory(None);
+    let block = &create_chain(&fixture.network, 1, 1, 100)[0];
+    let attested = AttestedHeader {
+        proposal: block.to_signed_header().into(),
+        attestations: vec![Attestation {
+            voter: ValidatorIndex(2),
+            timestamp: START,
+            signature: Ed25519Signature([7; 64]),
+        }],
+    };
+    commit_records(
+        &fixture.open_intact(),
+        &[Record::AttestedHeader(attested.clone())],
+    );
+    for _ in 0..2 {
+        let opened = fixture.open_store();
+        let stored = opened.apps[&block.header.app_id]
+            .attested
+            .get_at_sequence(0);
+        assert_eq!(
+            (stored, opened.lock_loss),
+            (std::slice::from_ref(&attested), None)
+        );
+    }
+}

@@ -16,6 +16,7 @@ mod recovery;
 mod repeated_proposals;
 mod replacements;
 mod returning_apps;
+mod saturation;
 mod scripted_responses;
 mod storage_faults;
 mod undecided_votes;

@@ -42,7 +42,7 @@ fn create_state_completion(app: &ScriptedApp, draft: &Draft) -> Box<Completion> 
     })
 }
 
-async fn replace_disks(world: &Arc<World>, validators: &[u16]) {
+pub(super) async fn replace_disks(world: &Arc<World>, validators: &[u16]) {
     for index in to_indexes(validators) {
         assert!(inject_fault(world, Fault::Wipe, index, Duration::ZERO));
         let is_recovered = || !world.cluster.lock().get_node(index).is_faulty();

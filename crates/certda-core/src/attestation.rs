@@ -1,0 +1,136 @@
+//! Validators' signed statements of which pending header they voted for.
+//!
+//! A hidden certificate makes its ancestors final, and only their voters know those headers. After a
+//! loss, liars can saturate a sequence with rivals, and no count of reports tells the final header
+//! from them. Attestations do not lose their origin when peers pass them on, so keeping each
+//! validator's latest one keeps the final header among at most `n`. They are no part of the voting rule.
+
+use crate::encoding::deserialize_list;
+use crate::{
+    Ed25519SecretKey, Ed25519Signature, MAX_LIST_LENGTH, Network, NetworkId, StateProposal,
+    Timestamp, ValidatorIndex, encode,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+
+/// "As of `timestamp`, this is the only header at its sequence that my vote can have made final."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub voter: ValidatorIndex,
+    pub timestamp: Timestamp,
+    /// By the voter's identity key.
+    pub signature: Ed25519Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AttestedHeader {
+    pub proposal: StateProposal,
+    #[borsh(deserialize_with = "deserialize_list::<MAX_LIST_LENGTH, _, _>")]
+    pub attestations: Vec<Attestation>,
+}
+
+fn encode_message(
+    network_id: NetworkId,
+    proposal: &StateProposal,
+    timestamp: Timestamp,
+) -> Vec<u8> {
+    encode(&(
+        "certda/v1/attestation",
+        network_id,
+        proposal.signed_header,
+        timestamp,
+    ))
+}
+
+impl AttestedHeader {
+    pub fn sign(
+        identity_key: &Ed25519SecretKey,
+        network_id: NetworkId,
+        voter: ValidatorIndex,
+        proposal: StateProposal,
+        timestamp: Timestamp,
+    ) -> Self {
+        let signature = identity_key.sign(&encode_message(network_id, &proposal, timestamp));
+        Self {
+            proposal,
+            attestations: vec![Attestation {
+                voter,
+                timestamp,
+                signature,
+            }],
+        }
+    }
+
+    /// Checks the signatures of the voters and of the app.
+    pub fn is_valid(&self, network: &Network) -> bool {
+        let is_signed = |attestation: &Attestation| {
+            let message = encode_message(network.id(), &self.proposal, attestation.timestamp);
+            (network.validators().get(attestation.voter.to_usize())).is_some_and(|voter| {
+                voter
+                    .identity_key
+                    .is_valid_signature(&message, &attestation.signature)
+            })
+        };
+        self.attestations.iter().all(is_signed) && self.proposal.clone().verify(network).is_ok()
+    }
+}
+
+/// Removes the attestations of `voter`, and the headers that have no other.
+pub fn remove_attestations(headers: &mut Vec<AttestedHeader>, voter: ValidatorIndex) {
+    headers.retain_mut(|attested| {
+        attested.attestations.retain(|held| held.voter != voter);
+        !attested.attestations.is_empty()
+    });
+}
+
+/// For each sequence above an app's head, the latest known attestation of each validator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AttestedHeaders(BTreeMap<u64, Vec<AttestedHeader>>);
+
+impl AttestedHeaders {
+    pub const EMPTY: Self = Self(BTreeMap::new());
+
+    pub fn get_at_sequence(&self, sequence: u64) -> &[AttestedHeader] {
+        self.0.get(&sequence).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether `attestation` is later than the one of its voter at `sequence`, if any.
+    pub fn is_new_attestation(&self, sequence: u64, attestation: &Attestation) -> bool {
+        (self.get_at_sequence(sequence).iter())
+            .flat_map(|held| &held.attestations)
+            .all(|held| held.voter != attestation.voter || held.timestamp < attestation.timestamp)
+    }
+
+    pub(crate) fn insert_header(&mut self, attested: &AttestedHeader) {
+        let (proposal, sequence) = (&attested.proposal, attested.proposal.header().sequence);
+        for attestation in &attested.attestations {
+            if !self.is_new_attestation(sequence, attestation) {
+                continue;
+            }
+            let headers = self.0.entry(sequence).or_default();
+            remove_attestations(headers, attestation.voter);
+            match (headers.iter_mut())
+                .find(|held| held.proposal.signed_header == proposal.signed_header)
+            {
+                Some(held) => held.attestations.push(*attestation),
+                None => headers.push(AttestedHeader {
+                    proposal: proposal.clone(),
+                    attestations: vec![*attestation],
+                }),
+            }
+        }
+    }
+
+    /// Removes the headers up to `sequence`, and returns them.
+    pub(crate) fn take_covered(&mut self, sequence: u64) -> Vec<StateProposal> {
+        let mut covered = Vec::new();
+        while let Some(entry) = self
+            .0
+            .first_entry()
+            .filter(|entry| *entry.key() <= sequence)
+        {
+            covered.extend(entry.remove().into_iter().map(|attested| attested.proposal));
+        }
+        covered
+    }
+}
