@@ -10,6 +10,7 @@ mod envelope;
 mod error;
 mod expired_ranges;
 mod index;
+mod index_origin;
 mod log;
 mod maintenance;
 mod mark;

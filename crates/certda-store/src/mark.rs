@@ -109,6 +109,11 @@ impl Mark {
         Ok(mark)
     }
 
+    /// Whether [`Self::load`] found an intact mark, if none has been saved since.
+    pub fn was_stored(&self) -> bool {
+        self.generation > 0
+    }
+
     /// Keeps the first reason. Takes effect on disk with [`Self::save`].
     pub fn add_lock_loss(&mut self, reason: &str) {
         if self.lock_loss.is_none() {

@@ -4,11 +4,12 @@ use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
 use crate::envelope::read_version;
 use crate::error::{allow_missing, is_corrupt_index, report_corrupt_index};
 use crate::index::Index;
+use crate::index_origin::check_index_origin;
 use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
 use crate::log::scanner::{ScannedRange, Scanner};
 use crate::log::segment::{
-    SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, format_segment_name, format_tombstone_name,
-    is_own_salt, measure_segment, parse_file_name, read_salt,
+    EXPIRED_FILE_BYTES, SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, decode_salt,
+    format_segment_name, format_tombstone_name, is_own_salt, measure_segment, parse_file_name,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentId};
@@ -50,6 +51,7 @@ pub(crate) fn recover_index(
             .open_index()
             .and_then(|base| Index::load(base, retention));
         index.and_then(|mut index| {
+            check_index_origin(&index, disk, owner, mark, retention.is_some())?;
             convert_uncertified_list(&mut index, disk, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);
@@ -125,12 +127,10 @@ impl Replay<'_> {
         for segment_id in self.index.segments.keys().copied().collect::<Vec<_>>() {
             // The checkpoint has an expired segment's locks. It also has entries that point into
             // the segment, which are removed as after damage.
-            let is_expired = segment_id < first_id && tombstone_ids.contains(&segment_id);
-            if self
-                .index
-                .check_file_length(segment_id, measure_segment(self.disk, segment_id)?)
-                && !is_expired
-            {
+            let file_length = measure_segment(self.disk, segment_id)?;
+            let is_expired = segment_id < first_id
+                && (tombstone_ids.contains(&segment_id) || file_length == EXPIRED_FILE_BYTES);
+            if self.index.check_file_length(segment_id, file_length) && !is_expired {
                 self.report_lock_loss(segment_id, "is missing or truncated");
             }
         }
@@ -174,7 +174,8 @@ impl Replay<'_> {
             .segments
             .get(&segment_id)
             .map(|segment| segment.salt);
-        let salt = read_salt(file, self.owner, segment_id)?
+        let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
+        let salt = decode_salt(&segment_header, self.owner, segment_id)?
             .or(indexed_salt)
             .unwrap_or(file_salt);
         let is_original = self.mark.has_lost_birth_times || is_own_salt(file, segment_id, salt)?;
@@ -195,7 +196,6 @@ impl Replay<'_> {
         let read_range = |offset, length| file.read_range(offset, length);
         let mut scanner = Scanner::new(&read_range, salt, start.max(SEGMENT_HEADER_BYTES)..end);
         let mut unreadable = None;
-        let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
         self.version = read_version(&segment_header).unwrap_or(self.version);
         while let Some(ScannedRange { range, frame }) = scanner.scan_next()? {
             let location = Location {

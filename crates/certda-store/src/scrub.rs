@@ -8,14 +8,20 @@ use crate::run_check::{Run, find_intact_run};
 use crate::{Store, StoreError};
 use std::io;
 
+/// The scrub reads the index's files at the reciprocal of this of its rate.
+const LOG_BYTES_PER_INDEX_BYTE: u64 = 8;
+
 impl Store {
     /// Checks about `max_bytes` more of the log, resuming where the last call ended. Returns whether
     /// a pass ended. A pass covers what the log held when it began, and continues across restarts.
     pub fn scrub_segments(&self, max_bytes: u64) -> Result<bool, StoreError> {
+        let tables = self.peek_index(|index| index.tables.base.clone());
+        let index_result = (tables.scrub_files(max_bytes.div_ceil(LOG_BYTES_PER_INDEX_BYTE)))
+            .inspect_err(|error| self.handle_index_error(error));
         let advance = |index: &mut Index, run: &Run, end| {
             index.progress.scrub_position = (run.segment_id, end);
         };
-        Ok(self.check_runs(max_bytes, find_scrub_run, advance)?)
+        Ok(index_result.and(self.check_runs(max_bytes, find_scrub_run, advance))?)
     }
 
     /// Checks about `max_bytes` more of the segments that may differ from the index: all after a lock

@@ -193,6 +193,7 @@ impl Store {
         }
         StoreStatistics {
             write_error,
+            lacks_space: self.log.lacks_space(),
             committed_bytes: self.log.get_committed().bytes,
             ..statistics
         }

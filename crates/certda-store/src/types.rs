@@ -64,6 +64,8 @@ pub struct StoreStatistics {
     /// Since `open`.
     pub committed_bytes: u64,
     pub scrubbed_bytes: u64,
+    /// The free space is still too small for an append that did not fit. Smaller ones may succeed.
+    pub lacks_space: bool,
     /// Why appends are refused, if they are.
     pub write_error: Option<StoreError>,
 }

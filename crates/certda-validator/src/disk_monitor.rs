@@ -60,7 +60,9 @@ impl Validator {
     }
 
     pub(crate) fn find_disk_problem(&self) -> Option<DiskProblem> {
-        let write_error = self.store.get_statistics().write_error;
+        let statistics = self.store.get_statistics();
+        let write_error =
+            (statistics.write_error).or(statistics.lacks_space.then_some(StoreError::DiskFull));
         let is_stalled = self.get_sync_duration() > STALLED_SYNC_DURATION;
         (write_error.or_else(|| self.health.disk.0.lock().latest_error.clone()))
             .map(DiskProblem::Refusing)

@@ -11,8 +11,11 @@ use certda_core::{BootId, CatchUp, LockKind, Refusal, ValidatorIndex};
 use certda_net::CallError;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
+
+const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ForcedRecoveryError {
@@ -43,7 +46,7 @@ pub enum ForcedRecoveryError {
 type Survivors = BTreeMap<ValidatorIndex, BootId>;
 
 impl Validator {
-    /// Merges the heads and locks of all peers, and clears the sign of lost locks for the next
+    /// Merges the heads, locks and certificates of all peers, and clears the sign of lost locks for the next
     /// start. Every peer outside `skipped_peers` must answer or report lost locks of its own.
     /// Returns the peers that answered.
     pub async fn force_recovery(
@@ -75,7 +78,7 @@ impl Validator {
             "forcing recovery after the vote window"
         );
         sleep(delay).await;
-        let survivors = self.merge_all_peers(skipped_peers).await?;
+        let survivors = self.compare_with_survivors(skipped_peers).await?;
         if self.merge_all_peers(skipped_peers).await? != survivors {
             return Err(ForcedRecoveryError::PeersChanged);
         }
@@ -85,6 +88,37 @@ impl Validator {
         }
         self.finish_recovery().await?;
         Ok(survivors.into_keys().collect())
+    }
+
+    /// Stores the certificates of every survivor. The lost validators may outnumber the peers of an ordinary
+    /// comparison, which would then let them deny certified data. Ends with a round of `merge_all_peers`.
+    async fn compare_with_survivors(
+        &self,
+        skipped_peers: &BTreeSet<ValidatorIndex>,
+    ) -> Result<Survivors, ForcedRecoveryError> {
+        let mut compared_peers = BTreeSet::new();
+        loop {
+            // The index of a restored directory may list certificates that it lacks.
+            self.wait_until_index_checked().await;
+            let survivors = self.merge_all_peers(skipped_peers).await?;
+            let peers = Vec::from_iter(
+                survivors
+                    .keys()
+                    .copied()
+                    .filter(|peer| !compared_peers.contains(peer)),
+            );
+            if peers.is_empty() {
+                return Ok(survivors);
+            }
+            for peer in peers {
+                if self.compare_with_peer(peer, true).await {
+                    compared_peers.insert(peer);
+                } else {
+                    tracing::warn!(%peer, "still fetching this survivor's certificates");
+                    sleep(COMPARISON_RETRY_DELAY).await;
+                }
+            }
+        }
     }
 
     /// Also merges the answers of skipped peers, since they can only add locks.

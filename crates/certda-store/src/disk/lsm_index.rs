@@ -2,6 +2,7 @@
 
 use super::compaction::{LEVEL_COUNT, Levels, Merge, choose_batch_merge, choose_level_merge};
 use super::directory::{describe_error, measure_space};
+use super::table_check::TableCheck;
 use super::{Changes, KeyValue, KeyValueIndex};
 use crate::error::{allow_missing, is_disk_full, report_corrupt_index};
 use lsm_tree::compaction::PullDown;
@@ -13,6 +14,8 @@ use lsm_tree::{
     SequenceNumberCounter,
 };
 use parking_lot::Mutex;
+use rustix::io::Errno;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{fs, io, thread};
@@ -28,6 +31,7 @@ const BATCH_OVERHEAD_BYTES: u64 = 256 << 10;
 
 pub(super) struct LsmIndex {
     shared: Arc<SharedTree>,
+    table_check: Mutex<TableCheck>,
     compactor: Option<(mpsc::SyncSender<()>, thread::JoinHandle<()>)>,
 }
 
@@ -42,6 +46,7 @@ struct SharedTree {
 
 impl LsmIndex {
     pub(super) fn open(path: PathBuf) -> io::Result<Self> {
+        move_foreign_entries(&path)?;
         check_manifest(&path).map_err(|error| convert_error(&path)(error.into()))?;
         let sequence = SequenceNumberCounter::default();
         let bloom = BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY);
@@ -79,6 +84,7 @@ impl LsmIndex {
             })?;
         Ok(Self {
             shared,
+            table_check: Mutex::default(),
             compactor: Some((sender, thread)),
         })
     }
@@ -196,6 +202,14 @@ impl KeyValueIndex for LsmIndex {
     fn get_size_bytes(&self) -> u64 {
         self.shared.tree.disk_space()
     }
+
+    fn scrub_files(&self, max_bytes: u64) -> io::Result<()> {
+        let result = self
+            .table_check
+            .lock()
+            .check_tables(&self.shared.tree, max_bytes);
+        result.map_err(|error| convert_error(&self.shared.path)(error.into()))
+    }
 }
 
 /// The library writes a checksum of its manifest, but does not check it. A flipped sequence number
@@ -213,9 +227,33 @@ fn check_manifest(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// The tree takes a file in `tables/` that is no table for corruption, which would be a lock loss,
+/// and panics on a directory. Such entries belong to other programs, so they are moved, not deleted.
+fn move_foreign_entries(path: &Path) -> io::Result<()> {
+    let entries = allow_missing(fs::read_dir(path.join("tables")).and_then(Iterator::collect));
+    let entries: Option<Vec<fs::DirEntry>> =
+        entries.map_err(|error| convert_error(path)(error.into()))?;
+    for entry in entries.unwrap_or_default() {
+        let (source, name) = (entry.path(), entry.file_name());
+        let name = name.to_string_lossy();
+        if name.parse::<u64>().is_err() || source.is_dir() {
+            // The inode keeps an entry apart from an earlier one of the same name.
+            let target = path.join(format!("foreign-{}-{name:.50}", entry.ino()));
+            fs::rename(&source, target).map_err(describe_error("move", &source))?;
+        }
+    }
+    Ok(())
+}
+
 /// Everything but a refusal by the operating system means that the tree's files are damaged.
 fn convert_error(path: &Path) -> impl Fn(lsm_tree::Error) -> io::Error {
     move |error| match error {
+        // The creation of a temporary file failed, and the kind does not say for lack of what.
+        lsm_tree::Error::Io(error)
+            if error.raw_os_error().is_none() && error.kind() == Errno::MFILE.kind() =>
+        {
+            describe_error("access", path)(io::Error::new(io::ErrorKind::ResourceBusy, error))
+        }
         lsm_tree::Error::Io(error) if !is_caused_by_damage(&error) => {
             describe_error("access", path)(error)
         }
@@ -223,8 +261,32 @@ fn convert_error(path: &Path) -> impl Fn(lsm_tree::Error) -> io::Error {
     }
 }
 
+/// The `tempfile` crate, through which the tree replaces its manifest, keeps an error's kind but not its errno.
 fn is_caused_by_damage(error: &io::Error) -> bool {
-    use rustix::io::Errno;
-    let errno = Errno::from_io_error(error);
-    matches!(errno, None | Some(Errno::NOENT | Errno::INVAL))
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, Other, UnexpectedEof};
+    matches!(
+        error.kind(),
+        InvalidData | InvalidInput | NotFound | Other | UnexpectedEof
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use io::ErrorKind::{QuotaExceeded, ResourceBusy, StorageFull};
+
+    #[test]
+    fn a_lack_of_resources_is_no_corruption_although_its_errno_is_hidden() {
+        for (errno, expected) in [
+            (Errno::NOSPC, StorageFull),
+            (Errno::DQUOT, QuotaExceeded),
+            (Errno::MFILE, ResourceBusy),
+        ] {
+            let error = io::Error::new(errno.kind(), "wrapped by the tempfile crate");
+            assert_eq!(
+                convert_error(Path::new("index"))(error.into()).kind(),
+                expected
+            );
+        }
+    }
 }

@@ -6,6 +6,7 @@ mod identity;
 mod lsm_index;
 mod memory;
 mod memory_faults;
+mod table_check;
 
 pub use directory::open_directory;
 pub use identity::FileIdentity;
@@ -75,6 +76,10 @@ pub trait KeyValueIndex: Send + Sync {
     /// Atomic, and durable on return.
     fn write_batch(&self, changes: &Changes) -> io::Result<()>;
     fn get_size_bytes(&self) -> u64;
+    /// Checks about `max_bytes` more of the index's files, if it has any.
+    fn scrub_files(&self, _max_bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Saturates on targets whose `usize` is narrower.

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The first frame starts here.
 pub(crate) const SEGMENT_HEADER_BYTES: u32 = 128;
+/// A closed segment of exactly this length is a tombstone that has not been renamed yet.
+pub(crate) const EXPIRED_FILE_BYTES: u64 = 13;
 const MAX_DAMAGED_RANGE_COUNT: usize = 4096;
 
 pub(crate) fn format_segment_name(segment_id: SegmentId) -> String {
@@ -39,11 +41,15 @@ pub(crate) fn replace_with_tombstone(disk: &dyn Disk, segment_id: SegmentId) -> 
     let name = format_segment_name(segment_id);
     let tombstone_name = format_tombstone_name(segment_id);
     match allow_missing(disk.rename_file(&name, &tombstone_name)) {
-        // Nothing else can free space for the rename. A power loss between these two steps is
-        // reported as a lock loss, which errs on the safe side.
+        // Nothing else can free space for the rename.
         Err(error) if is_disk_full(&error) => {
-            allow_missing(disk.open_file(&name).and_then(|file| file.set_length(0)))?;
-            allow_missing(disk.rename_file(&name, &tombstone_name))?;
+            if let Some(file) = allow_missing(disk.open_file(&name))? {
+                file.set_length(EXPIRED_FILE_BYTES)?;
+            }
+            match allow_missing(disk.rename_file(&name, &tombstone_name)) {
+                Err(error) if is_disk_full(&error) => return Ok(()),
+                result => drop(result?),
+            }
             disk.sync_directory()?;
         }
         result => drop(result?),
@@ -101,15 +107,14 @@ fn hash_identity(inode: u64, birth_time_ns: u128, segment_id: SegmentId) -> u64 
 }
 
 /// The salt in the header, or `None` if the header is damaged or another segment's.
-pub(crate) fn read_salt(
-    file: &dyn DiskFile,
+pub(crate) fn decode_salt(
+    header: &[u8],
     owner: Owner,
     segment_id: SegmentId,
 ) -> io::Result<Option<u64>> {
     let name = format_segment_name(segment_id);
-    let bytes = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
     let Some((found_owner, found_id, salt)) =
-        unseal_value::<(Owner, SegmentId, u64)>(&bytes, &name)?
+        unseal_value::<(Owner, SegmentId, u64)>(header, &name)?
     else {
         return Ok(None);
     };

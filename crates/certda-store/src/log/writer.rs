@@ -41,6 +41,8 @@ struct Buffer {
     checkpointed: LogAmount,
     /// Appends are refused once `appended.bytes` would pass this.
     space_limit_bytes: u64,
+    /// The largest append that passed that limit, until as many bytes are free.
+    refused_bytes: u64,
     error: Option<StoreError>,
     /// The newer generation first.
     recent_fragments: [BTreeMap<BlobId, FragmentInfo>; 2],
@@ -153,6 +155,13 @@ impl Log {
         let mut buffer = self.buffer.lock();
         buffer.space_limit_bytes = buffer.committed.bytes.saturating_add(free_bytes);
         buffer.error.take_if(|error| *error == StoreError::DiskFull);
+        if buffer.refused_bytes <= free_bytes {
+            buffer.refused_bytes = 0;
+        }
+    }
+
+    pub fn lacks_space(&self) -> bool {
+        self.buffer.lock().refused_bytes > 0
     }
 
     pub fn get_error(&self) -> Option<StoreError> {
@@ -196,6 +205,7 @@ impl Buffer {
             bytes: self.appended.bytes + added.bytes,
         };
         if total.bytes > self.space_limit_bytes {
+            self.refused_bytes = self.refused_bytes.max(added.bytes);
             self.error.get_or_insert(StoreError::DiskFull);
         }
         if let Some(error) = &self.error {

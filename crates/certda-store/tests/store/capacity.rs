@@ -279,6 +279,49 @@ fn a_tombstone_whose_rename_needs_space_is_no_lock_loss() {
 }
 
 #[test]
+fn a_crash_while_a_full_disk_replaces_an_expired_segment_is_no_lock_loss() {
+    for (write_count, crash_seed) in (0..12).flat_map(|count| (0..4).map(move |seed| (count, seed)))
+    {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(10)));
+        let chain = create_chain(&fixture.network, 1, 120, 20_000);
+        disk.set_capacity(Some(1 << 20));
+        let store = fixture.open_intact();
+        fill_disk(&store, &chain);
+        limit_free_space(&disk, 0);
+        disk.set_rename_bytes(4096);
+        let name = fixture.list_segments().remove(0);
+        let is_freed = || (disk.get_file_content(&name)).is_none_or(|bytes| bytes.len() < 4096);
+        for elapsed in (0..200).map(Duration::from_secs) {
+            disk.fail_writes_after(Some(write_count));
+            let _ = store.maintain_storage(START + elapsed, elapsed);
+            if is_freed() {
+                break;
+            }
+        }
+        assert!(is_freed() || write_count < 11);
+        drop(store);
+        disk.crash(crash_seed);
+        fixture.open_intact();
+    }
+}
+
+#[test]
+fn a_disk_that_is_too_full_for_a_refused_append_is_reported_until_it_has_room() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let [small, large] =
+        [100, 3 << 20].map(|size| Block::new(&fixture.network, 1, None, size, START));
+    disk.set_capacity(Some(1 << 20));
+    let store = fixture.open_intact();
+    assert_eq!(store.append(&large.to_records()), Err(StoreError::DiskFull));
+    maintain_at(&store, 1);
+    commit_blocks(&store, &[small]);
+    assert!(store.get_statistics().lacks_space);
+    disk.set_capacity(Some(2 << 20));
+    maintain_at(&store, 2);
+    assert!(!store.get_statistics().lacks_space);
+}
+
+#[test]
 fn a_partly_written_group_that_the_next_segment_repeats_is_no_lock_loss() {
     for crash_seed in 0..32 {
         let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(600)));

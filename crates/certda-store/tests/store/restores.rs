@@ -218,3 +218,56 @@ fn hard_links_from_before_a_rollover_are_a_loss() {
     let reason = directory.open_store(WITH_STATX).lock_loss.unwrap();
     assert!(reason.contains("restored"), "{reason}");
 }
+
+#[test]
+fn entries_of_other_programs_are_no_loss() {
+    for command in [
+        "touch $d/.nfs0001",
+        "touch $d/1.bak",
+        "mkdir -p $d/@eaDir/cache",
+    ] {
+        let directory = Directory::new();
+        for block_index in 0..2 {
+            let store = directory.open_intact(WITH_STATX, block_index);
+            store.flush().unwrap();
+            drop(store);
+            directory.run_shell(&format!("d=data/index/tables; {command}"));
+        }
+        directory.run_shell(&format!("for d in data data/index; do {command}; done"));
+        let opened = directory.open_store(WITH_STATX);
+        assert_eq!(opened.lock_loss, None, "{command}");
+        assert!(read_fragment(&opened.store, &directory.chain[0]).is_some());
+    }
+}
+
+#[test]
+fn segments_that_are_restored_beside_another_index_are_read() {
+    for start_count in 1..4 {
+        let directory = Directory::new();
+        drop(directory.open_intact(WITH_STATX, 0));
+        directory.run_shell("mv data backup");
+        (0..start_count).for_each(|_| drop(directory.open_store(WITH_STATX)));
+        directory.run_shell("cp backup/segment-* data");
+        let (opened, block) = (directory.open_store(WITH_STATX), &directory.chain[0]);
+        assert!(opened.lock_loss.is_some());
+        assert_eq!(
+            read_fragment(&opened.store, block).as_ref(),
+            Some(&block.fragment),
+            "{start_count}"
+        );
+    }
+}
+
+#[test]
+fn the_index_of_another_network_is_discarded() {
+    let mut directory = Directory::new();
+    directory.open_intact(WITH_STATX, 0).flush().unwrap();
+    directory.run_shell("rm data/format data/anchor-* data/segment-*");
+    directory.fixture.network = create_network_with_retention(5, None);
+    let opened = directory.open_store(WITH_STATX);
+    assert!(opened.lock_loss.is_some());
+    assert_eq!(
+        (opened.apps.len(), list_missing_ids(&opened.store)),
+        (0, vec![])
+    );
+}

@@ -264,3 +264,23 @@ fn a_segment_that_returns_is_reinstated() {
     (0..2).for_each(|_| maintain_at(&store, 0));
     assert_missing(&store, &chain);
 }
+
+#[test]
+fn the_scrub_finds_a_flipped_bit_in_an_index_table() {
+    let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let store = fixture.open_intact();
+    commit_blocks(&store, &create_chain(&fixture.network, 1, 50, 100));
+    store.flush().unwrap();
+    let scrub_repeatedly = || (0..100).try_for_each(|_| store.scrub_segments(8000).map(drop));
+    assert_eq!(scrub_repeatedly(), Ok(()));
+    let tables = std::fs::read_dir(path.join("index/tables")).unwrap();
+    let table_path = (tables.map(|entry| entry.unwrap().path()))
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
+    let mut bytes = std::fs::read(&table_path).unwrap();
+    bytes[2000] ^= 1;
+    std::fs::write(table_path, bytes).unwrap();
+    assert!(scrub_repeatedly().is_err());
+    let problem = store.get_statistics().write_error.unwrap().to_string();
+    assert!(problem.contains("fails its checksum"), "{problem}");
+}

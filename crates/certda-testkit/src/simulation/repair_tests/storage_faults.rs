@@ -1,6 +1,8 @@
-//! Copies of running directories, read errors and damage that only the scrubber can find.
+//! Copies of running directories, read errors, undetected rollbacks and forced recoveries.
 
+use super::scripted_responses::script_responses;
 use super::*;
+use crate::simulation::cluster::Loss;
 use crate::simulation::disk_check::find_absent_fragment;
 use certda_store::{Disk, MemoryDisk};
 
@@ -126,5 +128,65 @@ async fn the_records_of_a_bad_sector_are_repaired() {
     assert!(is_ready(&world));
     let entries = world.ledger.lock().list_certifiable();
     assert_eq!(check_holders(&world, &entries).await, Ok(()));
+    finish_test(&world);
+}
+
+async fn list_answers(world: &World, blob_id: BlobId) -> Vec<FragmentAnswer> {
+    let mut answers = Vec::new();
+    for index in world.scenario.list_honest() {
+        let blob_ids = List(vec![blob_id]);
+        if let Some(Response::Fragments(list)) =
+            query_index(world, index, Request::GetFragments { blob_ids }).await
+        {
+            answers.extend(list.0);
+        }
+    }
+    answers
+}
+
+/// With 10 of 13 disks lost, a validator can make its whole comparison with other lost ones.
+#[tokio::test(start_paused = true)]
+async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
+    let world = start_network(None).await;
+    post_blobs(&world, 1, None).await;
+    sleep(Duration::from_secs(5)).await;
+    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    let validators = world.scenario.list_honest();
+    let (lost, survivors) = validators.split_at(10);
+    // This stands for the time that a long history takes to transfer.
+    let transfer_end = Instant::now() + Duration::from_secs(60);
+    for &index in survivors {
+        script_responses(&world, index, move |request| {
+            (matches!(request, Request::GetSummaries { .. }) && Instant::now() < transfer_end)
+                .then_some(Response::Refused(certda_core::Refusal::Overloaded))
+        });
+    }
+    for &index in lost {
+        let mut cluster = world.cluster.lock();
+        assert!(cluster.reserve_loss(index, Loss::Permanent, lost.len()));
+        cluster.get_node(index).stop_for(Duration::ZERO);
+        cluster.get_node(index).disk.wipe();
+    }
+    for &index in &lost[..6] {
+        sleep(Duration::from_secs(1)).await;
+        let running = world
+            .cluster
+            .lock()
+            .get_node(index)
+            .running
+            .clone()
+            .unwrap();
+        (running.validator.force_recovery(&BTreeSet::new()).await).unwrap();
+        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
+    }
+    for _ in 0..30 {
+        sleep(Duration::from_secs(1)).await;
+        let answers = list_answers(&world, blob_id).await;
+        assert!(!answers.contains(&FragmentAnswer::NotFound), "{answers:?}");
+    }
+    assert_eq!(
+        list_answers(&world, BlobId::ZERO).await,
+        vec![FragmentAnswer::NotFound; 13]
+    );
     finish_test(&world);
 }
