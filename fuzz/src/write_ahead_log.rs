@@ -41,6 +41,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         network_id: FIXTURE.network.id(),
         app_id: FIXTURE.grant.app_id,
         salt: Some([1; 32]),
+        storage_identity: Some([2; 32]),
         state: LogState {
             head: Some(FIXTURE.blocks[0].certificate.clone()),
             end_sequence: 2,

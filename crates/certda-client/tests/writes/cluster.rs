@@ -2,13 +2,16 @@
 
 use crate::validator::{Fault, Validator};
 use bytes::Bytes;
-use certda_client::{Client, MemoryLog, WriteError, Writer};
+use certda_client::{
+    APP_GRANT_FILE, APP_KEY_FILE, Client, MemoryLog, WriteError, Writer, write_grant_file,
+};
 use certda_core::*;
 use certda_net::{CallError, Environment, JobClass, Transport};
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -106,6 +109,14 @@ impl Cluster {
         Writer::with_log(self.create_client(), key, grant, log.clone()).unwrap()
     }
 
+    pub fn write_app_directory(&self, path: &Path) {
+        std::fs::create_dir_all(path).unwrap();
+        let seed = hex::encode(self.key.seed());
+        let key_text = format!("version = 1\nrole = 'app'\nsecret_seed = '{seed}'");
+        std::fs::write(path.join(APP_KEY_FILE), key_text).unwrap();
+        write_grant_file(&path.join(APP_GRANT_FILE), &self.grant).unwrap();
+    }
+
     /// A writer with an empty log that has already asked the validators.
     pub async fn start_writer(self: &Arc<Self>) -> Writer {
         let writer = self.open_writer(&MemoryLog::default());
@@ -155,23 +166,27 @@ impl Cluster {
         });
     }
 
-    /// No two signatures that were sent, to any validator, make an equivocation proof.
     #[track_caller]
     pub fn assert_no_fork_attempt(&self) {
+        assert!(
+            !self.has_fork_attempt(),
+            "{:#?}",
+            self.list_signed_headers()
+        );
+    }
+
+    /// Whether two signatures that were sent, to any validator, make an equivocation proof.
+    pub fn has_fork_attempt(&self) -> bool {
         let proposals = self.map_validators(ALL, |validator| validator.list_state_proposals());
         let originals = proposals
             .iter()
             .flatten()
             .filter(|sent| sent.denials.is_none());
         let mut successors = BTreeMap::new();
-        for header in originals.map(StateProposal::header) {
-            assert_eq!(
-                *successors
-                    .entry(header.previous_header_hash)
-                    .or_insert(header),
-                header
-            );
-        }
+        originals.map(StateProposal::header).any(|header| {
+            let successor = successors.entry(header.previous_header_hash);
+            *successor.or_insert(header) != header
+        })
     }
 
     pub fn clear_faults(&self) {

@@ -16,6 +16,7 @@ fn create_record() -> (LogRecord, Vec<u8>) {
         network_id: NetworkId([1; 32]),
         app_id,
         salt: Some([6; 32]),
+        storage_identity: Some([10; 32]),
         state: LogState {
             head: None,
             end_sequence: 1,
@@ -41,7 +42,7 @@ fn create_record() -> (LogRecord, Vec<u8>) {
 #[test]
 fn the_layout_is_stable_and_stale_bytes_after_a_record_are_ignored() {
     let (record, mut bytes) = create_record();
-    let payload: [&[u8]; 13] = [
+    let payload: [&[u8]; 15] = [
         &[3, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
         &[1; 32],
         &[2; 32],
@@ -54,6 +55,8 @@ fn the_layout_is_stable_and_stale_bytes_after_a_record_are_ignored() {
         &[1, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0],
         &[[3; 32], [4; 32]].concat(),
         &[1, 1, 9, 0, 0, 0, 0, 0, 0, 0],
+        &[1],
+        &[10; 32],
         b"block",
     ];
     let payload = payload.concat();
@@ -90,6 +93,7 @@ fn a_newer_version_is_an_error() {
 fn a_version_2_record_has_no_unreturned_states() {
     let (mut expected, _) = create_record();
     (expected.state.unreturned, expected.state.evicted_sequence) = (Vec::new(), None);
+    expected.storage_identity = None;
     let payload: [&[u8]; 10] = [
         &[2, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0],
         &[1; 32],

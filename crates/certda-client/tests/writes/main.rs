@@ -11,6 +11,7 @@ mod recovery;
 mod replacement;
 mod retries;
 mod sequences;
+mod stale_logs;
 mod submission;
 mod validator;
 mod window;

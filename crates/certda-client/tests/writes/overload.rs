@@ -152,3 +152,17 @@ async fn waiting_states_retrieve_their_blobs_concurrently() {
     let elapsed = started_at.elapsed();
     assert!(elapsed <= 4 * round_trip, "{elapsed:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a quorum latency above 1 s serializes writes")]
+async fn known_issue_a_quorum_latency_above_one_second_fails_writes_at_one_block_a_second() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(Duration::from_millis(1100));
+    let results = offer_blocks(&writer, true, 30, Duration::from_secs(1)).await;
+    assert!(results[0].0.is_ok());
+    assert!(
+        results.iter().all(|(result, _)| result.is_ok()),
+        "known issue: a quorum latency above 1 s serializes writes"
+    );
+}

@@ -156,11 +156,7 @@ async fn a_pending_state_is_finished_after_its_blob_has_expired() {
 async fn an_app_directory_is_locked_and_can_be_moved_with_its_pending_proposal() {
     let (cluster, root) = (Cluster::new(), tempfile::tempdir().unwrap());
     let [old_path, new_path] = ["old", "new"].map(|name| root.path().join(name));
-    std::fs::create_dir(&old_path).unwrap();
-    let seed = hex::encode(cluster.key.seed());
-    let key_text = format!("version = 1\nrole = 'app'\nsecret_seed = '{seed}'");
-    std::fs::write(old_path.join(APP_KEY_FILE), key_text).unwrap();
-    write_grant_file(&old_path.join(APP_GRANT_FILE), &cluster.grant).unwrap();
+    cluster.write_app_directory(&old_path);
     let open_writer = |path| Writer::open(cluster.create_client(), path);
 
     let writer = open_writer(&old_path).await.unwrap();

@@ -226,3 +226,18 @@ async fn synchronize_waits_for_an_undenied_header_and_does_not_delay_the_post_of
         (2, 1)
     );
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the states after a lost log are not pipelined")]
+async fn known_issue_a_full_window_after_a_lost_log_times_out_on_a_distant_network() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(Duration::from_millis(150));
+    let results = offer_blocks(&writer, false, 64, Duration::from_millis(33)).await;
+    assert!(results[0].0.is_ok());
+    assert!(
+        results.iter().all(|(result, _)| result.is_ok()),
+        "known issue: the states after a lost log are not pipelined"
+    );
+}

@@ -141,6 +141,7 @@ fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
         network_id: network.id(),
         app_id: read_app_id(),
         salt: None,
+        storage_identity: None,
         state: LogState {
             head: proposal_head,
             end_sequence: 3,

@@ -2,11 +2,12 @@
 
 use super::{LogSlot, LogStorage};
 use crate::{FileError, WriteError};
+use rustix::fs::{Mode, OFlags, openat};
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep};
 
 /// The files of the write-ahead log in an app directory.
@@ -52,11 +53,13 @@ impl FileLog {
         slot: LogSlot,
         operation: impl FnOnce(&File) -> io::Result<T>,
     ) -> io::Result<T> {
-        let path = self.path.join(LOG_FILES[slot as usize]);
+        let name = LOG_FILES[slot as usize];
+        let path = self.path.join(name);
         let result = match &mut self.files[slot as usize] {
             Some(file) => operation(file),
-            entry => open_slot_file(&path, &self.directory)
-                .and_then(|file| operation(entry.insert(file))),
+            entry => {
+                open_slot_file(&self.directory, name).and_then(|file| operation(entry.insert(file)))
+            }
         };
         result.map_err(|error| io::Error::new(error.kind(), FileError::new(&path, error)))
     }
@@ -81,13 +84,36 @@ impl LogStorage for FileLog {
             file.sync_data()
         })
     }
+
+    fn read_identity(&mut self) -> io::Result<Option<[u8; 32]>> {
+        let mut hasher = blake3::Hasher::new();
+        for slot in [LogSlot::First, LogSlot::Second] {
+            let metadata = self.access_file(slot, File::metadata)?;
+            let created_at = metadata.created().unwrap_or(UNIX_EPOCH);
+            let created_at = created_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+            hasher.update(&metadata.ino().to_le_bytes());
+            hasher.update(&created_at.as_nanos().to_le_bytes());
+        }
+        Ok(Some(hasher.finalize().into()))
+    }
+
+    /// A write sets both times alike. A tool that restores a file sets its modification time back.
+    fn is_overwritten(&mut self) -> io::Result<bool> {
+        let mut is_overwritten = false;
+        for slot in [LogSlot::First, LogSlot::Second] {
+            let file = self.access_file(slot, File::metadata)?;
+            is_overwritten |=
+                (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec());
+        }
+        Ok(is_overwritten)
+    }
 }
 
 /// Syncs the file even if it exists: a killed process may have left a record in the page cache only.
-fn open_slot_file(path: &Path, directory: &File) -> io::Result<File> {
-    let mut options = File::options();
-    options.read(true).write(true).create(true).truncate(false);
-    let file = options.open(path)?;
+fn open_slot_file(directory: &File, name: &str) -> io::Result<File> {
+    // The locked directory may have been renamed, and another app's may have its path.
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+    let file = File::from(openat(directory, name, flags, Mode::from_raw_mode(0o666))?);
     if file.metadata()?.len() == 0 {
         file.write_all_at(&vec![0; PREALLOCATED_BYTES], 0)?;
     }

@@ -46,6 +46,16 @@ pub trait LogStorage: Send + 'static {
     /// Writes the concatenation of `parts` at `offset`, which may be past the end of `slot`, and
     /// syncs it. A crash or an error may leave any bytes from `offset` on, and changes no others.
     fn write_slot(&mut self, slot: LogSlot, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+
+    /// A value that differs in a copy of the storage, if there is one. A copy may be an old backup.
+    fn read_identity(&mut self) -> io::Result<Option<[u8; 32]>> {
+        Ok(None)
+    }
+
+    /// Whether something other than [`Self::write_slot`] made the last change to a slot.
+    fn is_overwritten(&mut self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// Owned by the writer's handles alone, so that dropping the last one unlocks the directory.
@@ -61,6 +71,7 @@ pub(super) struct WriteAheadLog {
 /// Describes the synced records. A failed write changes nothing, so the next one overwrites it.
 pub(super) struct Slots {
     storage: Box<dyn LogStorage>,
+    storage_identity: Option<[u8; 32]>,
     next_generation: u64,
     /// The position after the latest record.
     end: Position,
@@ -95,6 +106,7 @@ impl WriteAheadLog {
     pub fn new(context: Arc<Context>, storage: Box<dyn LogStorage>) -> (Self, SharedSlots) {
         let shared_slots = Arc::new(Mutex::new(Slots {
             storage,
+            storage_identity: None,
             next_generation: 0,
             end: Position::new(LogSlot::Second, None),
             entry_slots: BTreeMap::new(),
@@ -152,6 +164,7 @@ impl WriteAheadLog {
             network_id: client.network.id(),
             app_id: self.context.app_id,
             salt: Some(client.environment.generate_seed()),
+            storage_identity: slots.storage_identity,
             state,
         };
         let result = self.run_log_job(move || slots.write_record(record)).await;
@@ -177,9 +190,19 @@ impl WriteAheadLog {
 
 impl Slots {
     fn read_state(&mut self, network_id: NetworkId, app_id: AppId) -> LogResult<LogState> {
-        let mut records = self.read_records(LogSlot::First)?;
-        records.extend(self.read_records(LogSlot::Second)?);
+        let (mut records, is_first_damaged) = self.read_records(LogSlot::First)?;
+        let (second_records, is_second_damaged) = self.read_records(LogSlot::Second)?;
+        let has_empty_slot = records.is_empty() || second_records.is_empty();
+        records.extend(second_records);
         records.sort_by_key(|(record, _)| record.generation);
+        self.storage_identity = self.storage.read_identity()?;
+        // A synced record that was damaged looks like a torn one, and a copy like an old backup.
+        let mut may_lack_headers = is_first_damaged || is_second_damaged;
+        if let Some((latest, _)) = records.last() {
+            may_lack_headers |= (has_empty_slot && latest.generation > 0)
+                || (latest.storage_identity).is_some_and(|own| Some(own) != self.storage_identity)
+                || self.storage.is_overwritten()?;
+        }
         let (mut state, mut entries) = (LogState::default(), BTreeMap::new());
         for (record, end) in records {
             if (record.network_id, record.app_id) != (network_id, app_id) {
@@ -202,25 +225,32 @@ impl Slots {
             let Some(entry) = entry.filter(|entry| entry.header.is_successor_of(previous.as_ref()))
             else {
                 // A damaged record is a loss of the headers from here on.
-                let end = state.end_sequence.saturating_add(WINDOW_LENGTH);
-                state.replacement_end = state.replacement_end.max(end);
+                may_lack_headers = true;
                 break;
             };
             previous = Some(entry.header);
             state.entries.push(entry);
         }
+        if may_lack_headers {
+            let end = state.end_sequence.saturating_add(WINDOW_LENGTH);
+            state.replacement_end = state.replacement_end.max(end);
+            // Any next record removes the evidence, so it must have the result.
+            self.state.replacement_end = state.replacement_end;
+        }
         Ok(state)
     }
 
-    /// The records since `slot` was last overwritten, each with the position after it.
-    fn read_records(&mut self, slot: LogSlot) -> LogResult<Vec<(LogRecord, Position)>> {
+    /// The records since `slot` was last overwritten, each with the position after it, and whether
+    /// a damaged one follows them.
+    fn read_records(&mut self, slot: LogSlot) -> LogResult<(Vec<(LogRecord, Position)>, bool)> {
         let (mut records, mut position) = (Vec::new(), Position::new(slot, None));
         let mut next_generation = None;
         loop {
             let envelope =
                 (self.storage).read_slot(slot, position.offset, record::ENVELOPE_BYTES)?;
             let Some(length) = record::parse_record_length(&envelope) else {
-                return Ok(records);
+                let is_damaged = records.is_empty() && envelope.iter().any(|byte| *byte != 0);
+                return Ok((records, is_damaged));
             };
             let bytes = self.storage.read_slot(slot, position.offset, length)?;
             let record = match (LogRecord::decode_slot(bytes.into()), next_generation) {
@@ -231,14 +261,14 @@ impl Slots {
                     record
                 }
                 (Err(error), None) => return Err(error.into()),
-                _ => return Ok(records),
+                (result, _) => return Ok((records, matches!(result, Ok(None)))),
             };
             next_generation = Some(record.generation.wrapping_add(1));
             position.salt = record.salt;
             position = position.skip_record(length);
             records.push((record, position));
             if position.salt.is_none() {
-                return Ok(records);
+                return Ok((records, false));
             }
         }
     }

@@ -6,8 +6,8 @@
 //! version 3: salt: 32 bytes | end sequence: u64 | replacement end: u64
 //!            | list of (header, optional denials, optional block length: u64)
 //!            | list of (sequence: u64, blob id, state root, may be returned: bool)
-//!            | optional evicted sequence: u64 | the blocks
-//! version 2: as version 3, without the second list and the evicted sequence
+//!            | optional evicted sequence: u64 | optional storage identity: 32 bytes | the blocks
+//! version 2: as version 3, without the three fields before the blocks
 //! version 1: optional pending header | has block: bool | block, to the end
 //! ```
 //!
@@ -42,6 +42,8 @@ pub struct LogRecord {
     /// Random, and equal for the records of a slot, so that the remains of an overwritten block are
     /// never taken for one. `None` in format version 1, whose slots hold one record.
     pub salt: Option<[u8; 32]>,
+    /// See [`LogStorage::read_identity`](super::LogStorage::read_identity). `None` before format version 3.
+    pub storage_identity: Option<[u8; 32]>,
     /// With only the entries that no earlier record has.
     pub state: LogState,
 }
@@ -120,6 +122,7 @@ impl LogRecord {
             (state.end_sequence, state.replacement_end),
             Vec::from_iter(state.entries.iter().map(get_fields)),
             (&state.unreturned, state.evicted_sequence),
+            self.storage_identity,
         ));
         let blocks = state.entries.iter().filter_map(|entry| entry.block.clone());
         let mut hasher = blake3::Hasher::new();
@@ -166,8 +169,9 @@ impl LogRecord {
             (state.end_sequence, state.replacement_end, entries) =
                 BorshDeserialize::deserialize(&mut remaining)?;
         }
+        let mut storage_identity = None;
         if version >= 3 {
-            (state.unreturned, state.evicted_sequence) =
+            (state.unreturned, state.evicted_sequence, storage_identity) =
                 BorshDeserialize::deserialize(&mut remaining)?;
         }
         for (header, denials, block_length) in entries {
@@ -189,6 +193,7 @@ impl LogRecord {
             network_id,
             app_id,
             salt,
+            storage_identity,
             state,
         })
     }
