@@ -1,6 +1,28 @@
 //! The correction of a local clock that the validators reject.
 
+use super::context::Context;
+use crate::{ReadError, Reader};
 use certda_core::Timestamp;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Most rounds reach a quorum sooner, so a validator with a wrong clock causes no samples.
+const SAMPLE_DELAY: Duration = Duration::from_secs(1);
+
+/// The offset to the clocks of a quorum, for a round that too few refusals cannot correct.
+pub(super) async fn sample_clock_offset(context: Arc<Context>) -> Result<ClockOffset, ReadError> {
+    tokio::time::sleep(SAMPLE_DELAY).await;
+    let client = &context.client;
+    let validator_time = Reader::new(client.clone()).get_validator_time().await?;
+    // Faulty validators can lower a sample without bound. A correct one accepts the present offset,
+    // or more than `f` would refuse it, and the others are within the allowance of that one.
+    let min_time = context.get_corrected_time() - client.network.parameters().clock_allowance;
+    let validator_time = validator_time.max(min_time);
+    Ok(ClockOffset::from_times(
+        client.environment.now(),
+        validator_time,
+    ))
+}
 
 /// Milliseconds from the local clock to the validators' clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -85,14 +85,27 @@ impl Context {
         (self.observations.lock().clock_offset).correct_time(local_time)
     }
 
-    /// Signs nothing earlier than `timestamp` from now on. One beyond the clock allowance was signed
-    /// with a wrong clock, so no correct validator has accepted it.
+    /// A later timestamp was signed with a wrong clock, so no correct validator has accepted it.
+    fn get_max_timestamp(&self) -> Timestamp {
+        self.get_corrected_time() + self.client.network.parameters().clock_allowance
+    }
+
+    /// Signs nothing earlier than `timestamp` from now on, unless it is from a wrong clock.
     pub fn raise_min_timestamp(&self, timestamp: Timestamp) {
-        let allowance = self.client.network.parameters().clock_allowance;
-        if timestamp <= self.get_corrected_time() + allowance {
+        if timestamp <= self.get_max_timestamp() {
             let observations = &mut self.observations.lock();
             observations.min_timestamp = observations.min_timestamp.max(timestamp);
         }
+    }
+
+    /// The timestamp of a new signature. Discards a minimum that a clock correction has shown to be wrong.
+    pub fn select_timestamp(&self) -> Timestamp {
+        let (now, max_timestamp) = (self.get_corrected_time(), self.get_max_timestamp());
+        let min_timestamp = &mut self.observations.lock().min_timestamp;
+        if *min_timestamp > max_timestamp {
+            *min_timestamp = Timestamp::default();
+        }
+        now.max(*min_timestamp)
     }
 
     /// The deadline of a call that starts now. `sleep` caps a timeout that would overflow.

@@ -5,7 +5,7 @@
 //! `f` validators give it, so nothing in a refusal has to be verified here.
 
 use super::WriteError;
-use super::clock_offset::ClockOffset;
+use super::clock_offset::{ClockOffset, sample_clock_offset};
 use super::context::Context;
 use super::submission::{compute_grace_period, start_submission};
 use super::vote_request::{
@@ -14,10 +14,10 @@ use super::vote_request::{
 use certda_core::{
     BlobProposal, Certificate, Denial, Denials, EncodedBlob, Proposal, ProposalBody, Refusal,
     Request, Response, StateProposal, Statement, Subject, Timestamp, ValidatorIndex, Verified,
-    VoteAggregator, to_milliseconds,
+    VoteAggregator, check_vote_window, to_milliseconds,
 };
 use certda_net::{CallError, JobClass};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -112,6 +112,8 @@ pub(super) struct Round<S> {
     /// When to stop waiting for a quorum without suspects.
     suspect_check_at: Option<Instant>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+    /// From the local clock to the round's timestamp.
+    clock_offset: ClockOffset,
     clock_reports: BTreeMap<ValidatorIndex, ClockOffset>,
     /// In the order of their votes.
     voters: Vec<ValidatorIndex>,
@@ -119,14 +121,8 @@ pub(super) struct Round<S> {
 
 impl<S: VoteSubject> Round<S> {
     fn new(context: &Context, subject: S, denials: Option<&Denials>) -> Self {
-        let (network, now) = (&context.client.network, context.get_corrected_time());
-        let (timestamp, suspects) = {
-            let observations = context.observations.lock();
-            (
-                now.max(observations.min_timestamp),
-                observations.suspects.clone(),
-            )
-        };
+        let (network, timestamp) = (&context.client.network, context.select_timestamp());
+        let suspects = context.observations.lock().suspects.clone();
         let after_denials = denials.map(|denials| denials.timestamp + Duration::from_millis(1));
         let timestamp = timestamp.max(after_denials.unwrap_or_default());
         let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
@@ -140,6 +136,7 @@ impl<S: VoteSubject> Round<S> {
             ends_at: tokio::time::sleep(duration).deadline(),
             suspect_check_at: None,
             answers: FuturesUnordered::new(),
+            clock_offset: ClockOffset::from_times(context.client.environment.now(), timestamp),
             clock_reports: BTreeMap::new(),
             voters: Vec::new(),
         }
@@ -203,10 +200,24 @@ impl<S: VoteSubject> Dispersal<S> {
         deadline: Option<Instant>,
     ) -> Result<Verified<Certificate<S>>, WriteError> {
         let deadline = deadline.unwrap_or_else(|| tokio::time::sleep(Duration::MAX).deadline());
+        let (mut clock_sample, mut has_clock_sample) = (Fuse::terminated(), false);
         loop {
+            // At most one sample is applied, so that faulty validators cannot keep ending rounds.
+            if !self.round.clock_reports.is_empty()
+                && !has_clock_sample
+                && clock_sample.is_terminated()
+            {
+                clock_sample = sample_clock_offset(self.context.clone()).boxed().fuse();
+            }
             let check_at = self.round.suspect_check_at.unwrap_or(deadline);
-            self.exchange_messages(deadline.min(check_at).min(self.round.ends_at))
-                .await;
+            tokio::select! {
+                biased;
+                Ok(offset) = &mut clock_sample => {
+                    has_clock_sample = true;
+                    self.apply_clock_sample(offset);
+                }
+                () = self.exchange_messages(deadline.min(check_at).min(self.round.ends_at)) => {}
+            }
             let quorum_latency = self.round.started_at.elapsed();
             if let Some(certificate) = self.check_quorum(deadline).await {
                 tracing::debug!(
@@ -385,6 +396,22 @@ impl<S: VoteSubject> Dispersal<S> {
             self.requests.lock()[validator.to_usize()].handle_invalid_vote();
         }
         certificate
+    }
+
+    /// Ends the round if a validator that refused its timestamp accepts one with `offset`.
+    fn apply_clock_sample(&mut self, offset: ClockOffset) {
+        let client = &self.context.client;
+        let (parameters, now) = (client.network.parameters(), client.environment.now());
+        let is_accepted = |own: ClockOffset, report: &ClockOffset| {
+            check_vote_window(parameters, own.correct_time(now), report.correct_time(now)).is_ok()
+        };
+        let mut reports = self.round.clock_reports.values();
+        if reports.any(|report| {
+            is_accepted(offset, report) && !is_accepted(self.round.clock_offset, report)
+        }) {
+            self.context.observations.lock().clock_offset = offset;
+            self.round.ends_at = Instant::now();
+        }
     }
 
     fn start_next_round(&mut self, deadline: Instant) {

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod clocks;
 mod cluster;
 mod dispersal;
 mod final_errors;

@@ -112,6 +112,13 @@ impl Validator {
                     fragments.map(to_answer).collect(),
                 )))
             }
+            (_, Request::GetStatus) => {
+                // Zero bytes decode as a status in which every field is zero or empty.
+                let mut status: ValidatorStatus =
+                    borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+                status.time = now;
+                Ok(Response::Status(Box::new(status)))
+            }
             _ => panic!("a writer sent {request:?}"),
         })
     }

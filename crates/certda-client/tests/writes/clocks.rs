@@ -1,0 +1,46 @@
+//! Wrong local clocks that some validators accept.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use certda_client::MemoryLog;
+use tokio::time::Instant;
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_with_a_future_timestamp_does_not_prevent_the_clock_correction() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    cluster.map_validators(1..7, |validator| validator.clock_skew_ms = -3_600_000);
+    let writer = cluster.open_writer(&log);
+    writer.synchronize().await.unwrap();
+    crash_during_posts(&cluster, writer, 0..1, 0..1).await;
+    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
+    let header = get_header(post_block(&cluster.open_writer(&log), 1).await);
+    assert_eq!(header.sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_only_one_member_of_the_quorum_refuses_is_corrected() {
+    for (skew_ms, refuser_skew_ms) in [(28_000, 31_000), (-3000, -6000)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(ALL, |validator| validator.clock_skew_ms = skew_ms);
+        cluster.get_validator(0).clock_skew_ms = refuser_skew_ms;
+        cluster.set_fault(5..7, Fault::Silent);
+        writer.post_blob(create_block(0)).await.unwrap();
+        let started_at = Instant::now();
+        post_block(&writer, 1).await.unwrap();
+        assert_eq!(started_at.elapsed(), ROUND_TRIP);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_with_wrong_clocks_do_not_delay_a_slow_quorum() {
+    for skew_ms in [3_600_000, -3_600_000] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(0..2, |validator| validator.clock_skew_ms = skew_ms);
+        cluster.get_validator(6).round_trip = TIMEOUT / 4;
+        let started_at = Instant::now();
+        post_block(&writer, 0).await.unwrap();
+        assert_eq!(started_at.elapsed(), TIMEOUT / 4);
+    }
+}
