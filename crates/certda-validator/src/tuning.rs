@@ -57,9 +57,11 @@ pub const RANK_INTERVAL: Duration = Duration::from_millis(500);
 pub const EARLY_RANK_COUNT: u32 = 16;
 /// The votes in one poll, each of which costs every validator a lookup.
 pub const MAX_POLL_LENGTH: usize = 256;
-/// For a poll. A retrieval or a round of votes also gets the time for the blob at `MIN_TRANSFER_RATE`.
+/// For a poll. A round of votes also gets the time for the blob at `MIN_TRANSFER_RATE`.
 pub const COMPLETION_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MIN_TRANSFER_RATE: u64 = 4 << 20;
+/// Holders that deliver a blob in fewer bytes a second count as unreachable.
+pub const MIN_RETRIEVAL_RATE: u64 = 256 << 10;
 /// How long a decided poll waits for further holders, each of which saves an upload.
 pub const POLL_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long holders that claim or answer nothing can delay a recovering peer. It cannot wait for

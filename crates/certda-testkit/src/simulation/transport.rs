@@ -74,6 +74,10 @@ async fn receive_frame(
     if arrives_at > Instant::now() {
         sleep_until(arrives_at).await;
     }
+    let byte_count = frame.payload.len();
+    if let Some(duration) = world.compute_transfer_duration(source, process.host, byte_count) {
+        sleep(duration).await;
+    }
     world.wait_for_link(source, process.host).await;
     world.record_event(&(source as u64, process.host as u64, &frame.payload));
     (!world.draw_connection_reset()).then_some(frame)

@@ -53,6 +53,8 @@ struct Conditions {
     clock_errors_ms: BTreeMap<Host, i64>,
     /// Added to each message between two hosts, the lower of which comes first.
     added_latencies: BTreeMap<(Host, Host), Duration>,
+    /// Limits each connection between two validators, in each direction.
+    peer_bytes_per_second: Option<u64>,
     /// When each blocked link, from a host to a host, opens again.
     blocked_links: BTreeMap<(Host, Host), Instant>,
 }
@@ -191,6 +193,24 @@ impl World {
         let link = (source.min(destination), source.max(destination));
         let latencies = &self.conditions.lock().added_latencies;
         latencies.get(&link).copied().unwrap_or_default()
+    }
+
+    #[cfg(test)]
+    pub fn limit_peer_bandwidth(&self, bytes_per_second: u64) {
+        self.conditions.lock().peer_bytes_per_second = Some(bytes_per_second);
+    }
+
+    /// `None` if the link's bandwidth is unlimited.
+    pub fn compute_transfer_duration(
+        &self,
+        source: Host,
+        destination: Host,
+        byte_count: usize,
+    ) -> Option<Duration> {
+        let rate = self.conditions.lock().peer_bytes_per_second?;
+        let is_peer_link = source != destination
+            && source.max(destination) < self.scenario.thresholds.validator_count();
+        is_peer_link.then(|| Duration::from_millis(1000 * byte_count as u64 / rate))
     }
 
     pub fn draw_connection_reset(&self) -> bool {

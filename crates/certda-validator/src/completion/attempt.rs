@@ -1,8 +1,11 @@
 //! One attempt to certify a proposal in its app's place: the client's write path, led by a validator.
 
+use super::compute_transfer_timeout;
 use super::schedule::{Outcome, Task};
 use super::voter::Position;
-use crate::tuning::{COMPLETION_CALL_TIMEOUT, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES};
+use crate::tuning::{
+    COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
+};
 use crate::validator::Validator;
 use certda_core::{
     BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
@@ -25,8 +28,17 @@ enum Shortfall {
     Refusals,
 }
 
-fn compute_timeout(size: u64) -> Duration {
-    COMPLETION_CALL_TIMEOUT + Duration::from_millis(size.saturating_mul(1000) / MIN_TRANSFER_RATE)
+struct RetrievedBlob {
+    encoded: EncodedBlob,
+    retrieval_duration: Duration,
+}
+
+/// The timeout of a round. It uploads up to twice the blob, behind the downloads that were not needed.
+fn compute_timeout(blob: Option<&RetrievedBlob>) -> Duration {
+    blob.map_or(COMPLETION_CALL_TIMEOUT, |blob| {
+        compute_transfer_timeout(blob.encoded.header().size, MIN_TRANSFER_RATE)
+            + 3 * blob.retrieval_duration
+    })
 }
 
 impl Validator {
@@ -57,8 +69,13 @@ impl Validator {
                 true => Some(self.completion.large_blob.lock().await),
                 false => None,
             };
+            let started_at = Instant::now();
             match self.retrieve_blob(blob_id, &trusted, size).await {
-                Some(Reconstruction::Valid(blob)) => {
+                Some(Reconstruction::Valid(encoded)) => {
+                    let blob = RetrievedBlob {
+                        encoded,
+                        retrieval_duration: started_at.elapsed(),
+                    };
                     result = self.collect_votes(&task.body, Some(&blob), holders).await?;
                 }
                 Some(Reconstruction::Invalid(proof)) => {
@@ -117,8 +134,9 @@ impl Validator {
         holders: &[ValidatorIndex],
         size: u64,
     ) -> Option<Reconstruction> {
+        let timeout = compute_transfer_timeout(size, MIN_RETRIEVAL_RATE);
         let fetch = async |holder: &ValidatorIndex| {
-            let fragment = self.fetch_claimed_fragment(*holder, blob_id, compute_timeout(size));
+            let fragment = self.fetch_claimed_fragment(*holder, blob_id, timeout);
             fragment.await.ok_or(*holder)
         };
         let mut answers: FuturesUnordered<_> = holders.iter().map(fetch).collect();
@@ -145,7 +163,7 @@ impl Validator {
     async fn collect_votes(
         &self,
         body: &ProposalBody,
-        blob: Option<&EncodedBlob>,
+        blob: Option<&RetrievedBlob>,
         holders: &[ValidatorIndex],
     ) -> Result<Result<Verified<Certificate>, Shortfall>, Refusal> {
         let (parameters, subject) = (self.network.parameters(), body.subject());
@@ -178,7 +196,7 @@ impl Validator {
                 }
             }
             ProposalBody::Blob(proposal) => {
-                let timeout = compute_timeout(blob.map_or(0, |blob| blob.header().size));
+                let timeout = compute_timeout(blob);
                 let ended_at = now + parameters.clock_allowance + timeout;
                 if proposal.timestamp + parameters.vote_window < ended_at {
                     let receipt = Receipt::from(proposal);
@@ -210,7 +228,7 @@ impl Validator {
             completion: Box::new(completion.clone()),
             proof_blob_id: subject.stored_blob_id(),
         };
-        let round = self.request_votes(subject, timestamp, compute_timeout(0), create_request);
+        let round = self.request_votes(subject, timestamp, compute_timeout(None), create_request);
         (round.await)
             .map(|renewed| self.broadcast_certificate(renewed.into_inner()))
             .is_ok()
@@ -220,16 +238,16 @@ impl Validator {
         &self,
         statement: S,
         completion: &Completion,
-        blob: Option<&EncodedBlob>,
+        blob: Option<&RetrievedBlob>,
         holders: &[ValidatorIndex],
     ) -> Result<Verified<Certificate<S>>, Shortfall> {
         let create_request = |voter| {
             let blob = blob.filter(|_| !holders.contains(&voter));
             let mut completion = Box::new(completion.clone());
-            completion.proposal.fragment = blob.map(|blob| blob.get_fragment(voter));
+            completion.proposal.fragment = blob.map(|blob| blob.encoded.get_fragment(voter));
             Request::Complete(completion)
         };
-        let timeout = compute_timeout(blob.map_or(0, |blob| blob.header().size));
+        let timeout = compute_timeout(blob);
         (self.request_votes(statement, completion.timestamp, timeout, create_request)).await
     }
 
@@ -250,7 +268,15 @@ impl Validator {
         let deadline = Instant::now() + timeout;
         let mut aggregator = VoteAggregator::new(self.network.clone(), statement, timestamp);
         let (mut available_count, mut missing_count, mut unclaimed_count) = (0, 0, 0);
-        while let Ok(Some((voter, response))) = timeout_at(deadline, responses.next()).await {
+        loop {
+            // A voter may first wait for a silent peer's claim, and for a suspect's fragment.
+            let extension =
+                2 * COMPLETION_CALL_TIMEOUT * (available_count < thresholds.quorum()).into();
+            let Ok(Some((voter, response))) =
+                timeout_at(deadline + extension, responses.next()).await
+            else {
+                break;
+            };
             available_count += usize::from(!is_unavailable(&response));
             match response {
                 Ok(Response::Vote(vote) | Response::Receipt(vote)) => {

@@ -3,8 +3,10 @@
 //! A certificate may exist for a blob that `k` validators claim, and none exists while more than
 //! `n - k` answer without a claim. In between, the missing answers decide.
 
-use super::is_kept_from;
-use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_GRACE_PERIOD, PROBE_INTERVAL};
+use super::{compute_transfer_timeout, is_kept_from};
+use crate::tuning::{
+    COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, POLL_GRACE_PERIOD, PROBE_INTERVAL,
+};
 use crate::validator::Validator;
 use certda_core::{
     BlobId, FragmentAnswer, List, Request, Response, Timestamp, ValidatorIndex, VerifiedFragment,
@@ -14,6 +16,7 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -65,13 +68,18 @@ impl Validator {
         if holders.len() >= required_count && !is_proven(&holders) {
             let trusted = suspects.list_trusted(&holders);
             let untrusted = holders.iter().filter(|holder| !trusted.contains(holder));
-            join_all(untrusted.map(|suspect| self.probe_suspect(*suspect, blob_id))).await;
+            let probe =
+                |suspect: &_| self.probe_suspect(*suspect, blob_id, COMPLETION_CALL_TIMEOUT);
+            join_all(untrusted.map(probe)).await;
         }
         is_proven(&holders)
     }
 
     /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
-    pub(super) async fn poll_holders(&self, blobs: &[(BlobId, Option<Timestamp>)]) -> Claims {
+    pub(super) async fn poll_holders(
+        self: &Arc<Self>,
+        blobs: &[(BlobId, Option<Timestamp>)],
+    ) -> Claims {
         let suspects = &self.completion.suspects;
         let required_count = self.network.thresholds().data_fragment_count();
         let is_proven =
@@ -86,13 +94,27 @@ impl Validator {
                 probes.extend(due.map(|holder| (*holder, *blob_id)));
             }
         }
-        let probe = |(suspect, blob_id)| self.probe_suspect(suspect, blob_id);
-        join_all(probes.into_iter().map(probe)).await;
+        for (suspect, blob_id) in probes {
+            (self.environment).spawn(self.clone().run_background_probe(suspect, blob_id));
+        }
         claims
     }
 
-    async fn probe_suspect(&self, suspect: ValidatorIndex, blob_id: BlobId) {
-        let fragment = self.fetch_claimed_fragment(suspect, blob_id, COMPLETION_CALL_TIMEOUT);
+    /// A large fragment takes long, so the poll's other blobs do not wait for it.
+    async fn run_background_probe(self: Arc<Self>, suspect: ValidatorIndex, blob_id: BlobId) {
+        let own_bytes = self.run_on_store(JobClass::Read, move |store| {
+            store.get_fragment_record_bytes(blob_id)
+        });
+        let byte_count = own_bytes.await.ok().flatten().unwrap_or(0) as u64;
+        let timeout = compute_transfer_timeout(byte_count, MIN_RETRIEVAL_RATE);
+        if let Some(due_at) = self.completion.suspects.0.lock().get_mut(&suspect) {
+            *due_at = (Instant::now() + timeout).max(*due_at);
+        }
+        self.probe_suspect(suspect, blob_id, timeout).await;
+    }
+
+    async fn probe_suspect(&self, suspect: ValidatorIndex, blob_id: BlobId, timeout: Duration) {
+        let fragment = self.fetch_claimed_fragment(suspect, blob_id, timeout);
         if fragment.await.is_some() {
             self.completion.suspects.0.lock().remove(&suspect);
         }

@@ -184,7 +184,7 @@ impl Validator {
     }
 
     /// Also returns whether a quorum answered, if the tasks needed a poll.
-    async fn examine_tasks(&self, tasks: Vec<Task>) -> (Vec<Finding>, Option<bool>) {
+    async fn examine_tasks(self: &Arc<Self>, tasks: Vec<Task>) -> (Vec<Finding>, Option<bool>) {
         let outcomes = try_join_all(tasks.iter().map(|task| self.resolve_locally(task))).await;
         let outcomes = outcomes.unwrap_or_else(|_| vec![Some(Outcome::Postponed); tasks.len()]);
         let (mut findings, mut polled) = (Vec::new(), Vec::new());

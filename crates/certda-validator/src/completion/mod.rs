@@ -15,7 +15,7 @@ mod schedule;
 mod undecided;
 mod voter;
 
-use crate::tuning::{PEER_COMPLETION_BURST, PEER_COMPLETION_RATE};
+use crate::tuning::{COMPLETION_CALL_TIMEOUT, PEER_COMPLETION_BURST, PEER_COMPLETION_RATE};
 use certda_core::{AppId, BlobId, Parameters, Refusal, Thresholds, Timestamp, ValidatorIndex};
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
@@ -125,6 +125,11 @@ impl CompletionState {
         summary.checked_damage_count != Some(damage_count)
             || blob_id.map_or(!lost.is_empty(), |blob_id| lost.contains(&blob_id))
     }
+}
+
+fn compute_transfer_timeout(byte_count: u64, bytes_per_second: u64) -> Duration {
+    COMPLETION_CALL_TIMEOUT
+        + Duration::from_millis(byte_count.saturating_mul(1000) / bytes_per_second)
 }
 
 /// Whether a promise from `promised` lasts as long as one from `timestamp`.

@@ -51,6 +51,16 @@ impl Validator {
         let receipts = completion.receipts.filter(|_| is_blob);
         let (has_receipts, is_receipt) = (receipts.is_some(), is_blob && timestamp > signed_at);
         let kept_from = if is_blob { signed_at } else { timestamp };
+        // An upload that outlasted the vote window is kept, so that its retry needs no fragment.
+        let arrived_at = self.environment.now();
+        let is_late_upload = is_receipt
+            && fragment.is_some()
+            && timestamp + self.network.parameters().vote_window < arrived_at;
+        let timestamp = if is_late_upload {
+            arrived_at
+        } else {
+            timestamp
+        };
         let pairing_count = u64::from(body.has_denials()) + u64::from(has_receipts);
         completer.reserve_cost(1 + PAIRING_COST * pairing_count)?;
         self.check_completion_timestamp(signed_at, timestamp, has_receipts)?;
@@ -150,6 +160,12 @@ impl Validator {
             records.insert(0, promise.record);
             Ok(())
         })?;
+        if is_late_upload {
+            self.log.sync(position).await?;
+            return Err(Refusal::OutsideVoteWindow {
+                validator_time: arrived_at,
+            });
+        }
         if is_receipt {
             let signed = self.sign_after_sync(position, &receipt, timestamp).await?;
             return Ok(Response::Receipt(signed.vote));

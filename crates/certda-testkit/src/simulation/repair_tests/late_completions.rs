@@ -14,7 +14,7 @@ const SLOW_QUOTA: Quota = Quota {
 };
 
 /// Returns whether `voter` accepted it.
-async fn send_completion(
+pub(super) async fn send_completion(
     liar: &SharedTransport,
     app: &ScriptedApp,
     (body, draft): (&ProposalBody, &Draft),

@@ -18,6 +18,7 @@ mod replacements;
 mod returning_apps;
 mod saturation;
 mod scripted_responses;
+mod slow_links;
 mod storage_faults;
 mod undecided_votes;
 mod unresolved_votes;
