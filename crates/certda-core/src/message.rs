@@ -111,6 +111,9 @@ pub enum Request {
     GetUndecidedBlobs,
     /// `AttestedHeaders` at `sequence`. Needs a validator's authentication, and is refused like `CatchUp`.
     GetAttestedHeaders { app_id: AppId, sequence: u64 },
+    /// `Promises`, with the timestamp of the unresolved vote for the blob if no app signed that.
+    /// Needs a validator's authentication.
+    GetUnsignedVote { app_id: AppId, blob_id: BlobId },
 }
 
 impl Request {

@@ -351,6 +351,10 @@ impl ValidatorSession {
                         validator.list_attested_headers(app_id, sequence)
                     }
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
+                    Request::GetUnsignedVote { app_id, blob_id } => {
+                        let timestamp = validator.find_unsigned_vote(app_id, blob_id);
+                        Ok(Response::Promises(certda_core::List(vec![timestamp])))
+                    }
                     Request::GetProofFragments {
                         proof_blob_id,
                         offset,

@@ -106,6 +106,10 @@ pub fn list_requests() -> Vec<Request> {
             app_id: APP_ID,
             sequence: 258,
         },
+        Request::GetUnsignedVote {
+            app_id: APP_ID,
+            blob_id: BLOB_ID,
+        },
     ]
 }
 

@@ -3,13 +3,14 @@
 //! A certificate may exist for a blob that `k` validators claim, and none exists while more than
 //! `n - k` answer without a claim. In between, the missing answers decide.
 
-use super::{compute_transfer_timeout, is_kept_from};
+use super::compute_transfer_timeout;
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, POLL_GRACE_PERIOD, PROBE_INTERVAL,
 };
 use crate::validator::Validator;
 use certda_core::{
-    BlobId, FragmentAnswer, List, Request, Response, Timestamp, ValidatorIndex, VerifiedFragment,
+    AppId, Authorization, BlobId, BlobProposal, FragmentAnswer, List, Request, Response, Timestamp,
+    ValidatorIndex, VerifiedFragment,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
@@ -63,7 +64,9 @@ impl Validator {
         let is_proven =
             |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
         let blobs = [(blob_id, Some(timestamp))];
-        let claims = self.collect_claims(&blobs, is_proven, Duration::ZERO).await;
+        let claims = self
+            .collect_promises(&blobs, is_proven, Duration::ZERO)
+            .await;
         let holders = claims.holders.concat();
         if holders.len() >= required_count && !is_proven(&holders) {
             let trusted = suspects.list_trusted(&holders);
@@ -75,6 +78,27 @@ impl Validator {
         is_proven(&holders)
     }
 
+    /// Whether this validator or `k` others, and so a correct one, has an unsigned vote as late as `proposal`.
+    /// A promise would not do: a liar could then choose the timestamp of a blob that its app did sign.
+    pub(super) async fn has_unsigned_voter(&self, proposal: &BlobProposal) -> bool {
+        let (app_id, blob_id) = (proposal.app_id, proposal.blob_id);
+        if self.find_unsigned_vote(app_id, blob_id) >= Some(proposal.timestamp) {
+            return true;
+        }
+        let required_count = self.network.thresholds().data_fragment_count();
+        let is_proven = |voters: &[ValidatorIndex]| voters.len() >= required_count;
+        let request = Request::GetUnsignedVote { app_id, blob_id };
+        let claims =
+            (self.collect_claims(&request, &[proposal.timestamp], is_proven, Duration::ZERO)).await;
+        is_proven(&claims.holders.concat())
+    }
+
+    pub(crate) fn find_unsigned_vote(&self, app_id: AppId, blob_id: BlobId) -> Option<Timestamp> {
+        let apps = self.log.lock_apps();
+        let vote = apps.get_state(app_id).unresolved.blobs.get(&blob_id)?;
+        (vote.authorization == Authorization::Unsigned).then_some(vote.timestamp)
+    }
+
     /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
     pub(super) async fn poll_holders(
         self: &Arc<Self>,
@@ -84,7 +108,7 @@ impl Validator {
         let required_count = self.network.thresholds().data_fragment_count();
         let is_proven =
             |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
-        let claims = (self.collect_claims(blobs, is_proven, POLL_GRACE_PERIOD)).await;
+        let claims = (self.collect_promises(blobs, is_proven, POLL_GRACE_PERIOD)).await;
         let mut probes = BTreeMap::new();
         for ((blob_id, _), holders) in blobs.iter().zip(&claims.holders) {
             if holders.len() >= required_count && !is_proven(holders) {
@@ -127,26 +151,43 @@ impl Validator {
         holder_count + unanswered_count < thresholds.data_fragment_count()
     }
 
-    /// Counts the claims from each blob's timestamp, if it has one. Returns `grace_period` after a
-    /// quorum has answered and no further answer can change a result.
-    async fn collect_claims(
+    /// Counts the promises that last as long as one from each blob's timestamp, if it has one.
+    async fn collect_promises(
         &self,
         blobs: &[(BlobId, Option<Timestamp>)],
         is_proven: impl Fn(&[ValidatorIndex]) -> bool,
         grace_period: Duration,
     ) -> Claims {
-        let (thresholds, parameters) = (self.network.thresholds(), self.network.parameters());
         let request = Request::GetPromises {
             blob_ids: List(blobs.iter().map(|(blob_id, _)| *blob_id).collect()),
         };
+        let retention = self.network.parameters().retention;
+        let timestamps = Vec::from_iter(
+            blobs
+                .iter()
+                .map(|(_, since)| retention.and(*since).unwrap_or_default()),
+        );
+        (self.collect_claims(&request, &timestamps, is_proven, grace_period)).await
+    }
+
+    /// Counts the claims from each of `min_timestamps`, one for each blob of `request`. Returns
+    /// `grace_period` after a quorum has answered and no further answer can change a result.
+    async fn collect_claims(
+        &self,
+        request: &Request,
+        min_timestamps: &[Timestamp],
+        is_proven: impl Fn(&[ValidatorIndex]) -> bool,
+        grace_period: Duration,
+    ) -> Claims {
+        let thresholds = self.network.thresholds();
         let ask_peer = |peer| {
-            let response = self.transport.call(peer, &request);
+            let response = self.transport.call(peer, request);
             async move { (peer, response.await) }
         };
         let mut calls: FuturesUnordered<_> = thresholds.validator_indexes().map(ask_peer).collect();
         let mut claims = Claims {
             answer_count: 0,
-            holders: vec![Vec::new(); blobs.len()],
+            holders: vec![Vec::new(); min_timestamps.len()],
         };
         let (mut deadline, mut decided_count) = (Instant::now() + COMPLETION_CALL_TIMEOUT, 0);
         while let Ok(Some((peer, response))) = timeout_at(deadline, calls.next()).await {
@@ -154,12 +195,10 @@ impl Validator {
                 continue;
             };
             claims.answer_count += 1;
-            for ((holders, promised), (_, since)) in
-                claims.holders.iter_mut().zip(promises).zip(blobs)
+            for ((holders, promised), since) in
+                claims.holders.iter_mut().zip(promises).zip(min_timestamps)
             {
-                holders.extend(
-                    is_kept_from(parameters, promised, since.unwrap_or_default()).then_some(peer),
-                );
+                holders.extend((promised >= Some(*since)).then_some(peer));
             }
             let is_decided = |holders: &&Vec<ValidatorIndex>| {
                 self.is_short_of_holders(claims.answer_count, holders.len()) || is_proven(holders)
@@ -168,7 +207,7 @@ impl Validator {
                 .iter()
                 .take_while(is_decided))
             .count();
-            if decided_count == blobs.len() && claims.answer_count >= thresholds.quorum() {
+            if decided_count == min_timestamps.len() && claims.answer_count >= thresholds.quorum() {
                 deadline = deadline.min(Instant::now() + grace_period);
             }
         }

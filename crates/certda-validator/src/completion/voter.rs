@@ -219,12 +219,19 @@ impl Validator {
         is_ancestor: bool,
     ) -> Result<VerifiedBody, Refusal> {
         let (subject, signed_at, debt) = (body.subject(), body.timestamp(), account.get_debt());
-        let (body, mut needs_claims) = match body {
+        let body = match body {
             ProposalBody::Blob(blob) if blob.authorization == Authorization::Unsigned => {
                 completer.charge_cost(POLL_COST);
-                (VerifiedBody::Blob(Verified::new_unchecked(blob)), true)
+                if !self.has_unsigned_voter(&blob).await {
+                    let cause = format!(
+                        "too few unsigned votes for blob {} from {signed_at}",
+                        blob.blob_id
+                    );
+                    return Err(Refusal::InvalidFragment { cause });
+                }
+                VerifiedBody::Blob(Verified::new_unchecked(blob))
             }
-            body => (self.verify_body(body).await?, false),
+            body => self.verify_body(body).await?,
         };
         let (is_new_lock, ancestor_count) = {
             let apps = self.log.lock_apps();
@@ -240,7 +247,7 @@ impl Validator {
             return Err(Refusal::TooManyUnresolved { count });
         }
         let has_excess = self.completion.find_excess_count(account.app_id).is_some();
-        needs_claims |= has_excess && subject.state_header().is_none();
+        let mut needs_claims = has_excess && subject.state_header().is_none();
         if debt > MAX_UNCHECKED_DEBT && !is_ancestor {
             if is_new_lock {
                 let retry_after_ms = to_milliseconds(debt - MAX_UNCHECKED_DEBT);

@@ -4,6 +4,7 @@ mod abandoned_uploads;
 mod chains;
 mod clock_steps;
 mod completion_load;
+mod completion_timestamps;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
