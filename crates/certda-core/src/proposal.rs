@@ -124,8 +124,8 @@ impl StateProposal {
 /// What shows that the app posted a blob at a timestamp.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Authorization {
-    /// For the blob of a proof, or a promise in a data directory of format version 1.
-    /// Only `k` holders' claims show it.
+    /// For the blob of a proof or of a state's late completion, or a promise in a data directory of
+    /// format version 1. Only the validators' own unsigned votes show it.
     Unsigned,
     Blob(Ed25519Signature),
     /// A header that names the blob.

@@ -1,8 +1,8 @@
 //! One attempt to certify a proposal in its app's place: the client's write path, led by a validator.
 
-use super::compute_transfer_timeout;
 use super::schedule::{Outcome, Task};
 use super::voter::Position;
+use super::{compute_transfer_timeout, select_state_timestamp};
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
 };
@@ -187,12 +187,17 @@ impl Validator {
                 {
                     self.broadcast_certificate(neighbor);
                 }
+                completion.timestamp = select_state_timestamp(parameters, body.timestamp(), now);
                 let status = self.read_blob_status(subject.blob_id()).await?;
                 if let Some(proof) = self.read_proof_certificate(&status).await?
                     && !self.publish_current_proof(proof, &completion).await
                 {
                     // The holders of the blob's own fragments may still be a quorum.
-                    completion.timestamp = body.timestamp().max(self.environment.now());
+                    completion.timestamp = select_state_timestamp(
+                        parameters,
+                        body.timestamp(),
+                        self.environment.now(),
+                    );
                 }
             }
             ProposalBody::Blob(proposal) => {

@@ -4,12 +4,13 @@ use super::goals::Goal;
 use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
 use crate::validator::Validator;
-use certda_core::{AppId, Record, Refusal, Subject, ValidatorIndex};
+use certda_core::{AppId, Record, Refusal, Subject, Timestamp, ValidatorIndex};
 use certda_net::sleep_unless_zero;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
 /// What a poll showed: an outcome, or the holders with which to attempt the completion.
@@ -161,7 +162,7 @@ impl Validator {
     /// Finds the unresolved votes whose fragments are damaged. They delay `ready` and denials.
     async fn check_promised_fragments(
         &self,
-        blobs: Vec<(certda_core::BlobId, certda_core::Timestamp)>,
+        blobs: Vec<(certda_core::BlobId, Timestamp)>,
         damage_count: u64,
     ) -> Result<(), Refusal> {
         // After a failed commit, the fragments that it held count as lost.
@@ -197,10 +198,9 @@ impl Validator {
         if polled.is_empty() {
             return (findings, None);
         }
-        // Only claims from its own timestamp can complete an unsigned vote, or be in a certificate with it.
-        let blobs = Vec::from_iter(polled.iter().map(|Task { goal, body, .. }| {
-            (goal.blob_id(), body.is_unsigned().then(|| body.timestamp()))
-        }));
+        let create_query =
+            async |task: &Task| (task.goal.blob_id(), self.find_min_claim(task).await);
+        let blobs = join_all(polled.iter().map(create_query)).await;
         let (claims, thresholds) = (self.poll_holders(&blobs).await, self.network.thresholds());
         let has_quorum = claims.answer_count >= thresholds.quorum();
         for (task, holders) in polled.into_iter().zip(claims.holders) {
@@ -221,6 +221,16 @@ impl Validator {
             findings.push((task, finding));
         }
         (findings, Some(has_quorum))
+    }
+
+    /// An unsigned vote is often alone on a blob that all validators hold. It stands for this validator's
+    /// earlier votes too, so every promise counts that the stored certificate does not cover.
+    async fn find_min_claim(&self, task: &Task) -> Option<Timestamp> {
+        if !task.body.is_unsigned() {
+            return None;
+        }
+        let status = self.read_blob_status(task.goal.blob_id()).await.ok()?;
+        Some(super::get_covered_timestamp(&status)? + Duration::from_millis(1))
     }
 
     async fn run_attempt(

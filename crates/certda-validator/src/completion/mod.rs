@@ -132,6 +132,21 @@ fn compute_transfer_timeout(byte_count: u64, bytes_per_second: u64) -> Duration 
         + Duration::from_millis(byte_count.saturating_mul(1000) / bytes_per_second)
 }
 
+/// The timestamp at which a header from `signed_at` is completed at `now`. With a retention, a later
+/// one than the app's is a new vote to resolve, so it is allowed only after half of the vote window.
+fn select_state_timestamp(
+    parameters: &Parameters,
+    signed_at: Timestamp,
+    now: Timestamp,
+) -> Timestamp {
+    let is_recent = parameters.retention.is_some() && now < signed_at + parameters.vote_window / 2;
+    if is_recent {
+        signed_at
+    } else {
+        signed_at.max(now)
+    }
+}
+
 /// Whether a promise from `promised` lasts as long as one from `timestamp`.
 pub(crate) fn is_kept_from(
     parameters: &Parameters,
@@ -143,6 +158,9 @@ pub(crate) fn is_kept_from(
 
 /// Whether a stored certificate, of the blob or of its proof, makes repair keep it from `timestamp`.
 fn is_covered(parameters: &Parameters, status: &BlobStatus, timestamp: Timestamp) -> bool {
-    let invalid = status.invalid_encoding.map(|key| key.timestamp);
-    is_kept_from(parameters, status.certified.max(invalid), timestamp)
+    is_kept_from(parameters, get_covered_timestamp(status), timestamp)
+}
+
+fn get_covered_timestamp(status: &BlobStatus) -> Option<Timestamp> {
+    (status.certified).max(status.invalid_encoding.map(|key| key.timestamp))
 }

@@ -3,7 +3,7 @@
 //! The completer is not trusted. The app's signature shows that the app made the proposal, and
 //! bounds the timestamp, so that no liar can extend a retention for ever.
 
-use super::{Completer, is_covered, is_kept_from};
+use super::{Completer, is_covered, is_kept_from, select_state_timestamp};
 use crate::admission::AppAccount;
 use crate::promises::Promise;
 use crate::tuning::{
@@ -13,9 +13,9 @@ use crate::tuning::{
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
-    AppId, Authorization, BlobId, Certificate, Completion, Fragment, Proposal, ProposalBody,
-    Receipt, Receipts, Record, Refusal, Response, StateHeader, Subject, Timestamp, ValidatorIndex,
-    Verified, check_vote_window, to_milliseconds,
+    AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Fragment, Proposal,
+    ProposalBody, Receipt, Receipts, Record, Refusal, Response, StateHeader, Subject, Timestamp,
+    ValidatorIndex, Verified, check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
@@ -63,7 +63,7 @@ impl Validator {
         };
         let pairing_count = u64::from(body.has_denials()) + u64::from(has_receipts);
         completer.reserve_cost(1 + PAIRING_COST * pairing_count)?;
-        self.check_completion_timestamp(signed_at, timestamp, has_receipts)?;
+        self.check_completion_timestamp(&body, timestamp, has_receipts)?;
         if completion.grant.app_id != subject.app_id() {
             let app_id = subject.app_id();
             return Err(Refusal::InvalidGrant { app_id });
@@ -144,6 +144,19 @@ impl Validator {
             if timestamp > signed_at && !is_ancestor {
                 self.completion.record_repeated_vote(blob_id, timestamp);
             }
+            // The lock has the app's timestamp, and a hidden certificate with this vote lasts longer.
+            if !is_kept_from(parameters, Some(signed_at), kept_from)
+                && !is_covered(parameters, &status, kept_from)
+            {
+                let vote = BlobProposal {
+                    app_id: account.app_id,
+                    blob_id,
+                    timestamp: kept_from,
+                    authorization: Authorization::Unsigned,
+                };
+                let is_new = state.unresolved.is_new_blob_vote(&vote);
+                records.extend(is_new.then_some(Record::BlobVote(vote)));
+            }
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
             let is_new_promise =
                 is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
@@ -178,16 +191,21 @@ impl Validator {
     /// Without receipts, late votes would add to those that wipes have erased since (S4).
     fn check_completion_timestamp(
         &self,
-        signed_at: Timestamp,
+        body: &ProposalBody,
         timestamp: Timestamp,
         has_receipts: bool,
     ) -> Result<(), Refusal> {
         let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let signed_at = body.timestamp();
+        let is_allowed = match body {
+            ProposalBody::Blob(_) => signed_at <= timestamp,
+            ProposalBody::State(_) => {
+                timestamp == select_state_timestamp(parameters, signed_at, timestamp)
+            }
+        };
         let is_valid = match has_receipts {
             true => signed_at == timestamp,
-            false => {
-                signed_at <= timestamp && check_vote_window(parameters, timestamp, now).is_ok()
-            }
+            false => is_allowed && check_vote_window(parameters, timestamp, now).is_ok(),
         };
         let is_overdue = signed_at + MIN_COMPLETION_AGE <= now;
         (is_valid && is_overdue && !parameters.is_expired(signed_at, now.max(timestamp)))

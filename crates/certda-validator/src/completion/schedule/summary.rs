@@ -60,11 +60,11 @@ impl Schedule {
         let max_age = 2 * self.compute_resolution_timeout();
         let (mut overdue_count, mut undecided_count) = (0, 0_usize);
         let mut latest_undecided = Timestamp::default();
-        for (goal, entry) in entries.iter().filter(|(_, entry)| entry.vote.is_limited) {
+        for (goal, entry) in entries {
             if matches!(goal, Goal::Blob(_)) && entry.is_undecided {
                 undecided_count += 1;
                 latest_undecided = latest_undecided.max(entry.vote.timestamp);
-            } else if goal.is_blob() && entry.phase != Phase::Recent {
+            } else if goal.is_blob() && entry.vote.is_limited && entry.phase != Phase::Recent {
                 overdue_count += usize::from(wall_time < entry.vote.timestamp + max_age);
             }
         }
