@@ -134,7 +134,6 @@ async fn a_liar_cannot_renew_a_blob_or_a_header_for_ever() {
     let world = start_custom_network(7, &[(5, behavior), (6, behavior)], Some(retention)).await;
     let app = create_app(&world);
     let [blob, header, rival] = [(); 3].map(|()| [app.create_draft(None, true)]);
-    let signed_at = world.read_true_time();
     (app.propose_blob(&blob[0], &to_indexes(&[0, 1, 2, 3, 4, 5, 6]))).await;
     (app.propose_chain(&header, None, &to_indexes(&[0, 1, 5, 6]))).await;
     (app.propose_chain(&rival, None, &to_indexes(&[2, 3, 4]))).await;
@@ -147,7 +146,20 @@ async fn a_liar_cannot_renew_a_blob_or_a_header_for_ever() {
     );
     sleep(5 * retention).await;
     let entries = world.ledger.lock().list_certifiable();
-    assert!((entries.iter()).all(|entry| entry.timestamp <= signed_at + retention));
+    for entry in entries {
+        let blob_id = entry.subject.blob_id();
+        let signed_at = world
+            .proposals
+            .lock()
+            .find_latest_timestamp(blob_id)
+            .unwrap();
+        // Only the completion of a header has a later timestamp than its app's.
+        let max_delay = retention * u32::from(blob_id != blob[0].header.blob_id);
+        assert!(
+            entry.timestamp <= signed_at + max_delay,
+            "{entry:?} was signed at {signed_at}"
+        );
+    }
     finish_test(&world);
 }
 
