@@ -69,6 +69,8 @@ struct Entry {
     seen_at: Instant,
     /// Earlier votes for this goal are resolved. `None` is before the start of the process.
     resolved_until: Option<Instant>,
+    /// The initial `resolved_until` of this goal's first vote.
+    first_voted_after: Option<Instant>,
     phase: Phase,
     rank: u32,
     /// The proposal of the next task, and when it was selected. Later proposals do not replace it.
@@ -166,11 +168,14 @@ impl Schedule {
             };
             let earlier = previous.remove(&goal);
             let is_undecided = earlier.as_ref().is_some_and(|entry| entry.is_undecided);
+            let first_voted_after =
+                (earlier.as_ref()).map_or(self.scanned_at, |entry| entry.first_voted_after);
             let entry = earlier.filter(is_current).unwrap_or(Entry {
                 vote,
                 voted_at: vote.timestamp,
                 seen_at: now,
                 resolved_until: self.scanned_at,
+                first_voted_after,
                 phase: Phase::Recent,
                 rank: 0,
                 selected: None,

@@ -21,3 +21,38 @@ async fn a_large_hidden_blob_is_completed_over_slow_links() {
     wait_for_all_holders(&world, blob_id, 60).await;
     finish_test(&world);
 }
+
+fn set_peer_latency(world: &World, latency: Duration) {
+    let validators = world.scenario.thresholds.validator_indexes();
+    for host in validators.map(ValidatorIndex::to_usize) {
+        world.set_added_latency(host, (0..).map(ValidatorIndex).take(host), latency);
+    }
+}
+
+/// Only the signers know the ancestors' headers, and completing them takes several minutes.
+#[tokio::test(start_paused = true)]
+async fn ancestors_delay_ready_for_as_long_as_their_completion_makes_progress() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    set_peer_latency(&world, Duration::from_millis(300));
+    let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
+    let (chain, mut top) = (app.create_chain(None, 120, 1.0), None);
+    for drafts in chain.chunks(20) {
+        top = app
+            .propose_chain(drafts, None, &signers)
+            .await
+            .pop()
+            .unwrap();
+    }
+    app.submit_certificate(&top.unwrap(), &signers).await;
+    replace_disk(&world, TARGET).await;
+    let request = Request::GetStates {
+        app_id: app.grant.app_id,
+        from: 0,
+        count: 120,
+    };
+    let Some(Response::States(answer)) = query_target(&world, request).await else {
+        panic!("expected states");
+    };
+    assert_eq!(answer.certificates.0.len(), 120);
+    finish_test(&world);
+}

@@ -29,13 +29,25 @@ impl Schedule {
         summary.excess_counts.clear();
         summary.undecided_blobs.clear();
         for (&app_id, entries) in &self.apps {
+            let runs = list_ancestor_runs(entries);
             for (goal, entry) in entries.iter().filter(|(goal, _)| goal.is_blob()) {
-                let is_open = entry.phase != Phase::Finished;
-                // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
-                if (is_open && !entry.is_given_up)
-                    || (entry.vote.is_ancestor && entry.seen_at.elapsed() < resolution_timeout)
-                {
+                if entry.phase != Phase::Finished && !entry.is_given_up {
                     summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
+                }
+                // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
+                if let Goal::HeaderBlob(header) = goal
+                    && entry.vote.is_ancestor
+                {
+                    let run = runs.range(header.sequence..).next();
+                    let is_active = run.is_some_and(|(_, is_active)| *is_active);
+                    let resolved_until = match is_active {
+                        true => entry.first_voted_after,
+                        false if entry.seen_at.elapsed() < resolution_timeout => {
+                            entry.resolved_until
+                        }
+                        false => self.scanned_at,
+                    };
+                    summary.resolved_until = summary.resolved_until.min(resolved_until);
                 }
                 summary.overdue_count += u64::from(entry.phase != Phase::Recent);
                 (summary.undecided_blobs).extend(entry.is_undecided.then(|| goal.blob_id()));
@@ -74,4 +86,15 @@ impl Schedule {
         (is_penalized.then_some(undecided_count))
             .or((overdue_count >= MAX_OVERDUE_COUNT).then_some(overdue_count))
     }
+}
+
+/// The highest sequence of each run of ancestors, and whether its completion has not been given up.
+fn list_ancestor_runs(entries: &BTreeMap<Goal, Entry>) -> BTreeMap<u64, bool> {
+    let mut runs = BTreeMap::new();
+    for (goal, entry) in entries.iter().filter(|(_, entry)| entry.vote.is_ancestor) {
+        if let Goal::State(header) = goal {
+            *runs.entry(header.sequence).or_default() |= !entry.is_given_up;
+        }
+    }
+    runs
 }
