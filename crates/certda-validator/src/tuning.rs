@@ -84,6 +84,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// Completions in progress, of different apps. One of them may hold more than `SMALL_BLOB_BYTES`.
 pub const CONCURRENT_COMPLETION_COUNT: usize = 4;
 pub const SMALL_BLOB_BYTES: u64 = 4 << 20;
+/// The headers of one chain whose rounds run together.
+pub const MAX_COMPLETION_BATCH_LENGTH: usize = 32;
 /// An app whose debt would take longer to repay gets a completion only for a blob that `k` validators claim.
 pub const MAX_UNCHECKED_DEBT: Duration = Duration::from_secs(60);
 /// What one peer's completions and certificates may cost, in units of about one vote.

@@ -1,17 +1,21 @@
 //! One attempt to certify a proposal in its app's place: the client's write path, led by a validator.
 
+use super::goals::list_descendants;
 use super::schedule::{Outcome, Task};
 use super::voter::Position;
 use super::{compute_transfer_timeout, select_state_timestamp};
 use crate::tuning::{
-    COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
+    COMPLETION_CALL_TIMEOUT, MAX_COMPLETION_BATCH_LENGTH, MIN_COMPLETION_AGE, MIN_RETRIEVAL_RATE,
+    MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
 };
 use crate::validator::Validator;
 use certda_core::{
     BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
-    Refusal, Request, Response, Statement, Timestamp, ValidatorIndex, Verified, VoteAggregator,
+    Refusal, Request, Response, StateHeader, Statement, Timestamp, ValidatorIndex, Verified,
+    VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +62,7 @@ impl Validator {
         if is_invalid || trusted.len() >= thresholds.quorum() {
             result = self.collect_votes(&task.body, None, &[]).await?;
         }
+        let is_on_quorum = result.is_ok();
         if matches!(result, Err(Shortfall::Fragments)) && !self.is_proof_queued(blob_id) {
             if trusted.len() < thresholds.data_fragment_count() {
                 return Ok(Outcome::Inconclusive);
@@ -90,12 +95,53 @@ impl Validator {
             Err(Shortfall::Claims) => return Ok(Outcome::Inconclusive),
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
-        tracing::debug!(subject = ?certificate.subject, "completed a proposal");
-        self.metrics.completions.inc();
-        self.broadcast_certificate(Certificate::clone(&certificate));
-        self.append_certificates(vec![certificate]).await?;
-        self.log.write(&[]).await?;
+        self.submit_completions(vec![certificate]).await?;
+        if let ProposalBody::State(state) = &task.body
+            && is_on_quorum
+        {
+            self.complete_descendants(state.header()).await?;
+        }
         Ok(Outcome::Resolved)
+    }
+
+    /// Voters follow a chain of their own recent votes (S14), so the headers after `head` need no
+    /// round each. The batches double, so that a chain which is on fewer validators costs little.
+    async fn complete_descendants(&self, head: &StateHeader) -> Result<(), Refusal> {
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let timestamps = now - parameters.vote_window..=now - MIN_COMPLETION_AGE;
+        let descendants = list_descendants(
+            self.log.lock_apps().get_state(head.app_id),
+            head,
+            timestamps,
+        );
+        let (mut remaining, mut batch_length) = (&descendants[..], 1);
+        while !remaining.is_empty() {
+            let batch;
+            (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
+            let rounds = batch.iter().map(|body| self.collect_votes(body, None, &[]));
+            let results = try_join_all(rounds).await?;
+            let certificates = Vec::from_iter(results.into_iter().map_while(Result::ok));
+            let has_failed = certificates.len() < batch.len();
+            self.submit_completions(certificates).await?;
+            if has_failed {
+                break;
+            }
+            batch_length = MAX_COMPLETION_BATCH_LENGTH.min(2 * batch_length);
+        }
+        Ok(())
+    }
+
+    async fn submit_completions(
+        &self,
+        certificates: Vec<Verified<Certificate>>,
+    ) -> Result<(), Refusal> {
+        for certificate in &certificates {
+            tracing::debug!(subject = ?certificate.subject, "completed a proposal");
+            self.metrics.completions.inc();
+            self.broadcast_certificate(Certificate::clone(certificate));
+        }
+        self.append_certificates(certificates).await?;
+        self.log.write(&[]).await
     }
 
     /// The outcome of `task`, if it needs no other validator.

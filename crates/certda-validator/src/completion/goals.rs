@@ -4,6 +4,7 @@ use certda_core::{
     AppState, Authorization, BlobId, LockKind, ProposalBody, StateHeader, StateProposal, Timestamp,
 };
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Goal {
@@ -88,4 +89,22 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
         (Goal::Blob(proposal.blob_id), vote)
     }));
     goals
+}
+
+/// The chain of own votes after `head`, as far as the app's timestamps are within `timestamps`.
+pub(super) fn list_descendants(
+    state: &AppState,
+    head: &StateHeader,
+    timestamps: RangeInclusive<Timestamp>,
+) -> Vec<ProposalBody> {
+    let find_successor = |header: &StateHeader| {
+        let locks = state.locks.get_at_sequence(header.sequence.checked_add(1)?);
+        locks
+            .iter()
+            .find(|lock| lock.kind == LockKind::Own && lock.header().is_successor_of(Some(header)))
+    };
+    std::iter::successors(find_successor(head), |lock| find_successor(lock.header()))
+        .take_while(|lock| timestamps.contains(&lock.proposal.timestamp()))
+        .map(|lock| ProposalBody::State(lock.proposal.clone()))
+        .collect()
 }

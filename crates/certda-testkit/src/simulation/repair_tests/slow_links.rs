@@ -44,7 +44,9 @@ async fn ancestors_delay_ready_for_as_long_as_their_completion_makes_progress() 
             .unwrap();
     }
     app.submit_certificate(&top.unwrap(), &signers).await;
-    replace_disk(&world, TARGET).await;
+    wipe_target(&world);
+    let timeout = Duration::from_secs(600);
+    assert!(world.wait_until(timeout, || is_ready(&world)).await);
     let request = Request::GetStates {
         app_id: app.grant.app_id,
         from: 0,
@@ -54,5 +56,18 @@ async fn ancestors_delay_ready_for_as_long_as_their_completion_makes_progress() 
         panic!("expected states");
     };
     assert_eq!(answer.certificates.0.len(), 120);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_network() {
+    let silent = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+    let world = start_network_with_parameters(7, &silent, Parameters::default()).await;
+    set_peer_latency(&world, Duration::from_millis(75));
+    let (app, signers) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 64, 1.0);
+    let certificates = app.propose_chain(&chain, None, &signers).await;
+    assert!(certificates.iter().all(Option::is_some));
+    wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
 }
