@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::io;
+use std::io::{self, Read};
+
+/// Bounds what a length prefix allocates before its bytes are read.
+const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,8 +89,16 @@ pub(crate) fn serialize_bytes(bytes: &Bytes, writer: &mut impl io::Write) -> io:
     BorshSerialize::serialize(&bytes[..], writer)
 }
 
+/// Borsh's own decoder zeroes up to 1 MiB for a length prefix, whether or not the bytes follow.
 pub(crate) fn deserialize_bytes(reader: &mut impl io::Read) -> io::Result<Bytes> {
-    Vec::<u8>::deserialize_reader(reader).map(Bytes::from)
+    let length = u32::deserialize_reader(reader)?;
+    let mut bytes = Vec::with_capacity(MAX_PREALLOCATED_BYTES.min(length as usize));
+    let read_count = reader.take(length.into()).read_to_end(&mut bytes)?;
+    if read_count != length as usize {
+        let message = format!("byte string of {length} bytes ends after {read_count}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(bytes.into())
 }
 
 /// Decodes a list of at most `MAX_COUNT` items, checking the count before any allocation.
@@ -149,3 +160,29 @@ macro_rules! define_byte_array {
     };
 }
 pub(crate) use define_byte_array;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records the longest buffer that it is asked to fill.
+    struct MeasuredInput<'a>(&'a [u8], usize);
+
+    impl io::Read for MeasuredInput<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.1 = self.1.max(buffer.len());
+            self.0.read(buffer)
+        }
+    }
+
+    #[test]
+    fn a_length_prefix_without_its_bytes_initializes_no_large_buffer() {
+        let grant_prefix = encode(&([0_u8; 32], 1_u32 << 20));
+        let mut input = MeasuredInput(&grant_prefix, 0);
+        assert!(crate::AppGrant::deserialize_reader(&mut input).is_err());
+        assert_eq!(input.1, 32);
+        let mut input = MeasuredInput(&grant_prefix[32..], 0);
+        assert!(deserialize_bytes(&mut input).is_err());
+        assert!(input.1 <= 16 << 10, "{} bytes", input.1);
+    }
+}

@@ -4,6 +4,7 @@ use crate::{
     AppId, Ed25519SecretKey, Ed25519Signature, Network, NetworkId, Refusal, ValidatorIndex, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 pub const MAX_LABEL_BYTES: usize = 64;
 
@@ -48,11 +49,17 @@ impl Default for Quota {
 )]
 pub struct AppGrant {
     pub app_id: AppId,
+    #[borsh(deserialize_with = "deserialize_label")]
     pub label: String,
     /// A grant replaces one with a lower serial number.
     pub serial_number: u64,
     pub signature: Ed25519Signature,
     pub quota: Quota,
+}
+
+fn deserialize_label(reader: &mut impl io::Read) -> io::Result<String> {
+    let bytes = crate::encoding::deserialize_list::<MAX_LABEL_BYTES, u8, _>(reader)?;
+    String::from_utf8(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 impl AppGrant {

@@ -277,7 +277,7 @@ impl ServerConnection {
                 .handle_request(request, header.is_one_way),
             Err(error) => {
                 let cause = error.to_string();
-                std::future::ready(Response::Refused(Refusal::MalformedRequest { cause })).boxed()
+                (self.session.clone()).handle_malformed_frame(Refusal::MalformedRequest { cause })
             }
         };
         // `FuturesUnordered` does not promise a first poll before the next frame. It polls the

@@ -63,6 +63,11 @@ pub trait Session: Send + Sync + 'static {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
 
+    /// Called instead of `handle_request` for a payload that does not decode, such as padding.
+    fn handle_malformed_frame(self: Arc<Self>, refusal: Refusal) -> BoxFuture<'static, Response> {
+        Box::pin(std::future::ready(Response::Refused(refusal)))
+    }
+
     /// Called whenever the connection has been polled. The owner changes when a key is proved.
     fn get_owner(&self) -> ConnectionOwner;
 

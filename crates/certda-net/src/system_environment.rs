@@ -3,7 +3,8 @@
 use crate::thread_pool::ThreadPool;
 use crate::{Environment, JobClass, SharedEnvironment};
 use certda_core::{Timestamp, to_milliseconds};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
@@ -42,10 +43,22 @@ struct ThreadPools {
 /// The process-wide environment. Tasks run on the tokio runtime of the caller of `spawn_task`.
 /// A panic in a job aborts the process.
 pub fn get_system_environment() -> SharedEnvironment {
-    Arc::new(SystemEnvironment)
+    Arc::new(SystemEnvironment {
+        aborts_on_task_panic: false,
+    })
 }
 
-struct SystemEnvironment;
+/// [`get_system_environment`] in which a task's panic aborts the process too, for a server that
+/// would otherwise look healthy without that task.
+pub fn get_aborting_environment() -> SharedEnvironment {
+    Arc::new(SystemEnvironment {
+        aborts_on_task_panic: true,
+    })
+}
+
+struct SystemEnvironment {
+    aborts_on_task_panic: bool,
+}
 
 impl Environment for SystemEnvironment {
     #[expect(clippy::disallowed_methods, reason = "this is the environment's clock")]
@@ -61,7 +74,15 @@ impl Environment for SystemEnvironment {
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        if !self.aborts_on_task_panic {
+            tokio::spawn(task);
+            return;
+        }
+        tokio::spawn(async {
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+                std::process::abort();
+            }
+        });
     }
 
     fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
@@ -81,5 +102,38 @@ impl Environment for SystemEnvironment {
 
     fn get_process_usage(&self) -> (Duration, u64) {
         crate::get_process_usage()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+    use std::os::unix::process::ExitStatusExt;
+
+    const CHILD_VARIABLE: &str = "CERTDA_TEST_PANIC_IN_TASK";
+
+    /// Runs itself in a child process, which panics.
+    #[tokio::test]
+    async fn a_panic_in_a_task_aborts_the_process() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let (current, maximum) = (Some(0), Some(0));
+            setrlimit(Resource::Core, Rlimit { current, maximum }).unwrap();
+            let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+            get_aborting_environment().spawn(async move {
+                let _sender = sender;
+                panic!("injected panic");
+            });
+            receiver.await.unwrap_err();
+            return;
+        }
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .arg("a_panic_in_a_task_aborts_the_process")
+            .env(CHILD_VARIABLE, "1")
+            .output();
+        assert_eq!(
+            output.unwrap().status.signal(),
+            Some(Signal::ABORT.as_raw())
+        );
     }
 }

@@ -5,13 +5,50 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::serve::Listener;
 use axum::{Json, Router};
 use certda_core::{ValidatorState, ValidatorStatus};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MAX_CONNECTION_COUNT: usize = 32;
+/// For a connection's one request and its response.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HEADER_BYTES: usize = 16 << 10;
 
-pub(crate) fn create_router(validator: Arc<Validator>) -> Router {
+/// Never returns. At the limit the oldest connection is closed, so that idle ones lock out no scrape.
+pub(crate) async fn serve_monitoring(mut listener: TcpListener, validator: Arc<Validator>) {
+    let router = create_router(validator);
+    let mut tasks = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let (socket, _) = Listener::accept(&mut listener).await;
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == MAX_CONNECTION_COUNT
+            && let Some(oldest) = tasks.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .serve_connection(
+                TokioIo::new(socket),
+                TowerToHyperService::new(router.clone()),
+            );
+        tasks.push_back(tokio::spawn(timeout(CONNECTION_TIMEOUT, connection)));
+    }
+}
+
+fn create_router(validator: Arc<Validator>) -> Router {
     type Shared = State<Arc<Validator>>;
     let get_metrics = async |State(validator): Shared| {
         (

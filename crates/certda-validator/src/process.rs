@@ -1,13 +1,13 @@
 //! A validator as an operating-system process: files, sockets, threads and signals.
 
 use crate::config::ValidatorConfig;
-use crate::monitoring::create_router;
+use crate::monitoring::serve_monitoring;
 use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::{Network, ValidatorIndex, ValidatorKeys};
 use certda_net::{
     JobClass, Server, ServerLimits, Service, SharedEnvironment, create_connection_pool,
-    get_system_environment, limit_retained_memory, release_free_memory, wait_before_polling,
+    get_aborting_environment, limit_retained_memory, release_free_memory, wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
@@ -64,7 +64,7 @@ pub fn run_wrapped_validator(
         .with_limits(ServerLimits::new(config.limits.max_connections.get()));
     let validator = Validator::start(ValidatorSetup {
         transport: create_connection_pool(network.clone()),
-        environment: get_system_environment(),
+        environment: get_aborting_environment(),
         limits: config.limits,
         network,
         keys,
@@ -76,7 +76,7 @@ pub fn run_wrapped_validator(
             let listener = tokio::net::TcpListener::bind(address)
                 .await
                 .map_err(|cause| StartError::Listen { address, cause })?;
-            tokio::spawn(axum::serve(listener, create_router(validator.clone())).into_future());
+            (validator.environment).spawn(serve_monitoring(listener, validator.clone()));
         }
         tokio::spawn(run_memory_release(validator.environment.clone()));
         tracing::info!(%index, %address, network_id = %validator.network.id(), "listening");
@@ -105,7 +105,7 @@ pub fn force_recovery(
     let _context = runtime.enter();
     let validator = Validator::start(ValidatorSetup {
         transport: create_connection_pool(network.clone()),
-        environment: get_system_environment(),
+        environment: get_aborting_environment(),
         limits: config.limits,
         disk: open_directory(&config.data_directory)?,
         recover: false,

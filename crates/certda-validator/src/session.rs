@@ -1,7 +1,8 @@
 //! One connection: who is on it, what it may send, and where each request goes.
 
 use crate::admission::{
-    AppAccount, ConnectionAccount, ReadKind, ReadLimits, ReadOutput, Reservation, ReservedFrames,
+    AppAccount, ConnectionAccount, FrameAccount, ReadKind, ReadLimits, ReadOutput, Reservation,
+    ReservedFrames,
 };
 use crate::validator::Validator;
 use certda_core::{
@@ -34,8 +35,9 @@ struct ValidatorSession {
 #[derive(Default)]
 struct SessionState {
     apps: BTreeMap<AppId, Arc<AppAccount>>,
-    /// The first app proved. The connection's buffers and refused requests are charged to it.
-    owner_account: Option<Arc<AppAccount>>,
+    first_app: Option<Arc<AppAccount>>,
+    /// Of `first_app`. The connection's buffers and refused requests are charged to it.
+    owner_account: Option<Arc<FrameAccount>>,
     peer: Option<ValidatorIndex>,
     /// Explains later refusals better than "unknown app" does.
     authentication_refusal: Option<Refusal>,
@@ -108,6 +110,17 @@ impl Session for ValidatorSession {
                     }
                     Response::Refused(refusal)
                 })
+        })
+    }
+
+    /// Only an authenticated client sends padding.
+    fn handle_malformed_frame(self: Arc<Self>, refusal: Refusal) -> BoxFuture<'static, Response> {
+        Box::pin(async move {
+            if let ConnectionOwner::App(_) | ConnectionOwner::Peer(_) = self.get_owner() {
+                return Response::Refused(refusal);
+            }
+            self.validator.metrics.count_refusal(&refusal);
+            Response::Refused(self.delay_refusal(refusal).await)
         })
     }
 
@@ -393,8 +406,11 @@ impl ValidatorSession {
         if state.peer.is_none() && state.owner_account.is_none() {
             self.connection.set_owner(ConnectionOwner::App(app_id));
         }
-        let owner_account = (state.owner_account.get_or_insert_with(|| account.clone())).clone();
-        if state.apps.insert(app_id, account).is_some() {
+        let first_app = (state.first_app.get_or_insert_with(|| account.clone())).clone();
+        let is_repeated = state.apps.insert(app_id, account).is_some();
+        let owner_account = first_app.get_frame_account(state.apps.len() > 1);
+        state.owner_account = Some(owner_account.clone());
+        if is_repeated {
             // Proving a key twice on one connection only uses up CPU.
             owner_account.charge_refusal(&Refusal::InvalidAuthentication, 0);
         } else {

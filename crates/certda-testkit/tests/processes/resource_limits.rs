@@ -9,7 +9,8 @@ use certda_net::raise_descriptor_limit;
 use certda_testkit::apps::read_app_directory;
 use futures::future::join_all;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(crate) const TARGET: ValidatorIndex = ValidatorIndex(0);
@@ -114,4 +115,33 @@ async fn apps_past_the_descriptor_limit_lock_out_no_peer_or_reader_and_are_repor
     let log = std::fs::read_to_string(localnet.layout().validator(TARGET).log_file()).unwrap();
     assert!(log.contains("at the connection limit"), "{log}");
     (localnet.kill_validators(&localnet.list_validators()).await).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_metrics_port_closes_idle_connections_and_answers_beside_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let localnet = create_localnet(directory.path(), &LocalnetSpec::new(4, 1));
+    localnet.start_validators(&[TARGET]).await.unwrap();
+    let statuses = localnet.get_statuses(&[TARGET]).await.unwrap();
+    let address = statuses[0].metrics_address.unwrap();
+    let check_connections = async {
+        let mut idle_streams = Vec::new();
+        for _ in 0..100 {
+            idle_streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        let (mut stream, mut response) =
+            (TcpStream::connect(address).await.unwrap(), String::new());
+        let request = b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        stream.write_all(request).await.unwrap();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+        let descriptors = std::fs::read_dir(format!("/proc/{}/fd", statuses[0].pid.unwrap()));
+        let descriptor_count = descriptors.unwrap().count();
+        assert!(descriptor_count < idle_streams.len(), "{descriptor_count}");
+        for mut stream in idle_streams {
+            assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+        }
+    };
+    timeout(IO_TIMEOUT, check_connections).await.unwrap();
+    localnet.kill_validators(&[TARGET]).await.unwrap();
 }

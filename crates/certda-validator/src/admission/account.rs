@@ -1,6 +1,6 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
-use super::ByteBudget;
+use super::FrameAccount;
 use super::allowance::Allowance;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, LOCK_WINDOW, Quota, Refusal, SignatureHint, Subject,
@@ -9,6 +9,7 @@ use certda_core::{
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -29,9 +30,6 @@ const TOTAL_RATE_FACTOR: u64 = 2;
 const INITIAL_TOTAL_PERIOD: Duration = Duration::from_secs(120);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
-/// Refused requests that an app's connections may send before the validator stops reading them.
-const WASTED_REQUESTS_PER_SECOND: u64 = 100;
-const WASTED_BYTES_PER_REQUEST: usize = 32 << 10;
 /// Enough for the votes whose certificates are on their way.
 const CACHED_MESSAGE_COUNT: u64 = LOCK_WINDOW;
 
@@ -43,7 +41,9 @@ pub(crate) struct AppAccount {
     pub order: tokio::sync::Mutex<()>,
     /// Signals a vote or a submission, either of which a waiting proposal may need.
     pub has_new_predecessor: Notify,
-    pub(super) frame_budget: ByteBudget,
+    /// For the app's own connections, and for those that it shares as their first app. They are
+    /// separate, so that the app's other processes cannot slow a gateway's other apps.
+    frame_accounts: [Arc<FrameAccount>; 2],
     state: Mutex<AccountState>,
 }
 
@@ -54,7 +54,6 @@ struct AccountState {
     total_requests: Allowance,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
-    wasted_requests: RateLimiter,
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
@@ -89,12 +88,7 @@ impl AccountState {
 
 impl AppAccount {
     /// `uptime` is the validator's. No blob older than `retention` is repaired.
-    pub(super) fn new(
-        grant: AppGrant,
-        frame_budget: ByteBudget,
-        uptime: Duration,
-        retention: Option<Duration>,
-    ) -> Self {
+    pub(super) fn new(grant: AppGrant, uptime: Duration, retention: Option<Duration>) -> Self {
         let max_period = retention.unwrap_or(Duration::MAX).max(INITIAL_TOTAL_PERIOD);
         let create_allowance = || Allowance::new(INITIAL_TOTAL_PERIOD + uptime, max_period);
         let state = AccountState {
@@ -104,7 +98,6 @@ impl AppAccount {
             total_requests: create_allowance(),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
-            wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
         };
@@ -113,7 +106,7 @@ impl AppAccount {
             grant,
             order: tokio::sync::Mutex::default(),
             has_new_predecessor: Notify::new(),
-            frame_budget,
+            frame_accounts: Default::default(),
             state: Mutex::new(state),
         }
     }
@@ -191,31 +184,8 @@ impl AppAccount {
         self.state.lock().has_sent_invalid_certificate
     }
 
-    /// Charges a refusal that the sender could have avoided and that no quota has paid for.
-    pub fn charge_refusal(&self, refusal: &Refusal, frame_bytes: usize) {
-        use Refusal::*;
-        if matches!(
-            refusal,
-            QuotaExceeded { .. }
-                | TooManyUnresolved { .. }
-                | BlobTooLarge { .. }
-                | InvalidAuthentication
-                | InvalidGrant { .. }
-                | InvalidFragment { .. }
-                | UnknownApp { .. }
-                | NotAValidator
-        ) {
-            let cost = 1 + frame_bytes / WASTED_BYTES_PER_REQUEST;
-            self.state
-                .lock()
-                .wasted_requests
-                .charge(cost as u64, Instant::now());
-        }
-    }
-
-    /// How long the app's connections must wait before their next frame is read.
-    pub(super) fn get_frame_delay(&self) -> Duration {
-        self.state.lock().wasted_requests.get_delay(Instant::now())
+    pub fn get_frame_account(&self, is_shared_connection: bool) -> &Arc<FrameAccount> {
+        &self.frame_accounts[usize::from(is_shared_connection)]
     }
 
     pub fn cache_message(&self, subject: Subject, timestamp: Timestamp, message: VoteMessage) {

@@ -12,6 +12,7 @@ mod connection;
 mod connection_limit;
 mod excess_owners;
 mod fair_queue;
+mod frame_account;
 mod load;
 mod memory;
 mod proof_downloads;
@@ -24,6 +25,7 @@ pub(crate) use account::AppAccount;
 pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
+pub(crate) use frame_account::FrameAccount;
 pub(crate) use reads::{ReadLimits, ReadOutput};
 pub(crate) use scheduler::ReadKind;
 
@@ -171,7 +173,6 @@ impl Admission {
         let account = accounts.entry(grant.app_id).or_insert_with(|| {
             Arc::new(AppAccount::new(
                 grant,
-                ByteBudget::new(APP_FRAME_BUDGET_BYTES),
                 self.started_at.elapsed(),
                 self.retention,
             ))
@@ -208,7 +209,7 @@ impl Admission {
     pub async fn admit_app_frame(
         &self,
         connection: &Arc<ConnectionAccount>,
-        account: &AppAccount,
+        account: &FrameAccount,
         reserved_frames: &ReservedFrames,
         reservation: &Reservation,
     ) -> Result<(), Refusal> {

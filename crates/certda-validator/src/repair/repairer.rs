@@ -131,7 +131,7 @@ impl Validator {
         needed_ids.retain(|blob_id| !self.is_proof_queued(*blob_id));
         if requester != self.index {
             deliveries.remove_covered(requester, &mut needed_ids);
-            self.remove_unknown_blobs(&mut needed_ids).await?;
+            self.remove_uncertified_blobs(&mut needed_ids).await?;
         }
         let first_remaining = self.decode_and_send(requester, needed_ids).await;
         deliveries.wait_for_pending(requester, &blob_ids).await;
@@ -161,12 +161,15 @@ impl Validator {
         })
     }
 
-    /// Looking for a blob that does not exist takes a request to every validator, and a wait for the
-    /// silent ones. If it does exist, another repairer or the requester itself finds it.
-    async fn remove_unknown_blobs(&self, blob_ids: &mut Vec<BlobId>) -> Result<(), Refusal> {
+    /// Looking for a blob with too few holders takes a request to every validator, and a wait for the
+    /// silent ones. If it has a certificate after all, another repairer or the requester itself finds it.
+    async fn remove_uncertified_blobs(&self, blob_ids: &mut Vec<BlobId>) -> Result<(), Refusal> {
         if !blob_ids.is_empty() {
             let mut statuses = self.read_blob_statuses(blob_ids.clone()).await?.into_iter();
-            blob_ids.retain(|_| statuses.next() != Some(BlobStatus::default()));
+            let is_certified = |status: BlobStatus| {
+                status.certified.is_some() || status.invalid_encoding.is_some()
+            };
+            blob_ids.retain(|_| statuses.next().is_some_and(is_certified));
         }
         Ok(())
     }
@@ -244,7 +247,7 @@ impl Validator {
         self.metrics.decoded_batches.inc();
         let first_remaining = blob_ids.get(outcomes.len()).copied();
         let mut fragment_lists = vec![Vec::new(); recipients.len()];
-        let mut invalid_blobs = Vec::new();
+        let (mut proofs, mut proof_certificates) = (Vec::new(), Vec::new());
         for (blob_id, outcome) in blob_ids.into_iter().zip(outcomes) {
             let mut size = 0;
             match outcome {
@@ -260,12 +263,12 @@ impl Validator {
                                 list.push((blob_id, fragment));
                             }
                         }
-                        Some(Err(proof)) => invalid_blobs.push(Err(proof)),
+                        Some(Err(proof)) => proofs.push(proof),
                         None => {}
                     }
                     self.metrics.decoded_blobs.inc();
                 }
-                FetchOutcome::InvalidEncoding(certificate) => invalid_blobs.push(Ok(certificate)),
+                FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
                 FetchOutcome::NotFound | FetchOutcome::Unavailable { .. } => {}
             }
             repairer.charge_bytes(requester, size.max(MIN_BLOB_COST_BYTES));
@@ -274,16 +277,16 @@ impl Validator {
             self.environment.spawn(delivery.send_fragments(fragments));
         }
         let mut certifications = Vec::new();
-        for invalid_blob in invalid_blobs {
-            let proof = match invalid_blob {
-                Ok(certificate) => self.forward_invalid_encoding(requester, certificate).await,
-                Err(proof) => Some(proof),
-            };
-            if let Some(proof) = proof {
+        for proof in proofs {
+            certifications.extend(self.enqueue_proof(requester, proof).await);
+        }
+        // The requester controls how long the rest takes.
+        drop(permit);
+        for certificate in proof_certificates {
+            if let Some(proof) = self.forward_invalid_encoding(requester, certificate).await {
                 certifications.extend(self.enqueue_proof(requester, proof).await);
             }
         }
-        drop(permit);
         let _ = timeout(CERTIFICATION_WAIT, join_all(certifications)).await;
         first_remaining
     }

@@ -33,6 +33,8 @@ pub struct Host {
     /// The answer to `GetStatus`, whose `time` is that at the start of the fixture.
     pub peer_status: Mutex<Option<ValidatorStatus>>,
     pub peer_fragments: Mutex<BTreeMap<(ValidatorIndex, BlobId), Fragment>>,
+    /// The answer to every `GetFragments` that starts with its blob.
+    pub peer_proof_certificate: Mutex<Option<Certificate>>,
     /// The invalid blob of each proposal that the validator has sent.
     pub proposed_headers: Mutex<Vec<BlobHeader>>,
 }
@@ -105,6 +107,13 @@ impl Transport for Host {
             let answer = FragmentAnswer::Found(fragment.clone());
             return ready(Ok(Response::Fragments(List(vec![answer])))).boxed();
         }
+        if let Request::GetFragments { blob_ids } = request
+            && let Some(certificate) = self.peer_proof_certificate.lock().clone()
+            && certificate.subject.blob_id() == blob_ids.0[0]
+        {
+            let answers = vec![FragmentAnswer::InvalidEncoding(certificate); blob_ids.0.len()];
+            return ready(Ok(Response::Fragments(List(answers)))).boxed();
+        }
         if let Request::GetProofFragments { offset, .. } = request {
             let mut proof = self.proof.lock();
             proof.request_count += 1;
@@ -164,6 +173,7 @@ impl Fixture {
             proof: Mutex::default(),
             peer_status: Mutex::default(),
             peer_fragments: Mutex::default(),
+            peer_proof_certificate: Mutex::default(),
             proposed_headers: Mutex::default(),
         });
         let validator = Validator::start(ValidatorSetup {
@@ -224,10 +234,25 @@ impl Fixture {
             quota,
         );
         App {
-            session: self.open_session(Principal::App(grant), key.clone()).await,
+            session: self
+                .open_session(Principal::App(grant.clone()), key.clone())
+                .await,
+            grant,
             network: self.network.clone(),
             key,
         }
+    }
+
+    /// Proves app `seed` on the connection of `owner`, as a gateway does.
+    pub async fn add_app(&self, owner: &App, seed: u8) -> App {
+        let app = self.connect_app(seed).await;
+        let (principal, key) = (Principal::App(app.grant.clone()), app.key.clone());
+        let authentication =
+            Credential { principal, key }.authenticate(self.network.id(), &BINDING);
+        let session = owner.session.clone();
+        let response = call(&session, Request::Authenticate(authentication)).await;
+        assert_eq!(response, Response::Done);
+        App { session, ..app }
     }
 
     pub fn certify(&self, subject: Subject, signers: [u8; 3]) -> Certificate {
@@ -244,6 +269,7 @@ impl Fixture {
 
 pub struct App {
     pub key: Ed25519SecretKey,
+    pub grant: AppGrant,
     pub session: Arc<dyn Session>,
     network: Arc<Network>,
 }

@@ -1,9 +1,10 @@
 //! A frame holds its memory exactly as long as its permit, whether or not it decodes.
 
 use crate::fixture::Fixture;
-use certda_core::Parameters;
+use certda_core::{Parameters, Refusal, Request};
+use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const MAX_FRAGMENT_BYTES: usize = 32 << 20;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,4 +29,28 @@ async fn idle_connections_hold_no_memory_after_frames_that_did_not_decode() {
         drop(permit.unwrap());
         idle_sessions.push(session);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn malformed_frames_cost_an_anonymous_client_the_penalty_and_an_app_nothing() {
+    let mut durations = Vec::new();
+    for (is_app, is_malformed) in [(false, false), (false, true), (true, true)] {
+        let fixture = Fixture::start(Parameters::default()).await;
+        let session = match is_app {
+            true => fixture.connect_app(1).await.session,
+            false => fixture.open_anonymous_session(),
+        };
+        let send_frame = |_| {
+            let (session, cause) = (session.clone(), String::new());
+            match is_malformed {
+                true => session.handle_malformed_frame(Refusal::MalformedRequest { cause }),
+                false => session.handle_request(Request::GetUnresolvedAge, false),
+            }
+        };
+        let started_at = Instant::now();
+        join_all((0..1000).map(send_frame)).await;
+        durations.push(started_at.elapsed());
+    }
+    assert!(!durations[0].is_zero());
+    assert_eq!(durations[1..], [durations[0], Duration::ZERO]);
 }

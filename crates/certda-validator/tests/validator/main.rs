@@ -11,6 +11,8 @@ mod health;
 mod inventory;
 mod proofs;
 mod quotas;
+mod repair_permits;
 mod repetition;
+mod shared_connections;
 mod slow_disk;
 mod voting;

@@ -35,7 +35,7 @@ impl App {
         let (connection, reservation) = (&self.connection, Reservation::new(frame_bytes));
         (admission.admit_app_frame(
             connection,
-            &self.account,
+            self.account.get_frame_account(false),
             &self.reserved_frames,
             &reservation,
         ))

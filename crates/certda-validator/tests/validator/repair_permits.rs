@@ -1,0 +1,77 @@
+//! A requester cannot keep a repairer's shared permits from the others.
+
+use crate::fixture::*;
+use crate::proofs::post_invalid_blob;
+use certda_core::*;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The peers never answer the certificate that a repairer forwards.
+const CALL_TIMEOUT_S: u64 = 5;
+
+/// Returns the id of a certified blob for which the peers answer with the certificate of a proof.
+async fn certify_invalid_blob(fixture: &Fixture) -> BlobId {
+    let header = post_invalid_blob(fixture).await[0].header;
+    let (app_id, blob_id) = (
+        header.app_id,
+        fixture.network.codec().compute_blob_id(&header),
+    );
+    let certificate = fixture.certify(Subject::Blob { app_id, blob_id }, [0, 1, 2]);
+    let submission = Request::from_certificate(certificate);
+    assert_eq!(
+        call(&fixture.connect_peer(1).await, submission).await,
+        Response::Done
+    );
+    let proof = Subject::InvalidEncoding {
+        app_id,
+        blob_id,
+        proof_blob_id: BlobId::ZERO,
+    };
+    *fixture.host.peer_proof_certificate.lock() = Some(fixture.certify(proof, [1, 2, 3]));
+    blob_id
+}
+
+/// The seconds that validator 2's request for `blob_id` takes, after two others have asked for `listed_ids`.
+async fn measure_repair_seconds(
+    fixture: &Fixture,
+    listed_ids: Vec<BlobId>,
+    blob_id: BlobId,
+) -> u64 {
+    for peer in [1, 3] {
+        let liar = fixture.connect_peer(peer).await;
+        let blob_ids = List(listed_ids.clone());
+        send_request(&liar, Request::RepairBlobs { blob_ids }).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    let (blob_ids, started_at) = (List(vec![blob_id]), Instant::now());
+    let response = call(
+        &fixture.connect_peer(2).await,
+        Request::RepairBlobs { blob_ids },
+    )
+    .await;
+    assert_eq!(response, Response::Repaired { attempted_count: 1 });
+    started_at.elapsed().as_secs()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_requester_that_ignores_forwarded_certificates_delays_no_other() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let blob_id = certify_invalid_blob(&fixture).await;
+    let seconds = measure_repair_seconds(&fixture, vec![blob_id; 8], blob_id).await;
+    assert_eq!(seconds, CALL_TIMEOUT_S);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_an_abandoned_upload_waits_for_no_silent_holder() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let header = post_invalid_blob(&fixture).await[0].header;
+    let blob_ids = List(vec![fixture.network.codec().compute_blob_id(&header)]);
+    let started_at = Instant::now();
+    let response = call(
+        &fixture.connect_peer(1).await,
+        Request::RepairBlobs { blob_ids },
+    )
+    .await;
+    assert_eq!(response, Response::Repaired { attempted_count: 1 });
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+}

@@ -1,0 +1,58 @@
+//! What the first app of a gateway's connection does elsewhere must not delay its other apps.
+
+use crate::fixture::*;
+use certda_core::*;
+use futures::FutureExt;
+use futures::future::join_all;
+
+/// Returns app 1 on a connection of its own, and app 2 on one that app 1 authenticated on first.
+async fn connect_apps(fixture: &Fixture) -> (App, App) {
+    let second_app = fixture.add_app(&fixture.connect_app(1).await, 2).await;
+    (fixture.connect_app(1).await, second_app)
+}
+
+async fn send_refused_requests(app: &App) {
+    let authentication = Authentication {
+        principal: Principal::App(app.grant.clone()),
+        signature: Ed25519Signature::ZERO,
+    };
+    let request = Request::Authenticate(authentication);
+    join_all((0..1000).map(|_| app.session.clone().handle_request(request.clone(), false))).await;
+    tokio::task::yield_now().await;
+}
+
+fn is_frame_admitted(app: &App) -> bool {
+    (app.session.clone().admit_frame(1024).now_or_never()).is_some_and(|result| result.is_ok())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_connection_is_slowed_only_by_its_own_refused_requests() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (first_app, second_app) = connect_apps(&fixture).await;
+    send_refused_requests(&first_app).await;
+    assert!(!is_frame_admitted(&first_app));
+    assert!(is_frame_admitted(&second_app));
+    send_refused_requests(&second_app).await;
+    assert!(!is_frame_admitted(&second_app));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connection() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (first_app, second_app) = connect_apps(&fixture).await;
+    let _permit = first_app.session.admit_frame(16 << 20).await.unwrap();
+    assert!(is_frame_admitted(&second_app));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: shared connections with one first app share its budget")]
+async fn known_issue_two_colluding_apps_block_a_shared_connection() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (first_app, second_app) = connect_apps(&fixture).await;
+    let accomplice = fixture.add_app(&first_app, 3).await;
+    let _permit = accomplice.session.admit_frame(16 << 20).await.unwrap();
+    assert!(
+        is_frame_admitted(&second_app),
+        "known issue: shared connections with one first app share its budget"
+    );
+}

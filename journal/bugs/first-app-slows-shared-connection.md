@@ -1,0 +1,17 @@
+# A gateway's first app slowed its other apps
+
+**Found by** the design of the gateway's pacing, and shown on real processes by an independent test.
+
+**Symptom.** A second process with the key of a gateway's first app exceeded its quota. Another app's median latency rose from 11 to 260 ms.
+
+**Cause.** A frame's app is unknown until it is read, so a connection's buffers and refused requests are charged to its first app. That app's
+other connections used the same account.
+
+**Fix.** Each app has two such accounts: one for connections with no other app, and one for shared connections. An account for each shared
+connection was rejected: two keys would then buy any number of budgets.
+
+**Still open.** A process that has the first app's key and a second one makes its connections shared too
+(`known_issue_two_colluding_apps_block_a_shared_connection`). A complete fix needs the app in the frame's header.
+
+**Tests.** `a_shared_connection_is_slowed_only_by_its_own_refused_requests` and
+`an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connection` fail without the fix.
