@@ -15,6 +15,7 @@ certificate ends the completion, and repair brings the fragment. Without a quoru
 | Refuse completions until the history is compared | A validator that was cut off, and not restarted, has the same bug |
 | Charge a completion as of the app's timestamp | A dishonest app chooses that timestamp |
 | Count validators that report a certificate | Among q answers only f correct peers may have it |
+| Poll just before the charge | It was tried. The wait let more completions pass the check of deep debt, and 5 of 8 seeds of the quota attack exceeded its limit |
 
 **Cost.** One poll for each completion that the quota cannot pay, charged to the completer like other polls.
 

@@ -3,19 +3,20 @@
 //! A validator that missed a write cannot tell its replay from a completion. So before a completion
 //! causes debt, it asks its peers for the certificate. With that, the blob is left to repair.
 
-use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_GRACE_PERIOD};
+use crate::tuning::COMPLETION_CALL_TIMEOUT;
 use crate::validator::Validator;
-use crate::voting::VerifiedBody;
-use certda_core::{Authorization, CertificateKey, List, Refusal, Request, Response, Subject};
+use certda_core::{
+    Authorization, CertificateKey, List, ProposalBody, Refusal, Request, Response, Subject,
+};
 use certda_net::JobClass;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 /// The key of the certificate that the app itself asked for.
-fn compute_certificate_key(body: &VerifiedBody) -> CertificateKey {
+fn compute_certificate_key(body: &ProposalBody) -> CertificateKey {
     let (subject, timestamp) = match body {
-        VerifiedBody::State(state) => (Subject::State(*state.header()), state.timestamp()),
-        VerifiedBody::Blob(blob) => match &blob.authorization {
+        ProposalBody::State(state) => (Subject::State(*state.header()), state.timestamp()),
+        ProposalBody::Blob(blob) => match &blob.authorization {
             Authorization::State(state) => (Subject::State(*state.header()), state.timestamp()),
             _ => (blob.subject(), blob.timestamp),
         },
@@ -29,14 +30,14 @@ fn compute_certificate_key(body: &VerifiedBody) -> CertificateKey {
 impl Validator {
     /// Stores the app's certificate for `body`, and returns whether a peer had it. Fails if none
     /// has it and fewer than a quorum answer.
-    pub(super) async fn fetch_app_certificate(&self, body: &VerifiedBody) -> Result<bool, Refusal> {
+    pub(super) async fn fetch_app_certificate(&self, body: &ProposalBody) -> Result<bool, Refusal> {
         let (thresholds, key) = (self.network.thresholds(), compute_certificate_key(body));
         let keys = List(vec![key]);
         let request = Request::GetCertificates { keys };
         let mut calls: FuturesUnordered<_> = (thresholds.validator_indexes())
             .map(|peer| self.transport.call(peer, &request))
             .collect();
-        let (mut deadline, mut answer_count) = (Instant::now() + COMPLETION_CALL_TIMEOUT, 0);
+        let (deadline, mut answer_count) = (Instant::now() + COMPLETION_CALL_TIMEOUT, 0);
         while let Ok(Some(response)) = timeout_at(deadline, calls.next()).await {
             let Ok(Response::Certificates(List(mut certificates))) = response else {
                 continue;
@@ -50,12 +51,11 @@ impl Validator {
                 }
             }
             answer_count += 1;
+            // Any quorum includes a correct signer of the certificate.
             if answer_count == thresholds.quorum() {
-                deadline = Instant::now() + POLL_GRACE_PERIOD;
+                return Ok(false);
             }
         }
-        (answer_count >= thresholds.quorum())
-            .then_some(false)
-            .ok_or(Refusal::CatchingUp)
+        Err(Refusal::CatchingUp)
     }
 }

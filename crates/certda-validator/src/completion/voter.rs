@@ -91,6 +91,23 @@ impl Validator {
             self.verify_receipts(receipts, receipt).await?;
         }
         let is_unsigned = body.is_unsigned();
+        let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
+            .map_or(0, |fragment| fragment.header.size);
+        let is_unlocked = |header| {
+            let apps = self.log.lock_apps();
+            (apps.get_state(account.app_id).locks.find_lock(header)).is_none()
+        };
+        let is_chargeable = !is_kept_from(self.network.parameters(), status.promised, signed_at)
+            || (!is_ancestor && subject.state_header().is_some_and(is_unlocked));
+        let causes_debt = || is_chargeable && !account.has_quota_for(size);
+        // Before the checks of the debt, which no wait for peers may separate from the charge.
+        let is_polled = causes_debt();
+        if is_polled {
+            completer.charge_cost(POLL_COST);
+            if self.fetch_app_certificate(&body).await? {
+                return Ok(Response::Done);
+            }
+        }
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
         if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob) {
@@ -114,20 +131,9 @@ impl Validator {
         }
         completer.charge_cost(promise.header.size / BYTES_PER_COST_UNIT);
         let (parameters, blob_id) = (self.network.parameters(), subject.blob_id());
-        let is_unlocked = |header| {
-            let apps = self.log.lock_apps();
-            apps.get_state(account.app_id)
-                .locks
-                .find_lock(header)
-                .is_none()
-        };
-        let is_chargeable = !is_kept_from(parameters, status.promised, signed_at)
-            || (!is_ancestor && subject.state_header().is_some_and(is_unlocked));
-        if is_chargeable && !account.has_quota_for(promise.get_stored_size()) {
-            completer.charge_cost(POLL_COST);
-            if self.fetch_app_certificate(&body).await? {
-                return Ok(Response::Done);
-            }
+        if !is_polled && causes_debt() {
+            // Concurrent completions have used the quota. The completer's retry is polled for.
+            return Err(Refusal::Overloaded);
         }
         let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.

@@ -44,7 +44,7 @@ async fn malformed_frames_cost_an_anonymous_client_the_penalty_and_an_app_nothin
             let (session, cause) = (session.clone(), String::new());
             match is_malformed {
                 true => session.handle_malformed_frame(Refusal::MalformedRequest { cause }),
-                false => session.handle_request(Request::GetUnresolvedAge, false),
+                false => session.handle_request(Request::CatchUp { after: None }, false),
             }
         };
         let started_at = Instant::now();

@@ -1,5 +1,6 @@
 //! Completions stay within an app's quota and retention. `n = 7`, so `k = 3`.
 
+use super::scripted_responses::script_responses;
 use super::*;
 use certda_core::{
     Authorization, Completion, Credential, Principal, Proposal, ProposalBody, Quota,
@@ -274,8 +275,15 @@ async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
         ..PARAMETERS
     };
     let world = start_network_with_parameters(13, &liars, parameters).await;
+    // Stalled answers would delay the liars' own claims, and so weaken the attack.
+    for (index, _) in liars {
+        script_responses(&world, ValidatorIndex(index), |request| {
+            matches!(request, Request::GetCertificates { .. })
+                .then(|| Response::Certificates(List(Vec::new())))
+        });
+    }
     let count = complete_selectively(&world, &[0, 1, 2, 3, 4], &[5, 6, 7, 8], 300).await;
-    assert!((MEASURED_DURATION_S..=3 * MEASURED_DURATION_S).contains(&count));
+    assert!((MEASURED_DURATION_S..=2 * MEASURED_DURATION_S + 20).contains(&count));
 }
 
 /// The blobs of four quotas stay on fewer than `k` honest validators.
