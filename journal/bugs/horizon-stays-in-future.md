@@ -8,6 +8,7 @@ later blob was certified, and deleted when its segment closed.
 **Fix.** See [the design](../agreed-time.md). Deletion advances at most twice as fast as the monotonic clock. The horizon decreases when the clock contradicts it, a
 stored one deletes nothing before that check, and no vote below it is released. A certificate ahead of the clock stops being evidence. A relocation that skipped
 records under a higher horizon does not release its segment. A blob that was deleted early counts as missing once a peer supplies its certificate.
+The scrub returns the certificates of surviving fragments to the inventory, for one index lookup for each certificate.
 
 **Attempts that failed.**
 

@@ -60,7 +60,10 @@ impl Store {
                 return Ok(false);
             }
             let end = self.check_run(&run, |location, record| {
-                if let Some(record) = record.filter(|_| run.is_damaged) {
+                if let Some(record) = record
+                    && (run.is_damaged
+                        || self.peek_index(|index| index.has_expired_early(&record))?)
+                {
                     let summary = RecordSummary::from_record(&record, &self.codec);
                     // A scan that has skipped the record must not release its segment.
                     let mut relocation = self.relocation.lock();

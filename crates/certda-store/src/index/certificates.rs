@@ -3,7 +3,7 @@
 use super::{Index, keys, overlay::decode_value};
 use crate::log::{Location, SegmentId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{Bucket, Certificate, CertificateKey, StateHeader, Subject, Timestamp};
+use certda_core::{Bucket, Certificate, CertificateKey, Record, StateHeader, Subject, Timestamp};
 use std::{io, time::Duration};
 
 /// The latest certificate of one app and sequence.
@@ -130,6 +130,22 @@ impl Index {
     pub fn locate_certificate(&self, key: &CertificateKey) -> io::Result<Option<Location>> {
         let location = self.tables.get_value(&keys::encode_certificate_key(key))?;
         Ok(location.filter(|location| self.is_intact(*location)))
+    }
+
+    /// Whether `record` is a certificate of a stored fragment that left the inventory before the horizon
+    /// decreased. One within a segment's age of the horizon does not count: most peers have deleted its blob.
+    pub fn has_expired_early(&self, record: &Record) -> io::Result<bool> {
+        let (Record::Certificate(certificate), Some(retention)) = (record, self.retention) else {
+            return Ok(false);
+        };
+        let oldest = self.progress.horizon + retention.promise_slack + retention.max_segment_age;
+        Ok(certificate.timestamp > oldest
+            && self
+                .locate_certificate(&CertificateKey::from_certificate(certificate))?
+                .is_none()
+            && self
+                .locate_fragment(certificate.subject.stored_blob_id())?
+                .is_some())
     }
 
     /// Whether the inventory has a key with `timestamp`.

@@ -48,7 +48,11 @@ fn a_stored_horizon_deletes_nothing_before_it_is_compared_with_the_clock() {
 
     let store = fixture.open_intact();
     store.flush().unwrap();
-    (0..=60).for_each(|second| maintain_at(&store, second));
+    maintain_at(&store, 0);
+    // The certificate was stored below the horizon. Without its key, no peer would repair the blob.
+    assert!(store.scrub_segments(u64::MAX).unwrap());
+    assert!(store.contains_certificate(&block.to_key()).unwrap());
+    (1..=60).for_each(|second| maintain_at(&store, second));
     assert_eq!(read_fragment(&store, &block), Some(block.fragment));
 }
 

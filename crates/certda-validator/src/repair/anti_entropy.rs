@@ -23,8 +23,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A newer certificate is probably on its way from its app.
 const SUBMISSION_GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// One peer gets this long at a time, so that a slow one cannot hold a comparison up.
-pub(super) const EXCHANGE_DURATION: Duration = Duration::from_secs(5);
+/// A periodic exchange pauses after this long, so that slow peers cannot occupy every slot.
+const EXCHANGE_DURATION: Duration = Duration::from_secs(5);
+/// A full exchange must reach its end in one run. This allows 32 requests that each take their whole timeout.
+const FULL_EXCHANGE_DURATION: Duration = Duration::from_secs(160);
 /// Enough to keep the imports busy if the peers answer at once.
 const CONCURRENT_EXCHANGE_COUNT: usize = 6;
 /// One more exchange starts this often while the imports have capacity, so slow peers occupy no slot.
@@ -131,9 +133,9 @@ impl Validator {
         resolved_until: Option<Instant>,
     ) {
         let thresholds = self.network.thresholds();
-        let mut remaining_count = match comparison.lock_loss_count {
-            0 => thresholds.restart_peer_count(),
-            _ => thresholds.full_pass_peer_count(),
+        let mut remaining_count = match self.repair.progress.has_unrestored_lock_loss(comparison) {
+            false => thresholds.restart_peer_count(),
+            true => thresholds.full_pass_peer_count(),
         };
         let mut waiting: VecDeque<_> = self
             .shuffle_peers()
@@ -202,22 +204,36 @@ impl Validator {
 
     /// Returns whether this validator has all of `peer`'s certificates. A periodic exchange leaves out the latest writes.
     pub(crate) async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
-        let skipped = match is_full {
-            true => Timestamp(u64::MAX)..Timestamp(u64::MAX),
-            false => {
-                let extension = self.admission.write_lag.compute_grace_extension();
-                self.get_recent_range(SUBMISSION_GRACE_PERIOD + extension, EXCHANGE_DURATION)
-            }
+        let result = match is_full {
+            true => self.run_full_exchange(peer).await,
+            false => self.run_periodic_exchange(peer).await,
         };
-        let exchange = async {
-            let is_complete = self.fetch_missing_certificates(peer, skipped).await?;
-            if is_complete && is_full {
-                self.fetch_expired_states(peer).await?;
-            }
-            Ok::<_, PeerError>(is_complete)
-        };
-        (exchange.await)
+        result
             .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"))
             .unwrap_or_default()
+    }
+
+    async fn run_full_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
+        let (skipped, mut stack) = (Timestamp(u64::MAX)..Timestamp(u64::MAX), Vec::new());
+        let is_complete = self
+            .fetch_missing_certificates(peer, skipped, &mut stack, FULL_EXCHANGE_DURATION)
+            .await?;
+        if is_complete {
+            self.fetch_expired_states(peer).await?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Resumes a paused exchange: on a slow link, the descent from the root takes longer than one run.
+    async fn run_periodic_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
+        let extension = self.admission.write_lag.compute_grace_extension();
+        let skipped = self.get_recent_range(SUBMISSION_GRACE_PERIOD + extension, EXCHANGE_DURATION);
+        let paused = &self.repair.paused_exchanges;
+        let mut stack = paused.lock().remove(&peer).unwrap_or_default();
+        let is_complete = self
+            .fetch_missing_certificates(peer, skipped, &mut stack, EXCHANGE_DURATION)
+            .await?;
+        paused.lock().insert(peer, stack);
+        Ok(is_complete)
     }
 }

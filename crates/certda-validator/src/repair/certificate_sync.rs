@@ -4,7 +4,6 @@
 //! difference and not the history. Every claim of the peer must lead to a real certificate; the
 //! first one that does not ends its exchange.
 
-use super::anti_entropy::EXCHANGE_DURATION;
 use super::leases::Lease;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -33,16 +32,21 @@ impl Validator {
     }
 
     /// Covers every unexpired timestamp outside `skipped`, however far ahead of the clock.
-    /// Returns whether it reached the end, rather than leaving buckets to a later exchange.
+    /// Returns whether it reached the end, rather than leaving buckets in `stack` after `max_duration`.
+    /// It starts with those buckets, or else at the root.
     pub(super) async fn fetch_missing_certificates(
         &self,
         peer: ValidatorIndex,
         skipped: Range<Timestamp>,
+        stack: &mut Vec<BucketSummary>,
+        max_duration: Duration,
     ) -> Result<bool, PeerError> {
-        let deadline = Instant::now() + EXCHANGE_DURATION;
+        let deadline = Instant::now() + max_duration;
         let oldest = self.get_expiry_cutoff().timestamp;
         let mut deferred = Vec::new();
-        let mut stack = self.find_differing_children(peer, Bucket::ROOT).await?;
+        if stack.is_empty() {
+            *stack = self.find_differing_children(peer, Bucket::ROOT).await?;
+        }
         while let Some(BucketSummary {
             bucket,
             certificate_count,
@@ -60,7 +64,7 @@ impl Validator {
             // Validators expire certificates at different moments, so the oldest leaf always differs.
             let is_inside = oldest <= range.start && range.end <= until;
             if bucket.level == 0 || (is_inside && certificate_count < MAX_LIST_LENGTH as u64) {
-                let end = merge_adjacent_buckets(&mut stack, range.end, until, certificate_count);
+                let end = merge_adjacent_buckets(stack, range.end, until, certificate_count);
                 let range = range.start.max(oldest)..end.min(until);
                 if !range.is_empty() {
                     self.fetch_range(peer, range, &mut deferred).await?;

@@ -52,10 +52,7 @@ impl Validator {
         let Some(certificate) = candidates.find(|certificate| {
             let header = certificate.subject.state_header();
             header.is_some_and(|header| header.app_id == app_id && header.sequence >= start)
-                && self
-                    .network
-                    .parameters()
-                    .is_expired(certificate.timestamp, self.environment.now())
+                && self.is_expired(certificate.timestamp)
         }) else {
             return Ok(());
         };

@@ -22,7 +22,7 @@ mod window;
 
 use crate::config::Limits;
 use crate::validator::Validator;
-use certda_core::{BlobId, Thresholds};
+use certda_core::{BlobId, BucketSummary, Thresholds, ValidatorIndex};
 use certda_net::JobClass;
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use progress::ComparisonProgress;
 use proof_voting::ProofVoting;
 use repairer::Repairer;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -42,6 +43,8 @@ pub(crate) struct Repair {
     /// The entries of the missing list that had expired at the last sweep. The store removes them later.
     expired_missing_count: AtomicU64,
     leases: KeyLeases,
+    /// The buckets that each peer's periodic exchange has yet to visit.
+    paused_exchanges: Mutex<BTreeMap<ValidatorIndex, Vec<BucketSummary>>>,
     imports: Semaphore,
     /// Held while a proof or a large blob is decoded or encoded, which takes up to four times its size.
     coding_lock: tokio::sync::Mutex<()>,
@@ -56,6 +59,7 @@ impl Repair {
         Self {
             progress: ComparisonProgress::default(),
             expired_missing_count: AtomicU64::new(0),
+            paused_exchanges: Mutex::default(),
             leases: KeyLeases::default(),
             imports: Semaphore::new(CONCURRENT_IMPORT_COUNT),
             coding_lock: tokio::sync::Mutex::default(),

@@ -1,6 +1,7 @@
 //! The stage that the latest full comparison has reached, on which denials (S7) and `ready` depend.
 
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 /// The losses that a full comparison covers. It is out of date once a count rises. No
 /// count falls, so the current comparison is the greatest.
@@ -26,6 +27,8 @@ pub(super) enum Stage {
 #[derive(Default)]
 pub(super) struct ComparisonProgress {
     latest: Mutex<Option<(Comparison, Stage)>>,
+    /// The highest `lock_loss_count` of a comparison that reached [`Stage::Restored`].
+    restored_lock_loss_count: AtomicU32,
 }
 
 impl ComparisonProgress {
@@ -33,6 +36,13 @@ impl ComparisonProgress {
     pub fn record_stage(&self, comparison: Comparison, stage: Stage) {
         let mut latest = self.latest.lock();
         *latest = Some((comparison, stage)).max(*latest);
+        if stage == Stage::Restored {
+            (self.restored_lock_loss_count).fetch_max(comparison.lock_loss_count, Ordering::SeqCst);
+        }
+    }
+
+    pub fn has_unrestored_lock_loss(&self, comparison: Comparison) -> bool {
+        comparison.lock_loss_count > self.restored_lock_loss_count.load(Ordering::SeqCst)
     }
 
     pub fn has_reached(&self, comparison: Comparison, stage: Stage) -> bool {

@@ -1,6 +1,6 @@
 //! Recovery of certificates and certified blobs.
 
-use super::unresolved_votes::post_undecided_blob;
+use super::unresolved_votes::{damage_fragment, post_undecided_blob};
 use super::*;
 
 /// The time from the wipe of `TARGET` until it is ready.
@@ -169,5 +169,48 @@ async fn blobs_that_are_certified_after_the_comparison_do_not_delay_ready() {
     for blob_id in blob_ids {
         assert_eq!(list_holders(&world, blob_id).await, all);
     }
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_validator_finds_the_certificates_that_it_lacks() {
+    for is_wiped in [false, true] {
+        // With a retention, a comparison descends to the oldest unexpired bucket.
+        let world = start_custom_network(4, &[], RETENTION).await;
+        let (app, all) = (create_app(&world), world.scenario.list_honest());
+        for peer in &all[1..] {
+            world.set_added_latency(peer.to_usize(), [TARGET], Duration::from_secs(1));
+        }
+        let draft = app.create_draft(None, true);
+        let certificate = app.propose_blob(&draft, &all[1..]).await.unwrap();
+        app.submit_certificate(&certificate, &all[1..]).await;
+        if is_wiped {
+            wipe_target(&world);
+            wait_until_ready(&world).await;
+        }
+        wait_for_all_holders(&world, draft.header.blob_id, 60).await;
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_after_a_repaired_disk_loss_needs_only_2f_peers() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    wipe_target(&world);
+    wait_until_ready(&world).await;
+    let draft = app.create_draft(None, true);
+    let certificate = app.propose_blob(&draft, &all).await.unwrap();
+    app.submit_certificate(&certificate, &all).await;
+    world
+        .cluster
+        .lock()
+        .get_node(all[3])
+        .stop_for(Duration::from_secs(3600));
+
+    damage_fragment(&world, draft.header.blob_id).await;
+    assert!(!is_ready(&world));
+    wait_until_ready(&world).await;
+    assert_eq!(list_holders(&world, draft.header.blob_id).await, all[..3]);
     finish_test(&world);
 }

@@ -103,7 +103,7 @@ async fn a_restarted_holder_still_delays_ready() {
 }
 
 /// Flips a bit of the fragment of `blob_id` on the disk of `TARGET`, which finds that by a read.
-async fn damage_fragment(world: &World, blob_id: BlobId) {
+pub(super) async fn damage_fragment(world: &World, blob_id: BlobId) {
     let FragmentAnswer::Found(fragment) = read_fragment_answer(world, blob_id).await else {
         panic!("expected the fragment of blob {blob_id}");
     };
