@@ -88,6 +88,7 @@ impl ExitReason {
 pub fn exit_process(exit_code: u8) -> ! {
     // Each command has already flushed its result and reported any failure to do so.
     let _ = std::io::stdout().flush();
+    crate::log_queue::flush_log_queue();
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(exit_code.into()) }
 }

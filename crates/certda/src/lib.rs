@@ -5,6 +5,7 @@ pub mod commands;
 pub mod exit;
 pub mod input;
 pub mod localnet;
+mod log_queue;
 pub mod logging;
 pub mod options;
 pub mod output;

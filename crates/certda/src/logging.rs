@@ -1,5 +1,6 @@
 //! Logs on standard error.
 
+use crate::log_queue::LogWriter;
 use std::io::{IsTerminal, stderr};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -22,7 +23,7 @@ pub fn initialize_logging(format: LogFormat) {
     let filter = build_filter(&std::env::var(FILTER_VARIABLE).unwrap_or_default());
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(stderr)
+        .with_writer(|| LogWriter)
         // Reporting a failed write on the same stream would panic when the log's disk is full.
         .log_internal_errors(false);
     match format {

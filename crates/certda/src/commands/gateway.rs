@@ -2,6 +2,7 @@
 
 use crate::exit::ExitReason;
 use crate::input::read_text;
+use crate::log_queue::enable_log_queue;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use crate::resources::get_descriptor_limit;
@@ -61,6 +62,7 @@ pub struct GatewayArguments {
 }
 
 pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -> Result<()> {
+    enable_log_queue()?;
     let client = options.create_client()?;
     let defaults = GatewayLimits::default();
     let mut limits = GatewayLimits {

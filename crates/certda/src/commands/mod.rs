@@ -25,6 +25,7 @@ pub use audit::check_export;
 pub use parameters::{ParameterArguments, QuotaArguments};
 
 use crate::exit::ExitReason;
+use crate::log_queue::LogWriter;
 use crate::logging::initialize_logging;
 use crate::options::GlobalOptions;
 use crate::output::{replace_control_characters, write_standard_output};
@@ -118,7 +119,7 @@ pub fn run_main(options: &GlobalOptions, command: impl FnOnce() -> Result<()>) -
     let message = format!("error: {}", format_error_chain(&error));
     for line in message.lines() {
         // The exit code still reports the error if standard error is closed.
-        let _ = writeln!(std::io::stderr(), "{}", replace_control_characters(line));
+        let _ = LogWriter.write_all(format!("{}\n", replace_control_characters(line)).as_bytes());
     }
     ExitReason::from_error(&error) as u8
 }

@@ -1,6 +1,7 @@
 //! `certda validator`.
 
 use super::localnet::parse_index_range;
+use crate::log_queue::enable_log_queue;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::Result;
@@ -40,6 +41,7 @@ pub fn run_validator(options: &GlobalOptions, arguments: ValidatorArguments) -> 
         return print_result(options.json, &json!({"merged_peers": merged_peers}));
     }
     if !arguments.init {
+        enable_log_queue()?;
         return Ok(certda_validator::run_validator(&config, arguments.recover)?);
     }
     initialize_validator(&config)?;
