@@ -61,7 +61,24 @@ pub enum Refusal {
     TooManyUnresolved { count: u32 },
 }
 
+/// In bytes. Holds the message of an I/O error with its path.
+const MAX_CAUSE_LENGTH: usize = 512;
+
 impl Refusal {
+    /// Bounds the free text, since a caller may keep every validator's refusal of every request.
+    pub fn truncate_cause(mut self) -> Self {
+        if let Self::MalformedRequest { cause }
+        | Self::InvalidFragment { cause }
+        | Self::InvalidCertificate { cause }
+        | Self::StorageFailed { cause } = &mut self
+        {
+            let characters = cause.char_indices();
+            let kept = characters.take_while(|(offset, _)| *offset < MAX_CAUSE_LENGTH);
+            *cause = kept.map(|(_, character)| character).collect();
+        }
+        self
+    }
+
     /// A stable name for metrics and machine-readable output.
     pub fn reason_code(&self) -> &'static str {
         match self {

@@ -418,7 +418,7 @@ impl Future for Call {
             cause: error.to_string(),
         })??;
         Poll::Ready(match decode_response(&payload.into()) {
-            Ok(Response::Refused(refusal)) => Err(refusal.into()),
+            Ok(Response::Refused(refusal)) => Err(refusal.truncate_cause().into()),
             Ok(response) => Ok(response),
             Err(error) => Err(CallError::InvalidResponse {
                 cause: error.to_string(),

@@ -123,3 +123,13 @@ async fn unsolicited_response_is_skipped() {
     });
     assert_eq!(result.await, Ok(Response::Done));
 }
+
+#[tokio::test]
+async fn a_caller_gets_only_the_start_of_a_long_refusal() {
+    let create_refusal = |length| Refusal::StorageFailed {
+        cause: "é".repeat(length),
+    };
+    let response = Response::Refused(create_refusal(1 << 20));
+    let result = answer_call(|request_id| encode_frame(request_id, false, &response)).await;
+    assert!(result == Err(create_refusal(256).into()));
+}
