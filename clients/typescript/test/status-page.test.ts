@@ -147,7 +147,9 @@ test("keeps a selection across redraws, and copies whole ids", async () => {
 
   await stateRoot.click();
   await client.postBlock(appId, 2, new Uint8Array(1), "7c".repeat(32));
-  await page.locator("#apps tr.paused").waitFor();
+  const label = page.locator("#apps tr.paused td").first();
+  const marker = await label.evaluate((cell) => getComputedStyle(cell, "::after").content);
+  assert.equal(marker, '"Paused while selected"');
   assert.equal(await copySelection(), "6b".repeat(32));
 
   await page.locator("#network .id").click();
@@ -184,6 +186,21 @@ test("warns within 5 s of the last new snapshot", async () => {
     assert.equal(await page.locator("#verdict").textContent(), "The gateway sends no new figures");
     assert.match(await page.locator("#time").innerText(), / s old$/);
   }
+});
+
+test("warns about a new snapshot whose figures are old", async () => {
+  const page = await openEditedPage((snapshot) => Object.assign(snapshot, { age_ms: 5000 }));
+  await page.locator("#time", { hasText: "as of" }).waitFor();
+  assert.equal(await page.locator("#verdict").textContent(), "The gateway sends no new figures");
+});
+
+test("shows no repair backlog while no validator is reachable", async () => {
+  const page = await openEditedPage(({ validators }) => {
+    for (const validator of validators) Object.assign(validator, { state: null });
+  });
+  await page.locator("#time", { hasText: "as of" }).waitFor();
+  assert.equal(await page.locator("#repair strong").textContent(), "–");
+  assert.equal(await page.locator("#repair p").textContent(), "No validator is reachable");
 });
 
 test("shows a slow disk as a warning that leaves the quorum whole", async () => {

@@ -18,8 +18,8 @@ const STATE_NAMES = {
 };
 
 let status;
-/** When `status` first arrived, by the monotonic clock: the browser's time may be wrong. */
-let receivedAtMs = performance.now();
+/** When the figures of `status` were taken, by the monotonic clock: the browser's time may be wrong. */
+let measuredAtMs = performance.now();
 let requestError;
 let selectedIndex;
 
@@ -93,7 +93,7 @@ function getVerdict(ageMs) {
 }
 
 function renderHeader() {
-  const ageMs = performance.now() - receivedAtMs;
+  const ageMs = performance.now() - measuredAtMs;
   const [className, text] = getVerdict(ageMs);
   findElement("#verdict").className = `badge ${className}`;
   renderText("#verdict", text);
@@ -113,6 +113,18 @@ function renderLatencyTile(id, latency) {
   renderTile(id, formatNumber(latency?.p50_ms, " ms"), detail);
 }
 
+function renderRepairTile(validators) {
+  const reachable = validators.filter((validator) => validator.state !== null);
+  if (reachable.length === 0) return renderTile("repair", NO_VALUE, "No validator is reachable");
+  const scope = reachable.length < validators.length ? ` on ${reachable.length} reachable` : "";
+  const rate = formatBytes(sumField(reachable, "repaired_bytes_per_second"), "/s");
+  renderTile(
+    "repair",
+    formatNumber(sumField(reachable, "repair_backlog")),
+    `fragments${scope}; restoring ${rate}`,
+  );
+}
+
 function renderSummary({ validators, quorum, write_latency, read_latency, failed_write_count }) {
   const margin = computeMargin({ validators, quorum });
   const marginText = margin < 0 ? `${-margin} missing` : `${margin} more may fail`;
@@ -130,11 +142,7 @@ function renderSummary({ validators, quorum, write_latency, read_latency, failed
   );
   renderLatencyTile("writes", write_latency);
   renderLatencyTile("reads", read_latency);
-  renderTile(
-    "repair",
-    formatNumber(sumField(validators, "repair_backlog")),
-    `fragments; restoring ${formatBytes(sumField(validators, "repaired_bytes_per_second"), "/s")}`,
-  );
+  renderRepairTile(validators);
 }
 
 function createValidatorButton(validator) {
@@ -231,7 +239,7 @@ async function refreshStatus() {
     const response = await fetch("v1/status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`status ${response.status}`);
     const snapshot = await response.json();
-    if (snapshot.timestamp_ms !== status?.timestamp_ms) receivedAtMs = performance.now();
+    if (snapshot.timestamp_ms !== status?.timestamp_ms) measuredAtMs = performance.now() - snapshot.age_ms;
     [status, requestError] = [snapshot, undefined];
     renderSummary(status);
     renderValidators(status);

@@ -6,7 +6,7 @@ use tokio::time::{Instant, timeout};
 
 /// How long a caller waits if it can use the previous result.
 const MAX_WAIT: Duration = Duration::from_millis(500);
-const MAX_RESULT_AGE: Duration = Duration::from_secs(6);
+const MAX_RESULT_AGE: Duration = Duration::from_secs(4);
 
 pub struct BackgroundQuery<T> {
     task: Option<JoinHandle<(Instant, T)>>,
@@ -45,6 +45,11 @@ impl<T: Send + 'static> BackgroundQuery<T> {
         }
         self.latest.as_ref().map(|(_, result)| result)
     }
+
+    /// The result that `refresh_result` has returned, and the time since it arrived.
+    pub fn get_latest_result(&self) -> Option<(&T, Duration)> {
+        (self.latest.as_ref()).map(|(end, result)| (result, end.elapsed()))
+    }
 }
 
 #[cfg(test)]
@@ -61,6 +66,7 @@ mod tests {
             (1, 3, 1, 500),
             (2, 4, 2, 500),
             (60, 5, 5, 3000),
+            (5, 6, 6, 3000),
         ] {
             tokio::time::sleep(Duration::from_secs(pause_s)).await;
             let start = Instant::now();

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use certda_client::{AppView, Client, Reader};
 use certda_core::{
     AppId, BootId, Request, Response, ValidatorIndex, ValidatorState, ValidatorStatus,
+    to_milliseconds,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -29,8 +30,11 @@ const MAX_TEXT_LENGTH: usize = 5000;
 #[derive(Serialize, ToSchema)]
 pub struct NetworkStatus {
     network_id: String,
-    /// When the snapshot was taken, in milliseconds since the Unix epoch.
+    /// The time of the validators' figures, in milliseconds since the Unix epoch. Those of slow
+    /// validators beyond the quorum may be older.
     timestamp_ms: u64,
+    /// How long after `timestamp_ms` the snapshot was assembled.
+    age_ms: u64,
     /// The version of the gateway.
     version: &'static str,
     quorum: usize,
@@ -42,7 +46,7 @@ pub struct NetworkStatus {
     /// Empty unless `apps_problem` is set. Then it has the latest verified heads that the gateway
     /// has seen or can still get; later ones may exist.
     last_known_apps: Vec<AppEntry>,
-    /// Writes that this gateway answered with 429 or 5xx in the last 30 seconds, at most 4,096.
+    /// Writes that this gateway answered with 429 or 5xx, or whose client left first, in the last 30 seconds, at most 4,096.
     failed_write_count: usize,
     write_latency: Option<LatencySummary>,
     read_latency: Option<LatencySummary>,
@@ -161,9 +165,16 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
             Some(_) => (Vec::new(), known_apps.values().cloned().collect()),
         };
         let failed_writes = context.metrics.failed_writes.summarize();
+        let results = (monitors.iter()).filter_map(|(_, query)| query.get_latest_result());
+        let report_ages = results.filter_map(|(entry, age)| entry.state.map(|_| age));
+        let age_ms = to_milliseconds(compute_quorum_age(
+            report_ages.collect(),
+            thresholds.quorum(),
+        ));
         let status = NetworkStatus {
             network_id: client.network.id().to_string(),
-            timestamp_ms: client.environment.now().0,
+            timestamp_ms: client.environment.now().0.saturating_sub(age_ms),
+            age_ms,
             version: env!("CARGO_PKG_VERSION"),
             quorum: thresholds.quorum(),
             data_fragment_count: thresholds.data_fragment_count(),
@@ -180,6 +191,12 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
         tokio::time::sleep(SNAPSHOT_LIFETIME).await;
         context.status.snapshot.send_replace(None);
     }
+}
+
+/// The age of the oldest of the `quorum` newest reports, so a slow minority cannot age a snapshot.
+fn compute_quorum_age(mut report_ages: Vec<Duration>, quorum: usize) -> Duration {
+    report_ages.sort_unstable();
+    (report_ages.into_iter().take(quorum).max()).unwrap_or_default()
 }
 
 /// The apps, and why their heads may be old. `current_count` validators have caught up.

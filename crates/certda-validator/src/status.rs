@@ -116,12 +116,11 @@ impl Validator {
 
     fn describe_repair(&self, repair_backlog: u64) -> RecoveryProgress {
         if repair_backlog == 0 {
-            let reason = match self.store.get_statistics().has_unchecked_entries {
-                true => "verifying its stored records",
-                false => "comparing its inventory with its peers'",
-            };
+            if !self.store.get_statistics().has_unchecked_entries {
+                return self.describe_comparison();
+            }
             return RecoveryProgress {
-                reason: reason.to_owned(),
+                reason: "verifying its stored records".to_owned(),
                 completed_count: 0,
                 total_count: 0,
             };

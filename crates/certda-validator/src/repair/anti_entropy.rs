@@ -142,6 +142,8 @@ impl Validator {
             .into_iter()
             .map(|peer| (peer, Instant::now()))
             .collect();
+        let peers = waiting.iter().map(|(peer, _)| *peer).collect();
+        (self.repair.progress).start_pass(peers, remaining_count, resolved_until.is_some());
         let mut exchanges = FuturesUnordered::new();
         let mut next_extra_at = Instant::now() + EXTRA_EXCHANGE_INTERVAL;
         while remaining_count > 0 && (is_final || !self.can_vote()) {
@@ -164,7 +166,10 @@ impl Validator {
             tokio::select! {
                 biased;
                 Some((peer, is_complete)) = exchanges.next() => match is_complete {
-                    true => remaining_count -= 1,
+                    true => {
+                        remaining_count -= 1;
+                        self.repair.progress.record_compared_peer(peer);
+                    }
                     false => waiting.push_back((peer, Instant::now() + RETRY_DELAY)),
                 },
                 () = sleep_until(next_extra_at) => {}

@@ -1,6 +1,9 @@
 //! The stage that the latest full comparison has reached, on which denials (S7) and `ready` depend.
 
+use crate::validator::Validator;
+use certda_core::{RecoveryProgress, ValidatorIndex};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 /// The losses that a full comparison covers. It is out of date once a count rises. No
@@ -29,9 +32,61 @@ pub(super) struct ComparisonProgress {
     latest: Mutex<Option<(Comparison, Stage)>>,
     /// The highest `lock_loss_count` of a comparison that reached [`Stage::Restored`].
     restored_lock_loss_count: AtomicU32,
+    pass: Mutex<ComparisonPass>,
+}
+
+/// What the pass over the peers still waits for.
+#[derive(Default)]
+struct ComparisonPass {
+    remaining_peers: BTreeSet<ValidatorIndex>,
+    completed_count: u64,
+    total_count: u64,
+    needs_resolved_votes: bool,
 }
 
 impl ComparisonProgress {
+    pub fn start_pass(
+        &self,
+        remaining_peers: BTreeSet<ValidatorIndex>,
+        required_count: usize,
+        needs_resolved_votes: bool,
+    ) {
+        *self.pass.lock() = ComparisonPass {
+            remaining_peers,
+            completed_count: 0,
+            total_count: required_count as u64,
+            needs_resolved_votes,
+        };
+    }
+
+    pub fn record_compared_peer(&self, peer: ValidatorIndex) {
+        let mut pass = self.pass.lock();
+        pass.remaining_peers.remove(&peer);
+        pass.completed_count += 1;
+    }
+
+    pub fn describe_pass(&self) -> RecoveryProgress {
+        let pass = self.pass.lock();
+        let (completed_count, total_count) = (pass.completed_count, pass.total_count);
+        let mut reason = "comparing its inventory with its peers'".to_owned();
+        if completed_count < total_count {
+            let peers = Vec::from_iter(pass.remaining_peers.iter().map(ToString::to_string));
+            let action = match pass.needs_resolved_votes {
+                true => "answer and to resolve their earlier votes",
+                false => "answer",
+            };
+            reason += &format!(
+                ": {completed_count} of {total_count} done; waiting for validators {} to {action}",
+                peers.join(", ")
+            );
+        }
+        RecoveryProgress {
+            reason,
+            completed_count,
+            total_count,
+        }
+    }
+
     /// Has no effect if `comparison` has passed `stage`, or a later comparison has reached any stage.
     pub fn record_stage(&self, comparison: Comparison, stage: Stage) {
         let mut latest = self.latest.lock();
@@ -48,6 +103,12 @@ impl ComparisonProgress {
     pub fn has_reached(&self, comparison: Comparison, stage: Stage) -> bool {
         (self.latest.lock())
             .is_some_and(|(latest, reached)| latest == comparison && reached >= stage)
+    }
+}
+
+impl Validator {
+    pub(crate) fn describe_comparison(&self) -> RecoveryProgress {
+        self.repair.progress.describe_pass()
     }
 }
 

@@ -121,6 +121,16 @@ async fn the_status_and_the_metrics_have_the_version() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stalled_comparison_names_the_peers_that_it_waits_for() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(
+        fixture.validator.get_status().recovery.unwrap().reason,
+        "comparing its inventory with its peers': 0 of 2 done; waiting for validators 1, 2, 3 to answer"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repair_reports_its_step_and_its_backlog() {
     let fixture = Fixture::start(Parameters::default()).await;
     let get_recovery = || fixture.validator.get_status().recovery.unwrap();
