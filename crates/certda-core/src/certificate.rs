@@ -79,6 +79,13 @@ impl<S: Statement> Certificate<S> {
         }
     }
 
+    /// Whether `verify` fails whatever the network's id, keys and size.
+    pub fn is_invalid_on_every_network(&self) -> bool {
+        let mut all_thresholds = (0..=MAX_VALIDATOR_COUNT).flat_map(Thresholds::new);
+        all_thresholds.all(|thresholds| self.check_signers(thresholds).is_err())
+            || G1Point::decompress(&self.signature.0).is_err()
+    }
+
     /// The message that the signature is over.
     pub(crate) fn encode_message(&self, network_id: NetworkId) -> Vec<u8> {
         self.subject.encode_vote_message(network_id, self.timestamp)

@@ -48,6 +48,14 @@ impl ByteBudget {
         }
     }
 
+    /// Like [`Self::reserve`], without a wait.
+    pub fn try_reserve(&self, size: u64) -> Result<Reservation, ApiError> {
+        let permit = self.units.clone().try_acquire_many_owned(count_units(size));
+        permit
+            .map(Reservation)
+            .map_err(|_| self.create_refusal(size))
+    }
+
     fn create_refusal(&self, size: u64) -> ApiError {
         Reason::Overloaded.with_message(format!(
             "the {} budget of {} bytes cannot hold {size} more bytes; retry later",

@@ -7,22 +7,22 @@ use crate::held_apps::HeldApps;
 use crate::lookup_shares::LookupShares;
 use crate::memory::{BudgetCapacities, LOOKUP_BYTES, MAX_READ_CALL_COUNT};
 use crate::metrics::Metrics;
+use crate::read_budget::{READ_QUEUE_TIMEOUT, ReadBudget};
+use crate::read_overload::OverloadMonitor;
 use crate::status::StatusCache;
 use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader};
-use certda_core::{AppId, Certificate, CertificateError, Verified};
+use certda_core::{AppId, BlobId, Certificate, CertificateError, Verified};
 use certda_net::{JobClass, create_bounded_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-/// How long a read waits for its budget before it is refused.
-const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A write waits for its budget up to this multiple of the client's timeout: the writes ahead of it
 /// may each take that timeout.
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
@@ -36,6 +36,7 @@ pub struct GatewayContext {
     pub client: Client,
     /// Has its own connections and threads, so that no write queues behind a read.
     pub reader: Reader,
+    overload_monitor: Arc<OverloadMonitor>,
     pub apps: HeldApps,
     pub alt_da_app: Mutex<Option<AppId>>,
     pub alt_da_layer: u8,
@@ -43,10 +44,12 @@ pub struct GatewayContext {
     pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
     pub write_budget: WriteBudget,
-    pub read_budget: ByteBudget,
+    pub read_budget: Arc<ReadBudget>,
     /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
     lookup_budget: ByteBudget,
     lookup_shares: LookupShares,
+    /// The write requests that have no response yet.
+    pub write_requests: TaskTracker,
     pub write_tasks: TaskTracker,
     pub metrics: Metrics,
     pub status: StatusCache,
@@ -55,6 +58,11 @@ pub struct GatewayContext {
     app_listings: Arc<Semaphore>,
     /// Cancelled when the gateway stops listening.
     pub shutdown: CancellationToken,
+}
+
+pub struct InvalidCertificate {
+    pub error: CertificateError,
+    pub is_invalid_on_every_network: bool,
 }
 
 /// A reader for requests that need no token.
@@ -81,21 +89,26 @@ impl GatewayContext {
 
         let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
+        let read_pool = create_bounded_pool(&client.network, MAX_READ_CALL_COUNT);
+        let overload_monitor =
+            Arc::new(OverloadMonitor::new(read_pool, client.network.thresholds()));
         Ok(Self {
             reader: create_reader(Client {
-                transport: create_bounded_pool(&client.network, MAX_READ_CALL_COUNT),
+                transport: overload_monitor.clone(),
                 ..client.clone()
             }),
             client,
+            overload_monitor,
             apps: HeldApps::default(),
             alt_da_app: Mutex::new(config.alt_da_app),
             alt_da_layer: config.alt_da_layer,
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
-            read_budget: ByteBudget::new("read", capacities.read_bytes),
+            read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),
             lookup_budget: ByteBudget::new("lookup", capacities.lookup_bytes),
             lookup_shares: LookupShares::new(capacities.lookup_bytes / LOOKUP_BYTES),
+            write_requests: TaskTracker::new(),
             write_tasks: TaskTracker::new(),
             metrics: Metrics::new(),
             status: StatusCache::default(),
@@ -135,13 +148,16 @@ impl GatewayContext {
         app_id: AppId,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, ApiError> {
-        let shares = &self.lookup_shares;
-        let _permits = (shares.acquire_permits(app_id, sequence, READ_QUEUE_TIMEOUT)).await?;
-        let look_up = async |reader: Reader| match sequence {
-            Some(sequence) => reader.get_state(app_id, sequence).await,
-            None => reader.get_head(app_id).await,
+        let look_up = |reservation| async move {
+            let reader = self.reader.with_permit(reservation);
+            match sequence {
+                Some(sequence) => reader.get_state(app_id, sequence).await,
+                None => reader.get_head(app_id).await,
+            }
         };
-        self.run_lookup(look_up).await
+        let (shares, budget) = (&self.lookup_shares, &self.lookup_budget);
+        let lookup = shares.run_lookup(budget, (app_id, sequence), READ_QUEUE_TIMEOUT, look_up);
+        Ok(lookup.await??)
     }
 
     /// Looks a state up, and waits up to `wait` for one that does not exist yet. A wait holds no
@@ -179,13 +195,16 @@ impl GatewayContext {
     pub async fn verify_certificate(
         &self,
         certificate: Certificate,
-    ) -> Result<Result<Verified<Certificate>, CertificateError>, ApiError> {
+    ) -> Result<Result<Verified<Certificate>, InvalidCertificate>, ApiError> {
         let reservation = self.reserve_lookup().await?;
         let network = self.client.network.clone();
         // A disconnect drops this future but not the job, so the job holds the reservation.
         let job = move || {
             let _reservation = reservation;
-            certificate.verify(&network)
+            (certificate.clone().verify(&network)).map_err(|error| InvalidCertificate {
+                error,
+                is_invalid_on_every_network: certificate.is_invalid_on_every_network(),
+            })
         };
         let environment = &self.client.environment;
         Ok(environment.run_job(JobClass::AnonymousCompute, job).await)
@@ -206,47 +225,27 @@ impl GatewayContext {
         (self.lookup_budget.reserve(LOOKUP_BYTES, READ_QUEUE_TIMEOUT)).await
     }
 
-    /// Runs `read`, and returns its result with the reservation that covers it.
-    ///
-    /// The reservation grows when a fragment's header gives the size. If the budget lacks that much,
-    /// the read is dropped, waits for the size while it holds nothing, and starts again.
-    pub async fn run_reserved_read<F: Future>(
-        &self,
-        read: impl Fn(Reader) -> F,
-    ) -> Result<(F::Output, Reservation), ApiError> {
-        let mut min_size = LOOKUP_BYTES.min(self.get_max_blob_bytes());
-        loop {
-            let reservation = self
-                .read_budget
-                .reserve(min_size, READ_QUEUE_TIMEOUT)
-                .await?;
-            let reservation = Arc::new(Mutex::new(reservation));
-            let shared_reservation = reservation.clone();
-            let (refusal_sender, mut refused_sizes) = mpsc::channel(1);
-            let reader = self.reader.with_reservation(move |size| {
-                let is_reserved = shared_reservation.lock().try_resize(size.max(min_size));
-                if !is_reserved {
-                    let _ = refusal_sender.try_send(size);
-                }
-                is_reserved
-            });
-            tokio::select! {
-                biased;
-                // Above `min_size`, and the size of the blob, of its proof or the limit, so the loop ends.
-                Some(size) = refused_sizes.recv() => min_size = size,
-                result = read(reader) => return Ok((result, reservation.lock().take_bytes())),
-            }
-        }
-    }
-
     /// Runs a read whose bytes count against the read budget until they have been sent.
     pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
         &self,
+        blob_id: BlobId,
         read: impl Fn(Reader) -> F,
     ) -> Result<Bytes, ApiError> {
         let start = Instant::now();
-        let (result, reservation) = self.run_reserved_read(read).await?;
-        let bytes = result?;
+        let (result, reservation) = self
+            .read_budget
+            .run_read(&self.reader, blob_id, read)
+            .await?;
+        let bytes = result.map_err(|error| match error {
+            ReadError::Unavailable { cause }
+                if self.overload_monitor.was_overloaded_since(start) =>
+            {
+                Reason::Overloaded.with_message(format!(
+                    "the validators are overloaded, retry later: {cause}"
+                ))
+            }
+            error => error.into(),
+        })?;
         self.metrics.read_latency.record_since(start);
         self.metrics.retrieved_bytes.inc_by(bytes.len() as u64);
         Ok(reservation.attach_to(bytes))

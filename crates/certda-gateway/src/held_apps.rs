@@ -29,13 +29,14 @@ pub struct HeldApp {
     pub synchronization_requests: mpsc::Sender<()>,
 }
 
-/// The sizes of an app's latest blob posts, newest first.
+/// The sizes of recent blobs, newest first.
 #[derive(Default)]
 pub struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64)>>);
 
 impl RecentBlobSizes {
     pub fn record_size(&self, blob_id: BlobId, size: u64) {
         let mut sizes = self.0.lock();
+        sizes.retain(|(other, _)| *other != blob_id);
         sizes.truncate(MAX_RECENT_BLOB_COUNT - 1);
         sizes.push_front((blob_id, size));
     }

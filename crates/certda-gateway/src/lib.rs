@@ -19,6 +19,8 @@ mod held_apps;
 mod lookup_shares;
 mod memory;
 mod metrics;
+mod read_budget;
+mod read_overload;
 mod request_body;
 mod routes;
 mod sequence_order;

@@ -6,7 +6,7 @@ use certda_core::Network;
 
 /// The default total, on a network whose minimum is lower.
 const DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
-/// Code, threads, the apps' bookkeeping and the status snapshot.
+/// Code, threads, the apps' bookkeeping, the status snapshot and the requests with large heads.
 const BASE_BYTES: u64 = 128 << 20;
 /// The read buffer and the task of an HTTP connection.
 const CONNECTION_BYTES: u64 = 96 << 10;
@@ -24,6 +24,8 @@ pub struct BudgetCapacities {
     pub small_write_bytes: u64,
     pub large_write_bytes: u64,
     pub read_bytes: u64,
+    /// The part of `read_bytes` that large blobs may take.
+    pub large_read_bytes: u64,
     pub lookup_bytes: u64,
 }
 
@@ -37,6 +39,7 @@ impl BudgetCapacities {
                 .max(MAX_SMALL_BODY_BYTES.min(max_blob_bytes)),
             large_write_bytes: quarter_bytes.max(large_body_count * max_blob_bytes),
             read_bytes: max_buffered_bytes,
+            large_read_bytes: (max_buffered_bytes - quarter_bytes).max(max_blob_bytes),
             lookup_bytes: quarter_bytes.max(LOOKUP_BYTES),
         }
     }

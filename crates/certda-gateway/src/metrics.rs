@@ -33,7 +33,7 @@ pub struct Metrics {
     pub retrieved_bytes: Counter,
     pub write_latency: RecentLatency,
     pub read_latency: RecentLatency,
-    /// Writes that ended with 429 or 5xx.
+    /// Writes that ended with 429 or 5xx, or whose client left before the response.
     pub failed_writes: RecentLatency,
 }
 
@@ -84,8 +84,13 @@ impl Metrics {
     pub fn record_request(&self, labels: &RequestLabels, duration: Duration) {
         let histogram = self.request_duration.get_or_create(labels);
         histogram.observe(duration.as_secs_f64());
-        if labels.access == "write" && matches!(labels.status, 429 | 500..) {
-            self.failed_writes.record_since(Instant::now() - duration);
+    }
+
+    pub fn observe_write(&self) -> WriteObservation<'_> {
+        WriteObservation {
+            failed_writes: &self.failed_writes,
+            start: Instant::now(),
+            status: None,
         }
     }
 
@@ -93,6 +98,27 @@ impl Metrics {
         let mut output = String::new();
         text::encode(&mut output, &self.registry).expect("writing to a String cannot fail");
         output
+    }
+}
+
+/// A client that times out first drops the request, and with it this, before there is a status.
+pub struct WriteObservation<'a> {
+    failed_writes: &'a RecentLatency,
+    start: Instant,
+    status: Option<u16>,
+}
+
+impl WriteObservation<'_> {
+    pub fn record_status(mut self, status: u16) {
+        self.status = Some(status);
+    }
+}
+
+impl Drop for WriteObservation<'_> {
+    fn drop(&mut self) {
+        if matches!(self.status, None | Some(429 | 500..)) {
+            self.failed_writes.record_since(self.start);
+        }
     }
 }
 

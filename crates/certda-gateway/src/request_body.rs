@@ -1,6 +1,6 @@
 //! Receives a request body, if it is whole and unaltered, within its size limit, its deadline and the write budget.
 
-use crate::body_digest::{check_digests, parse_digests};
+use crate::body_digest::{check_digests, list_digest_trailers, parse_digests};
 use crate::error::{ApiError, Reason};
 use crate::sequence_order::OrderedWrite;
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
@@ -12,22 +12,29 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use std::time::Duration;
 
-/// Clients of the partial and resumable upload protocols describe their part with these headers.
-const PARTIAL_UPLOAD_HEADERS: [&str; 9] = [
+/// Clients of the partial and resumable upload protocols describe their part with these headers,
+/// and clients of object stores name a source in place of a body.
+const PARTIAL_UPLOAD_HEADERS: [&str; 14] = [
     "content-range",
     "range",
     "x-content-range",
     "x-update-range",
     "upload-offset",
     "upload-length",
+    "upload-defer-length",
     "upload-concat",
+    "x-upload-content-length",
+    "x-ms-range",
+    "x-ms-copy-source",
+    "x-amz-copy-source",
     "x-goog-upload-command",
     "x-amz-decoded-content-length",
 ];
 
 /// With any other value of these headers, the body is a part or a transformation of the blob.
-const WHOLE_BODY_VALUES: [(&str, &str); 4] = [
+const WHOLE_BODY_VALUES: [(&str, &str); 5] = [
     ("content-encoding", "identity"),
+    ("content-transfer-encoding", "binary"),
     ("transfer-encoding", "chunked"),
     ("upload-complete", "?1"),
     ("upload-incomplete", "?0"),
@@ -71,6 +78,7 @@ pub async fn receive_body(
 ) -> Result<Bytes, ApiError> {
     check_body_is_whole(&request)?;
     let mut digests = parse_digests(request.headers())?;
+    let mut missing_trailers = list_digest_trailers(request.headers());
     let check_size = |size: u64| match size <= max_size {
         true => Ok(size),
         false => Err(Reason::BodyTooLarge.with_message(format!(
@@ -105,16 +113,22 @@ pub async fn receive_body(
         })?;
         if let Some(trailers) = frame.trailers_ref() {
             digests.extend(parse_digests(trailers)?);
+            missing_trailers.retain(|name| !trailers.contains_key(name));
         }
         let chunk = frame.into_data().unwrap_or_default();
         if check_size((bytes.len() + chunk.len()) as u64)? > reserved_size {
             reserved_size = max_size;
-            reservations = budget.reserve_body(share, reserved_size).await?;
+            reservations = budget.promote_body(share, reserved_size).await?;
             // The wait for the budget does not count against the client.
             deadline = TransferDeadline::start(client_timeout);
         }
         deadline.record_progress(chunk.len());
         bytes.extend_from_slice(&chunk);
+    }
+    if let Some(name) = missing_trailers.first() {
+        return Err(Reason::InvalidRequest.with_message(format!(
+            "the announced trailer {name:.100} is missing; a proxy may drop trailers, so send it as a header"
+        )));
     }
     bytes.shrink_to_fit();
     record_reservation();

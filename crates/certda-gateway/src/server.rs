@@ -109,8 +109,17 @@ impl Gateway {
         drop(self.listener);
         shutdown_token.cancel();
         let drain_timeout = client_timeout.max(context.client.timeout);
-        if (tokio::time::timeout(drain_timeout, connections.join_all()).await).is_err() {
-            tracing::warn!(?drain_timeout, "closing connections that are still busy");
+        context.write_requests.close();
+        // A write has its own deadlines, and needs authorization. A download must not delay the exit.
+        let drain_end = async {
+            tokio::time::sleep(drain_timeout).await;
+            context.write_requests.wait().await;
+            tokio::time::sleep(LINGER_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            _ = connections.join_all() => {}
+            () = drain_end => tracing::warn!(?drain_timeout, "closing connections that are still busy"),
         }
         context.write_tasks.close();
         context.write_tasks.wait().await;

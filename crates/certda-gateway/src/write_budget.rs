@@ -7,6 +7,7 @@
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
 use crate::memory::BudgetCapacities;
+use futures::FutureExt;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -18,6 +19,8 @@ pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
 struct SizeClasses {
     small: ByteBudget,
     large: ByteBudget,
+    /// The part of `small` that bodies of unknown length may hold while they wait for `large`.
+    promotions: ByteBudget,
 }
 
 impl SizeClasses {
@@ -27,6 +30,10 @@ impl SizeClasses {
         Self {
             small: ByteBudget::new(names[0], capacities[0].max(max_small_bytes)),
             large: ByteBudget::new(names[1], capacities[1].max(max_blob_bytes)),
+            promotions: ByteBudget::new(
+                "waiting chunked write",
+                (capacities[0] / 2).max(max_small_bytes),
+            ),
         }
     }
 
@@ -103,12 +110,27 @@ impl WriteBudget {
         }
         Ok(reservations)
     }
+
+    /// Like [`Self::reserve_body`], for a body that has outgrown the small reservation that it holds.
+    pub async fn promote_body(
+        &self,
+        share: Option<&AppShare>,
+        size: u64,
+    ) -> Result<Vec<Reservation>, ApiError> {
+        if let Some(result) = self.reserve_body(share, size).now_or_never() {
+            return result;
+        }
+        let _waiting_bytes = (share.map(|share| &share.classes).into_iter())
+            .chain([&self.total])
+            .map(|classes| classes.promotions.try_reserve(MAX_SMALL_BODY_BYTES))
+            .collect::<Result<Vec<_>, _>>()?;
+        self.reserve_body(share, size).await
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
 
     #[tokio::test(start_paused = true)]
     async fn refuses_beyond_the_waiting_limit_at_once_and_the_others_at_the_timeout() {

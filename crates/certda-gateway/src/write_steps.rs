@@ -7,12 +7,12 @@ use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApp;
 use crate::request_body::receive_body;
 use crate::sequence_order::OrderedWrite;
-use crate::write_budget::AppShare;
+use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES};
 use axum::extract::Request;
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use certda_client::WriteError;
-use certda_core::{AppId, Certificate, Verified};
+use certda_core::{AppId, BlobId, Certificate, Verified};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -85,6 +85,25 @@ impl GatewayContext {
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
         (self.write_budget.reserve_body(self.select_share(app), size)).await
+    }
+
+    /// Reserves the memory of a certified blob that the writer may retrieve. A certificate has no
+    /// size, so a blob that was not recently posted here counts as a largest one, unless it has
+    /// to wait for that much and a fragment meanwhile shows that it is small.
+    pub async fn reserve_certified_blob(
+        &self,
+        app: &HeldApp,
+        blob_id: BlobId,
+    ) -> Result<Vec<Reservation>, ApiError> {
+        let size = match app.blob_sizes.find_size(blob_id) {
+            Some(size) => size,
+            None => tokio::select! {
+                biased;
+                result = self.reserve_blob(app, self.get_max_blob_bytes()) => return result,
+                Some(size @ ..=MAX_SMALL_BODY_BYTES) = self.read_budget.fetch_size(&self.reader, blob_id) => size,
+            },
+        };
+        self.reserve_blob(app, size).await
     }
 
     /// Runs `write` in its own task, which a disconnect does not cancel: the write proceeds as if

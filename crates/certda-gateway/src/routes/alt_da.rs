@@ -8,7 +8,7 @@ use super::schemas::Binary;
 use super::writes::post_blob;
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::blob_response::create_download_response;
-use crate::context::GatewayContext;
+use crate::context::{GatewayContext, InvalidCertificate};
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
@@ -110,7 +110,7 @@ pub async fn put_payload(
         (status = 200, body = Binary, content_type = "application/octet-stream", description = "The verified payload."),
         (status = 404, body = ErrorBody, description = "The retention period has ended on the clocks of a quorum."),
         (status = 418, body = DropVerdict, description = "The commitment can never yield a payload."),
-        (status = 503, body = ErrorBody, description = "Too few validators are reachable, or the certificate is invalid and the gateway has no `--network-id`. Retry."),
+        (status = 503, body = ErrorBody, description = "Too few validators are reachable, or the certificate may be another network's and the gateway has no `--network-id`. Retry."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     )
 )]
@@ -128,11 +128,11 @@ pub async fn get_payload(
     };
     let certificate = match context.verify_certificate(certificate).await? {
         Ok(certificate) => certificate,
-        Err(error) if context.is_network_id_pinned => {
-            return create_drop_response(&context, DROP_INVALID_CERTIFICATE, error).await;
+        Err(invalid) if context.is_network_id_pinned || invalid.is_invalid_on_every_network => {
+            return create_drop_response(&context, DROP_INVALID_CERTIFICATE, invalid.error).await;
         }
         // A commitment does not name its network, and a wrong verdict forks the rollup node.
-        Err(error) => {
+        Err(InvalidCertificate { error, .. }) => {
             return Err(Reason::Unavailable.with_message(format!(
                 "the certificate is invalid under network id {} ({error}), but may be another network's; a drop verdict needs --network-id with the id of the chain's network",
                 context.client.network.id()
@@ -140,7 +140,10 @@ pub async fn get_payload(
         }
     };
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
-    match context.run_blob_read(read).await {
+    match context
+        .run_blob_read(certificate.subject.blob_id(), read)
+        .await
+    {
         Ok(bytes) => Ok(create_download_response(bytes)),
         Err(error) => match error.reason {
             Reason::InvalidEncoding => {

@@ -4,8 +4,10 @@ mod alt_da;
 mod alt_da_path;
 mod app_list;
 mod headers;
+mod large_heads;
 mod monitoring;
 mod openapi;
+mod query_names;
 mod reads;
 mod schemas;
 mod writes;
@@ -67,6 +69,7 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
         .method_not_allowed_fallback(async |method: Method| {
             Reason::MethodNotAllowed.with_message(format!("this route does not take {method}"))
         })
+        .layer(middleware::map_request(query_names::check_query_names))
         .layer(middleware::from_fn(headers::check_if_match))
         .layer(middleware::from_fn_with_state(
             context.clone(),
@@ -77,6 +80,10 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
     Router::new()
         .fallback_service(routes)
         .layer(middleware::map_request(alt_da_path::normalize_alt_da_path))
+        .layer(middleware::from_fn_with_state(
+            Arc::new(large_heads::LargeHeadLimits::default()),
+            large_heads::limit_large_heads,
+        ))
         .layer(middleware::from_fn(headers::add_response_headers))
 }
 
@@ -85,7 +92,12 @@ async fn observe_request(State(context): SharedContext, request: Request, next: 
     let route = request.extensions().get::<MatchedPath>();
     let route = route.map_or("unknown", MatchedPath::as_str).to_owned();
     let is_read = request.method().is_safe();
+    let _token = (!is_read).then(|| context.write_requests.token());
+    let write = (!is_read).then(|| context.metrics.observe_write());
     let response = next.run(request).await;
+    if let Some(write) = write {
+        write.record_status(response.status().as_u16());
+    }
     let labels = RequestLabels {
         route,
         access: if is_read { "read" } else { "write" },

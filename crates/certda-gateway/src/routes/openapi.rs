@@ -7,9 +7,12 @@ use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Object, Ref, RefOr, Required, Response, ResponseBuilder, Type};
 
+const PRECONDITION_ERROR: (&str, &str) =
+    ("412", "`precondition_failed`: `If-Match` does not hold.");
+
 const READ_ERRORS: [(&str, &str); 3] = [
     ("400", "`invalid_request`: a malformed parameter."),
-    ("412", "`precondition_failed`: `If-Match` does not hold."),
+    PRECONDITION_ERROR,
     ("429", "`overloaded`. Retry."),
 ];
 
@@ -60,14 +63,16 @@ fn complete_operation(path: &str, operation: &mut Operation, is_read: bool) {
     let responses = &mut operation.responses.responses;
     let is_blob_read = responses.contains_key("206");
     // The monitoring routes take no parameter, and have no default response.
-    if responses.contains_key("default") {
-        let errors: &[_] = if is_read { &READ_ERRORS } else { &WRITE_ERRORS };
-        for (status, description) in errors {
-            let content = Content::new(Some(Ref::from_schema_name("ErrorBody")));
-            let response = ResponseBuilder::new().description(*description);
-            let response = response.content("application/json", content).build();
-            responses.entry((*status).into()).or_insert(response.into());
-        }
+    let errors: &[_] = match (responses.contains_key("default"), is_read) {
+        (false, _) => &[PRECONDITION_ERROR],
+        (true, true) => &READ_ERRORS,
+        (true, false) => &WRITE_ERRORS,
+    };
+    for (status, description) in errors {
+        let content = Content::new(Some(Ref::from_schema_name("ErrorBody")));
+        let response = ResponseBuilder::new().description(*description);
+        let response = response.content("application/json", content).build();
+        responses.entry((*status).into()).or_insert(response.into());
     }
     for (status, response) in responses {
         if let RefOr::T(response) = response {

@@ -98,7 +98,7 @@ pub async fn get_blob(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let read = async |reader: Reader| reader.get_blob(blob_id).await;
-    let bytes = context.run_blob_read(read).await?;
+    let bytes = context.run_blob_read(blob_id, read).await?;
     Ok(create_blob_response(&headers, blob_id, bytes))
 }
 
@@ -123,8 +123,9 @@ pub async fn get_block(
         .find_state(app_id, sequence, query.get_wait()?)
         .await?;
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
-    let bytes = context.run_blob_read(read).await?;
-    let response = create_blob_response(&headers, certificate.subject.blob_id(), bytes);
+    let blob_id = certificate.subject.blob_id();
+    let bytes = context.run_blob_read(blob_id, read).await?;
+    let response = create_blob_response(&headers, blob_id, bytes);
     let certificate_hex = encode_certificate_hex(&context, &certificate);
     Ok(([("certda-certificate", certificate_hex)], response).into_response())
 }
@@ -143,7 +144,9 @@ pub async fn get_invalid_encoding_proof(
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
 ) -> Result<Response, ApiError> {
     let read = async |reader: Reader| reader.get_blob(blob_id).await;
-    let (result, reservation) = context.run_reserved_read(read).await?;
+    let (result, reservation) = (context.read_budget)
+        .run_read(&context.reader, blob_id, read)
+        .await?;
     match result {
         Err(ReadError::InvalidEncoding { proof, .. }) => {
             let artifact = Artifact::InvalidEncodingProof(proof.into_inner());

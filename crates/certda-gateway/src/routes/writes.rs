@@ -171,9 +171,7 @@ async fn write_state(
     let cached_blob = app.writer.take_cached_blob(blob_id);
     let mut reservations = Vec::new();
     if cached_blob.is_none() {
-        // A certificate has no size, so a blob that was not recently posted here counts as a largest one.
-        let size = (app.blob_sizes.find_size(blob_id)).unwrap_or(context.get_max_blob_bytes());
-        reservations = context.reserve_blob(&app, size).await?;
+        reservations = context.reserve_certified_blob(&app, blob_id).await?;
     }
     (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
     let write = async move {

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use certda_client::read_network_file;
+use certda_core::{Certificate, decode, encode};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -183,4 +184,62 @@ async fn a_gateway_on_another_running_network_gives_no_verdict() {
     let output = other_network.create_gateway_command(&pin).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("expected network id"));
+}
+
+#[tokio::test]
+async fn a_certificate_that_no_network_accepts_gets_its_verdict_without_a_network_id() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    let get_edited = |edit: fn(&mut Certificate)| {
+        let mut certificate = decode(&commitment[3..]).unwrap();
+        edit(&mut certificate);
+        gateway.get(&build_get_path(
+            &[&commitment[..3], &encode(&certificate)].concat(),
+        ))
+    };
+    for request in [
+        get_edited(|certificate| certificate.signature.0[47] ^= 1),
+        get_edited(|certificate| certificate.signers.0 = vec![0b11]),
+        get_edited(|certificate| certificate.signers.0.clear()),
+    ] {
+        let verdict: Value = expect_status(request, 418).await.json().await.unwrap();
+        assert_eq!(verdict["StatusCode"], 3);
+    }
+    // A network of 16 validators may have signed this.
+    let request = get_edited(|certificate| certificate.signers.0 = vec![0xff; 2]);
+    expect_error(request, 503, "unavailable").await;
+}
+
+/// The status of a valid commitment at a gateway of another running network.
+async fn get_status_on_other_network(is_network_id_pinned: bool) -> u16 {
+    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let path = build_get_path(&expect_bytes(gateway.put("/put", "payload")).await);
+    let pin = format_network_id_option(&other_network, "network.toml");
+    let options = if is_network_id_pinned { &pin } else { "" };
+    let reader = other_network.start_gateway(options).await;
+    let status = reader.get(&path).send().await.unwrap().status().as_u16();
+    assert!([418, 503].contains(&status), "{status}");
+    status
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a wrong --network-id drops valid commitments")]
+async fn known_issue_a_network_id_from_the_wrong_file_drops_valid_commitments() {
+    let status = get_status_on_other_network(true).await;
+    assert_eq!(
+        status, 503,
+        "known issue: a wrong --network-id drops valid commitments"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a foreign commitment stalls a node without --network-id")]
+async fn known_issue_a_foreign_commitment_stalls_a_node_without_a_network_id() {
+    let status = get_status_on_other_network(false).await;
+    assert_eq!(
+        status, 418,
+        "known issue: a foreign commitment stalls a node without --network-id"
+    );
 }

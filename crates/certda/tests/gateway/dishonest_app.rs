@@ -1,20 +1,25 @@
-//! An app that obtains a certificate for fragments that are not a codeword.
+//! An app that obtains a certificate for fragments that are not a codeword, or that splits the votes.
 
 use crate::support::*;
 use certda_client::{Client, KeyRole, read_grant_file, read_key_file, read_network_file};
 use certda_core::*;
 use serde_json::Value;
 
-async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
+fn connect_first_app(network: &TestNetwork) -> (Client, Ed25519SecretKey) {
     let client = Client::new(read_network_file(&network.get_path("network.toml")).unwrap());
     let seed = read_key_file(&network.get_path("apps/app-0/app.key"), KeyRole::App).unwrap();
     let grant = read_grant_file(&network.get_path("apps/app-0/grant.toml")).unwrap();
-    let (app_id, key) = (grant.app_id, Ed25519SecretKey::from_seed(seed));
+    let key = Ed25519SecretKey::from_seed(seed);
     client.transport.add_credential(Credential {
         principal: Principal::App(grant),
         key: key.clone(),
     });
+    (client, key)
+}
 
+async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
+    let (client, key) = connect_first_app(network);
+    let app_id = key.app_id();
     let codec = client.network.codec();
     let length = codec.compute_fragment_length(4096);
     let shares = [1, 2, 40, 77].map(|byte| vec![byte; length].into());
@@ -56,4 +61,61 @@ async fn an_invalid_encoding_yields_a_proof_and_a_drop_verdict() {
     let path = format!("/get/0x016300{}", hex::encode(encode(&certificate)));
     let response = expect_status(gateway.get(&path), 418).await;
     assert_eq!(response.json::<Value>().await.unwrap()["StatusCode"], 4);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a blocked app keeps its write memory")]
+async fn known_issue_a_blocked_app_keeps_its_write_memory() {
+    let network = TestNetwork::start();
+    let (client, key) = connect_first_app(&network);
+    let app_id = key.app_id();
+    // One app's share is this whole budget. With the default budget it takes four blocked apps.
+    let gateway = network
+        .start_gateway("--apps-dir apps --max-buffered 1MiB --timeout 10s")
+        .await;
+    let put_blob =
+        |app_id: &str, size| gateway.put(&format!("/v1/apps/{app_id}/blobs"), vec![7; size]);
+    let blob = expect_json(put_blob(&app_id.to_string(), MAX_BLOB_BYTES)).await;
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+
+    let rival_blob = client
+        .network
+        .codec()
+        .encode_blob(app_id, "rival".into())
+        .unwrap();
+    let calls = (0..4_u8).map(|index| {
+        let header = StateHeader::new_successor(
+            app_id,
+            None,
+            rival_blob.blob_id(),
+            StateRoot([index / 2; 32]),
+        );
+        let header =
+            SignedHeader::sign(&key, client.network.id(), header, client.environment.now());
+        let validator = ValidatorIndex(index.into());
+        let request = Request::Propose(Proposal {
+            body: ProposalBody::State(header.into()),
+            fragment: Some(rival_blob.get_fragment(validator)),
+        });
+        client.transport.call(validator, &request)
+    });
+    futures::future::try_join_all(calls).await.unwrap();
+    let state =
+        serde_json::json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    let request = gateway.put(&format!("/v1/apps/{app_id}/states/0"), state.to_string());
+    assert!([409, 503].contains(&request.send().await.unwrap().status().as_u16()));
+
+    let other_app_id = gateway
+        .app_ids
+        .iter()
+        .find(|other| **other != app_id.to_string());
+    let status = put_blob(other_app_id.unwrap(), 1)
+        .send()
+        .await
+        .unwrap()
+        .status();
+    assert_ne!(
+        status, 429,
+        "known issue: a blocked app keeps its write memory"
+    );
 }

@@ -16,7 +16,13 @@ async fn a_body_that_may_not_be_the_whole_blob_is_400_on_every_write_route() {
             ("upload-offset", "6"),
             ("upload-complete", "?0"),
             ("x-amz-decoded-content-length", "4"),
+            ("x-ms-range", "bytes=6-9"),
+            ("upload-defer-length", "1"),
+            ("x-upload-content-length", "10"),
+            ("x-amz-copy-source", "/bucket/block"),
+            ("x-ms-copy-source", "/container/block"),
             ("content-encoding", "gzip"),
+            ("content-transfer-encoding", "base64"),
             ("content-type", "Multipart/form-data; boundary=x"),
         ] {
             let request = gateway.put(path, "tail").header(name, value);
@@ -41,15 +47,43 @@ async fn a_body_that_may_not_be_the_whole_blob_is_400_on_every_write_route() {
     let whole = (gateway.put_block(0, "whole"))
         .header("content-type", "application/x-www-form-urlencoded")
         .header("content-encoding", "Identity")
+        .header("content-transfer-encoding", "binary")
         .header("upload-complete", "?1");
     expect_json(whole).await;
 }
 
 #[tokio::test]
+async fn a_write_needs_its_announced_digest_trailer() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let announcement = "Transfer-Encoding: chunked\r\nTrailer: Expires, Content-MD5";
+    for (header, body, status) in [
+        (announcement, "0\r\n\r\n", "400 Bad Request"),
+        (
+            announcement,
+            "0\r\nContent-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==\r\n\r\n",
+            "200 OK",
+        ),
+        (
+            "Transfer-Encoding: chunked\r\nTrailer: Expires",
+            "0\r\n\r\n",
+            "200 OK",
+        ),
+    ] {
+        let header = format!("Connection: close\r\n{header}");
+        let mut socket = (gateway.begin_request("PUT", &build_block_path(0), &header)).await;
+        socket.write_all(body.as_bytes()).await.unwrap();
+        let response = read_until_closed(socket).await;
+        assert!(response.contains(status), "{header}: {response}");
+    }
+}
+
+#[tokio::test]
 async fn a_body_is_certified_only_if_it_matches_its_declared_digests() {
-    // The digests of "block", from Python's hashlib.
+    // The digests of "block", from Python's hashlib and awscrt.
     const MD5: &str = "FFEfL1VkZQ0SnKfKvDMyeA==";
     const SHA_256: &str = "SWrKgOTY8p+46M2BbDr7SNPxA5cLOi7hYAwIymcybe4=";
+    const SHA_256_HEX: &str = "496aca80e4d8f29fb8e8cd816c3afb48d3f103970b3a2ee1600c08ca67326dee";
     const SHA_512: &str =
         "KQk53jLX4i1tucV20VO6S1DNRWGvBYHJlYpIw64PaXqXMmMhs6wzoWMtc73nu0+0Gov8YjOk3/K184stwZVC9A==";
     let network = TestNetwork::start();
@@ -60,6 +94,17 @@ async fn a_body_is_certified_only_if_it_matches_its_declared_digests() {
         ("content-digest", format!("adler=:AA==:, md5=:{MD5}:;a=1")),
         ("repr-digest", format!("sha-512=:{SHA_512}:")),
         ("digest", format!("SHA-256={SHA_256}")),
+        ("x-amz-checksum-sha256", SHA_256.to_owned()),
+        (
+            "x-amz-checksum-sha1",
+            "AhS0s1XRHKjyzkWpaMJkZRvfv4M=".to_owned(),
+        ),
+        ("x-amz-checksum-crc32", "gxuXIg==".to_owned()),
+        ("x-amz-checksum-crc32c", "zvj7Sg==".to_owned()),
+        ("x-amz-checksum-crc64nvme", "TDP+hCIkxgo=".to_owned()),
+        ("x-goog-hash", format!("crc32c=zvj7Sg==, md5={MD5}")),
+        ("x-amz-content-sha256", SHA_256_HEX.to_owned()),
+        ("x-checksum-sha256", SHA_256_HEX.to_uppercase()),
     ];
     for path in ["/put", "/v1/apps/{app}/blobs", &build_block_path(0)] {
         for (name, value) in &valid_fields {
@@ -76,6 +121,17 @@ async fn a_body_is_certified_only_if_it_matches_its_declared_digests() {
         let request = (gateway.put_block(0, "block")).header("content-digest", value);
         expect_error(request, 400, "invalid_request").await;
     }
+    let request = (gateway.put_block(0, "block")).header("x-amz-checksum-xxhash64", "AAAAAAAAAAA=");
+    let error = expect_error(request, 400, "invalid_request").await;
+    assert!(
+        get_text(&error, "message").contains("cannot be checked"),
+        "{error}"
+    );
+    let request_without_digest = (gateway.put("/v1/apps/{app}/blobs", "blob"))
+        .header("x-amz-sdk-checksum-algorithm", "CRC32")
+        .header("x-config-checksum", "unrelated")
+        .header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+    expect_json(request_without_digest).await;
     let path = build_block_path(0).replace("{app}", &gateway.app_ids[0]);
     for (body, status) in [("other", "400 Bad Request"), ("block", "200 OK")] {
         let mut socket = gateway.connect().await;
@@ -98,6 +154,10 @@ async fn if_match_and_if_range_hold_only_for_the_entity_tag() {
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
     let write = gateway.put_block(0, "other").header("if-match", "\"a\"");
     expect_error(write, 412, "precondition_failed").await;
+    for path in ["/health", "/metrics", "/v1/status"] {
+        let request = gateway.get(path).header("if-match", "\"a\"");
+        expect_error(request, 412, "precondition_failed").await;
+    }
     let state = expect_json(gateway.put_block(0, "0123456789")).await;
     let blob_id = get_text(&state, "blob_id");
     let (tag, weak_tag) = (format!("\"{blob_id}\""), format!("W/\"{blob_id}\""));

@@ -2,7 +2,11 @@
 
 use crate::harness::assert_exit_code;
 use crate::support::*;
-use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -65,6 +69,16 @@ async fn a_disconnect_after_the_body_does_not_cancel_the_write() {
     gateway.wait_for_metric("open_connections", 1).await;
     network.run_localnet("resume 2-3");
     wait_for_second_block(&gateway).await;
+}
+
+#[tokio::test]
+async fn a_write_that_its_client_abandons_counts_as_failed() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    drop(begin_blocked_write(&network, &gateway).await);
+    gateway.wait_for_metric("open_connections", 1).await;
+    let status = expect_json(gateway.get("/v1/status")).await;
+    assert_eq!(status["failed_write_count"], 1);
 }
 
 #[tokio::test]
@@ -149,4 +163,62 @@ async fn a_log_write_past_the_file_size_limit_fails_only_that_write() {
     expect_bytes(gateway.put("/put", "a blob needs no log")).await;
     set_file_size_limit(None);
     expect_json(gateway.put_block(1, &bytes)).await;
+}
+
+#[tokio::test]
+async fn shutdown_answers_an_upload_that_outlasts_both_timeouts() {
+    const CHUNK_BYTES: usize = 16 << 10;
+    const CHUNK_COUNT: usize = 130;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let options = "--app-dir apps/app-0 --timeout 20s --client-timeout 20s";
+    let mut gateway = network.start_gateway(options).await;
+    let header = format!(
+        "Content-Length: {}\r\nExpect: 100-continue",
+        CHUNK_BYTES * CHUNK_COUNT
+    );
+    let mut socket = gateway.begin_request("PUT", "/put", &header).await;
+    socket.peek(&mut [0]).await.unwrap();
+    gateway.send_signal(Signal::TERM);
+    // 80 KiB/s, for 26 s.
+    let mut interval = tokio::time::interval(Duration::from_millis(200));
+    for _ in 0..CHUNK_COUNT {
+        interval.tick().await;
+        socket.write_all(&[7; CHUNK_BYTES]).await.unwrap();
+    }
+    let response = read_until_closed(socket).await;
+    assert!(response.contains("HTTP/1.1 200"), "{response}");
+    assert!(gateway.process.wait().unwrap().success());
+}
+
+/// A connected pair whose first socket blocks every write, since nobody reads the second.
+fn create_full_log() -> (Stdio, UnixStream) {
+    let (mut log, consumer) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut log, &[b'\n'; 256]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    (OwnedFd::from(log).into(), consumer)
+}
+
+#[tokio::test]
+async fn a_log_that_nobody_reads_blocks_neither_requests_nor_a_signal() {
+    let network = TestNetwork::start();
+    network.run_localnet("kill 0-1");
+    let (log, _validator_consumer) = create_full_log();
+    let command = network.create_command("validator --config validators/0/validator.toml");
+    let mut command = tokio::process::Command::from(command);
+    let mut validator = command.stderr(log).kill_on_drop(true).spawn().unwrap();
+    let (log, _gateway_consumer) = create_full_log();
+    let mut gateway =
+        TestGateway::start_with_log(network.create_gateway_command(OPTIONS), log).await;
+    // The quorum includes that validator.
+    expect_json(gateway.put_block(0, "block")).await;
+
+    gateway.send_signal(Signal::TERM);
+    let pid = Pid::from_raw(validator.id().unwrap().try_into().unwrap()).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    wait_until("both processes to exit with 0", async || {
+        let statuses = [gateway.process.try_wait(), validator.try_wait()];
+        statuses.map(|status| status.unwrap().and_then(|status| status.code())) == [Some(0); 2]
+    })
+    .await;
 }

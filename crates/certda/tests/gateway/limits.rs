@@ -1,6 +1,7 @@
 //! Oversized bodies, slow clients and overload.
 
 use crate::support::*;
+use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::{Value, json};
 use std::os::unix::process::CommandExt;
@@ -279,4 +280,63 @@ async fn idle_connections_leave_descriptors_for_the_validators() {
     write.write_all(b"x").await.unwrap();
     let response = read_until_closed(write).await;
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
+
+#[tokio::test]
+async fn chunked_bodies_that_wait_for_the_large_budget_leave_room_for_small_ones() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    // The small budget has 3 MiB.
+    let options = "--app-dir apps/app-0 --max-buffered 4MiB --client-timeout 10m --timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+    (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+
+    let mut responses = FuturesUnordered::new();
+    for _ in 0..3 {
+        let mut socket = (gateway.begin_request("PUT", BLOB_PATH, CHUNKED_HEADERS)).await;
+        let chunk = format!("{LARGE_BYTES:x}\r\n{}", "x".repeat((1 << 20) + 1));
+        socket.write_all(chunk.as_bytes()).await.unwrap();
+        responses.push(read_until_closed(socket));
+    }
+    for _ in 0..2 {
+        let response = responses.next().await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 429"), "{response}");
+    }
+    expect_json(gateway.put(BLOB_PATH, generate_bytes(1 << 20))).await;
+}
+
+#[tokio::test]
+async fn a_state_for_a_small_blob_from_before_a_restart_needs_no_large_budget() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let options = "--app-dir apps/app-0 --max-buffered 4MiB --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let blob = expect_json(gateway.put(BLOB_PATH, "small")).await;
+    drop(gateway);
+
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+    (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+    let state = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    expect_json(gateway.put("/v1/apps/{app}/states/0", state.to_string())).await;
+}
+
+#[tokio::test]
+async fn few_requests_with_a_large_head_are_in_progress_at_once() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let padding = "x".repeat(30_000);
+    let path = format!("/v1/apps/{{app}}/states/0?wait=60s&padding={padding}");
+    let mut responses = FuturesUnordered::from_iter((0..65).map(|_| gateway.get(&path).send()));
+    assert_eq!(responses.next().await.unwrap().unwrap().status(), 429);
+    let request = gateway.get("/v1/apps").header("x-padding", &padding);
+    expect_error(request, 429, "overloaded").await;
+    expect_json(gateway.get("/v1/apps")).await;
+    expect_json(gateway.put_block(0, "block").header("x-padding", &padding)).await;
+    while let Some(response) = responses.next().await {
+        assert_eq!(response.unwrap().status(), 200);
+    }
 }

@@ -17,6 +17,8 @@ mod lifecycle;
 mod limits;
 mod memory;
 mod openapi;
+mod read_budget;
 mod sequences;
+mod status;
 mod support;
 mod waits;

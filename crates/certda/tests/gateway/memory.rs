@@ -125,3 +125,24 @@ async fn stalled_lookups_of_one_app_leave_the_budget_to_the_others() {
         expect_json(gateway.get(served_path)).await;
     }
 }
+
+#[tokio::test]
+async fn stalled_lookups_of_two_apps_leave_the_budget_to_the_others() {
+    let network = TestNetwork::start();
+    // The budget holds 8 lookups.
+    let options = "--apps-dir apps --max-buffered 8MiB --timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    post_all_blocks(&gateway, 0, 1).await;
+    expect_json(gateway.get("/v1/apps/{app}/states/0")).await;
+    network.run_localnet("kill 2-3");
+    let send = |index: u8| {
+        let path = format!(
+            "/v1/apps/{}/states/{index}",
+            certda_core::AppId([index % 2; 32])
+        );
+        Box::pin(gateway.get(&path).send())
+    };
+    let (refusal, _, _stalled_lookups) = select_all((0..10).map(send)).await;
+    assert_eq!(refusal.unwrap().status(), 429);
+    expect_json(gateway.get("/v1/apps/{app}/states/0")).await;
+}

@@ -45,3 +45,19 @@ async fn waits_take_at_most_a_quarter_of_the_connections_and_end_at_a_shutdown()
     gateway.send_signal(Signal::TERM);
     assert_eq!(waits.remove(0).await.unwrap().status(), 404);
 }
+
+#[tokio::test]
+async fn a_query_parameter_of_another_route_is_refused() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    expect_json(gateway.put_block(0, "block")).await;
+    for request in [
+        gateway.get("/v1/apps/{app}/head?wait=10s"),
+        gateway.get(&format!("/v1/blobs/{STATE_ROOT}?wait=10s")),
+        gateway.put("/v1/apps/{app}/blobs?state_root=00", "blob"),
+    ] {
+        let error = expect_error(request, 400, "invalid_request").await;
+        assert!(get_text(&error, "message").contains("blocks/{sequence}"));
+    }
+    expect_json(gateway.get("/v1/apps/{app}/head?cache_key=1")).await;
+}
