@@ -74,11 +74,11 @@ The gateway derives `--max-buffered` from `--max-memory`, and prints both at its
 |---|---|
 | Base | 128 MiB |
 | HTTP connections | 96 KiB for each of `--max-connections` |
-| Send queues | For each validator, 16 MiB or four fragments of a largest blob |
+| Send queues | For each validator, 16 MiB or four fragments of a largest blob, and 256 KiB for the connection of the reads |
 | Writes and blob reads | Four times their budgets, for the encoding or the re-encoding that verifies a read |
 | Lookups | 256 KiB each |
 
-With the defaults, `--max-buffered` is 352 MiB for 4 validators and 203 MiB for 100. A total that cannot hold one largest blob in each
+With the defaults, `--max-buffered` is 352 MiB for 4 validators and 200 MiB for 100. A total that cannot hold one largest blob in each
 budget is refused, and the message names the minimum. If that minimum is above 4 GiB, it is the default. The kernel's socket
 buffers and page cache are outside the total.
 
