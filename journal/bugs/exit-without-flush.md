@@ -1,6 +1,6 @@
 # After an exit without `flush`, an equal block was dropped
 
-Found by an independent review of this journal: [write-ahead-log.md](../write-ahead-log.md) accepted it.
+Found by a review of this journal: [write-ahead-log.md](../write-ahead-log.md) accepted it.
 
 **Symptom.** A process received a certificate and exited without `flush`. The next process posted an equal block without `sequence`, and got the
 old certificate. The second block never entered the chain.
