@@ -6,6 +6,22 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 define_byte_array!(Ed25519PublicKey, 32);
 define_byte_array!(Ed25519Signature, 64);
 
+/// The y coordinates of the eight points whose order divides 8, then the two that have a second
+/// encoding above the field's prime.
+const SMALL_ORDER_COORDINATES: [&str; 7] = [
+    "0000000000000000000000000000000000000000000000000000000000000000",
+    "0100000000000000000000000000000000000000000000000000000000000000",
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0} is a point of small order, for which anyone can sign")]
+pub struct SmallOrderKeyError(pub Ed25519PublicKey);
+
 pub struct Ed25519SecretKey {
     seed: [u8; 32],
     key_pair: Ed25519KeyPair,
@@ -46,6 +62,17 @@ impl Clone for Ed25519SecretKey {
 }
 
 impl Ed25519PublicKey {
+    /// Refuses a key for which anyone can sign, such as the placeholder of 32 zero bytes.
+    pub fn check_order(self) -> Result<(), SmallOrderKeyError> {
+        let mut coordinate = self;
+        coordinate.0[31] &= 0x7f;
+        match SMALL_ORDER_COORDINATES.contains(&coordinate.to_string().as_str()) {
+            true => Err(SmallOrderKeyError(self)),
+            false => Ok(()),
+        }
+    }
+
+    /// Omits [`Self::check_order`], so that peers still accept the stored headers of such an app.
     pub fn is_valid_signature(&self, message: &[u8], signature: &Ed25519Signature) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0)
             .verify(message, &signature.0)

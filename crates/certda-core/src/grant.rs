@@ -150,7 +150,8 @@ impl Authentication {
                 .map(|validator| validator.identity_key),
         };
         let message = encode_authentication_message(network.id(), binding);
-        key.filter(|key| key.is_valid_signature(&message, &self.signature))
+        key.filter(|key| key.check_order().is_ok())
+            .filter(|key| key.is_valid_signature(&message, &self.signature))
             .map(drop)
             .ok_or(Refusal::InvalidAuthentication)
     }

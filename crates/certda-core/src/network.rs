@@ -3,7 +3,8 @@
 use crate::vote_keys::VoteKeys;
 use crate::{
     BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Ed25519PublicKey, Ed25519SecretKey, NetworkId,
-    PointError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain, to_milliseconds,
+    PointError, SmallOrderKeyError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain,
+    to_milliseconds,
 };
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -145,6 +146,8 @@ pub enum NetworkError {
         vote_window: Duration,
         clock_allowance: Duration,
     },
+    #[error("admin_key {0}")]
+    AdminKey(SmallOrderKeyError),
     #[error("validator {index} has address {address:?}, expected host:port")]
     InvalidAddress { index: usize, address: String },
     #[error("validators {first_index} and {second_index} have the same {field}")]
@@ -182,6 +185,7 @@ impl Network {
     ) -> Result<Self, NetworkError> {
         let thresholds = Thresholds::new(validators.len())?;
         parameters.validate()?;
+        admin_key.check_order().map_err(NetworkError::AdminKey)?;
         if let Some(index) = validators
             .iter()
             .position(|info| !is_valid_address(&info.address))

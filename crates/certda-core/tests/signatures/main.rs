@@ -12,3 +12,4 @@ mod committee;
 mod golden_vectors;
 mod network_file;
 mod proposals;
+mod small_order_keys;

@@ -7,7 +7,7 @@ use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::{is_standard_output, print_result, write_output};
 use crate::units::MAX_TOML_INTEGER;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, KeyRole, format_grant_file, read_grant_file, read_key_file,
 };
@@ -56,6 +56,7 @@ pub fn run_app(options: &GlobalOptions, command: AppCommand) -> Result<()> {
 }
 
 fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()> {
+    (arguments.app_id.public_key().check_order()).context("--app-id")?;
     let network = options.read_network()?;
     let admin_key =
         Ed25519SecretKey::from_seed(read_key_file(&arguments.admin_key, KeyRole::Admin)?);

@@ -97,6 +97,10 @@ fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> 
         arguments.parameters.to_parameters(),
         validators.collect::<Result<_>>()?,
     )?;
+    for (info, path) in network.validators().iter().zip(&arguments.validators) {
+        (info.identity_key.check_order())
+            .with_context(|| format!("identity_key of {}", path.display()))?;
+    }
     write_output(&arguments.output, network.to_toml().as_bytes())?;
     print_summary(
         options.json,

@@ -79,6 +79,43 @@ fn network_from_public_files_admits_an_app_while_it_runs() {
 }
 
 #[test]
+fn small_order_keys_are_refused() {
+    let (workspace, zero_key) = (Workspace::new(), "00".repeat(32));
+    let admin = workspace.run_json("keygen admin --output admin.key");
+    for index in 1..=4 {
+        workspace.run_json(&format!(
+            "keygen validator --output {index}.key --address 127.0.0.1:{index}"
+        ));
+    }
+    let public_file = String::from_utf8(workspace.read_file("4.public.toml")).unwrap();
+    let key_line = (public_file.lines()).find(|line| line.starts_with("identity_key"));
+    let zero_line = format!("identity_key = '{zero_key}'");
+    workspace.write_file(
+        "zero.toml",
+        public_file.replace(key_line.unwrap(), &zero_line),
+    );
+    let format_creation = |last_file: &str, admin_key: &str| {
+        format!(
+            "network create --admin-public-key {admin_key} --output network.toml \
+             1.public.toml 2.public.toml 3.public.toml {last_file}"
+        )
+    };
+    let assert_refusal = |command: String, name: &str| {
+        let message = format!("{name} {zero_key} is a point of small order");
+        workspace.assert_failure(&command, 1, &message);
+    };
+    let admin_key = get_text(&admin, "admin_public_key");
+    assert_refusal(format_creation("4.public.toml", &zero_key), "admin_key");
+    assert_refusal(
+        format_creation("zero.toml", &admin_key),
+        "identity_key of zero.toml:",
+    );
+    workspace.run_json(&format_creation("4.public.toml", &admin_key));
+    let grant = "app grant --network network.toml --admin-key admin.key --label app --output -";
+    assert_refusal(format!("{grant} --app-id {zero_key}"), "--app-id:");
+}
+
+#[test]
 fn secret_keys_are_private_and_never_overwritten() {
     let workspace = Workspace::new();
     workspace.run_json("keygen admin --output admin.key");
