@@ -6,6 +6,7 @@ use super::inventory::{
     KeyPages, find_listing_end, read_certificates, sample_keys, wait_for_complete_inventories,
     wait_for_resolved_votes,
 };
+use super::lateness::Lateness;
 use super::listed_states::ListedStates;
 use super::pending::{ContestedState, PendingState, wait_for_heads};
 use crate::ReadError;
@@ -143,6 +144,7 @@ impl Auditor {
             },
             previous_blob_ids: BTreeSet::new(),
             listed_states: ListedStates::default(),
+            lateness: Lateness::new(thresholds, options.response_timeout),
             report_progress,
         };
         if let Some(sample_count) = options.sample_count {
@@ -280,6 +282,7 @@ struct HolderCheck<'a, F> {
     /// A blob's certificate and that of its state are close in time, so on the same or adjacent pages.
     previous_blob_ids: BTreeSet<BlobId>,
     listed_states: ListedStates,
+    lateness: Lateness,
     report_progress: F,
 }
 
@@ -311,7 +314,6 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
     }
 
     async fn check_certificates(&mut self, mut certificates: Vec<Verified<Certificate>>) {
-        let auditor = self.auditor;
         let mut page_blob_ids = BTreeSet::new();
         certificates.retain(|certificate| {
             let blob_id = certificate.subject.stored_blob_id();
@@ -321,23 +323,50 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
         for batch in certificates.chunks(BLOBS_PER_REQUEST) {
             let subjects = batch.iter().map(|certificate| certificate.subject);
             let blob_ids: Vec<_> = subjects.map(|subject| subject.stored_blob_id()).collect();
-            let validators = auditor
-                .reader
-                .client()
-                .network
-                .thresholds()
-                .validator_indexes();
-            let services = validators.zip(&mut self.report.validators);
-            let observations = join_all(services.map(|(validator, service)| {
-                auditor.observe_validator(validator, service, &blob_ids, self.response_timeout)
-            }))
-            .await;
+            let observations = self.observe_batch(&blob_ids).await;
             for (index, certificate) in batch.iter().enumerate() {
                 let by_validator: Vec<_> = observations.iter().map(|all| all[index]).collect();
                 self.record_blob(certificate, &by_validator);
             }
             (self.report_progress)(&self.report);
         }
+    }
+
+    /// By validator, then by blob. Slow validators are asked only if a blob's verdict depends on them.
+    async fn observe_batch(&mut self, blob_ids: &[BlobId]) -> Vec<Vec<Observation>> {
+        let (auditor, timeout) = (self.auditor, self.response_timeout);
+        let thresholds = auditor.reader.client().network.thresholds();
+        let validator_count = thresholds.validator_count();
+        let mut observations = vec![vec![Observation::Unanswered; blob_ids.len()]; validator_count];
+        let mut durations = vec![Duration::ZERO; validator_count];
+        for is_slow in [false, true] {
+            let started_at = Instant::now();
+            let services = (thresholds
+                .validator_indexes()
+                .zip(&mut self.report.validators))
+            .filter(|(validator, _)| self.lateness.is_slow(*validator) == is_slow);
+            let requests = services.map(|(validator, service)| async move {
+                let answers = auditor.observe_validator(validator, service, blob_ids, timeout);
+                (validator.to_usize(), answers.await, started_at.elapsed())
+            });
+            for (index, answers, duration) in join_all(requests).await {
+                (observations[index], durations[index]) = (answers, duration);
+            }
+            let is_decided = |index: usize| {
+                let count_answers =
+                    |kind| observations.iter().filter(|all| all[index] == kind).count();
+                count_answers(Observation::Served) >= thresholds.data_fragment_count()
+                    || count_answers(Observation::InvalidEncoding) > 0
+            };
+            if (0..blob_ids.len()).all(is_decided) {
+                break;
+            }
+        }
+        for index in self.lateness.record_batch(&durations) {
+            let cause = format!("too slow: its responses delayed the audit by {timeout:?}");
+            (self.report.validators[index].last_error).get_or_insert(cause);
+        }
+        observations
     }
 
     fn record_blob(&mut self, certificate: &Verified<Certificate>, observations: &[Observation]) {

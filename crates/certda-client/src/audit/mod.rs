@@ -4,6 +4,7 @@ mod availability;
 mod chain;
 mod follower;
 mod inventory;
+mod lateness;
 mod listed_states;
 mod minority_keys;
 mod pending;

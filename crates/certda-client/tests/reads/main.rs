@@ -10,5 +10,6 @@ mod heads;
 mod replay;
 mod scripted_network;
 mod scripted_validator;
+mod slow_validators;
 mod states;
 mod views;
