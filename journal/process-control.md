@@ -18,4 +18,4 @@ while the main thread was in `exit`, whose handlers free that generator.
 
 Joining the runtime's workers first was tried, and covers that trace, but not the job pools, whose threads never end.
 The binary now leaves through `_exit`, after flushing standard output, so no handler runs. A program that embeds the
-SDK has the same hazard if it exits while its runtime is running.
+SDK had the same hazard, until [the SDK stopped using that generator](bugs/abort-at-exit.md).

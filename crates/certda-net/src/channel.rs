@@ -5,6 +5,7 @@ use crate::congestion::{
     LARGE_WRITE_BYTES, WindowStrategy, raise_pacing_rate, select_window_strategy,
 };
 use crate::read_buffer::ReadBuffer;
+use crate::tls::HEARTBEAT_SUFFIX;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::ops::Range;
@@ -63,6 +64,7 @@ pub(crate) struct Channel {
     ciphertext_credit_bytes: usize,
     /// The permits of frames whose ciphertext is not completely written.
     encrypted_permits: Vec<Permit>,
+    received_bytes: u64,
     written_bytes: u64,
     window_strategy: WindowStrategy,
 }
@@ -78,8 +80,19 @@ impl Channel {
             unprocessed: 0..0,
             ciphertext_credit_bytes: MAX_CIPHERTEXT_CREDIT_BYTES,
             encrypted_permits: Vec::new(),
+            received_bytes: 0,
             written_bytes: 0,
         }
+    }
+
+    /// Whether the handshake has negotiated heartbeats.
+    pub fn has_heartbeats(&self) -> bool {
+        (self.tls.alpn_protocol()).is_some_and(|name| name.ends_with(HEARTBEAT_SUFFIX))
+    }
+
+    /// The ciphertext bytes that were read from the socket.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
     }
 
     /// The ciphertext bytes that the socket has accepted.
@@ -151,6 +164,7 @@ impl Channel {
             if let Some(length @ 1..) = length {
                 self.read_buffer = buffer;
                 self.unprocessed = 0..length;
+                self.received_bytes += length as u64;
                 return Poll::Ready(Ok(()));
             }
             match result {

@@ -1,6 +1,7 @@
 //! The client's end of one connection: authentication, and matching responses to calls.
 
 use crate::channel::{Channel, SendQueue};
+use crate::heartbeat::{HEARTBEAT_REQUEST_ID, SILENCE_TIMEOUT, SilenceDetector};
 use crate::link::PoolContext;
 use crate::window_warmer::WindowWarmer;
 use crate::{CallError, FrameDecoder, FrameEvent, encode_frame};
@@ -52,12 +53,15 @@ pub(crate) struct ClientConnection {
     refused_authentications: BTreeMap<Option<AppId>, (Arc<Credential>, Refusal)>,
     is_authenticated: bool,
     window_warmer: WindowWarmer,
+    /// `None` if the validator sends no heartbeats.
+    silence_detector: Option<SilenceDetector>,
 }
 
 impl ClientConnection {
     pub fn new(context: Arc<PoolContext>, channel: Channel, binding: ChannelBinding) -> Self {
         Self {
             window_warmer: WindowWarmer::new(channel.window_strategy()),
+            silence_detector: channel.has_heartbeats().then(SilenceDetector::default),
             channel,
             context,
             decoder: FrameDecoder::default(),
@@ -87,7 +91,7 @@ impl ClientConnection {
     ) -> Result<(), CallError> {
         for _ in 0..MAX_STEPS_PER_POLL {
             let Poll::Ready(plaintext) = self.channel.poll_plaintext(context) else {
-                return Ok(());
+                return self.check_silence(context, calls);
             };
             let plaintext = plaintext.map_err(|error| CallError::Unreachable {
                 cause: error.to_string(),
@@ -108,6 +112,26 @@ impl ClientConnection {
             self.channel.consume_plaintext(consumed_bytes);
         }
         context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Returns whether the connection's task must be woken.
+    pub fn record_call(&mut self) -> bool {
+        (self.silence_detector.as_mut()).is_some_and(SilenceDetector::record_call)
+    }
+
+    fn check_silence(
+        &mut self,
+        context: &mut Context<'_>,
+        calls: &PendingCalls,
+    ) -> Result<(), CallError> {
+        let received_bytes = self.channel.received_bytes();
+        if let Some(detector) = &mut self.silence_detector
+            && (detector.poll_timeout(context, received_bytes, !calls.is_empty())).is_ready()
+        {
+            let cause = format!("no response or heartbeat within {SILENCE_TIMEOUT:?}");
+            return Err(CallError::Unreachable { cause });
+        }
         Ok(())
     }
 
@@ -133,8 +157,10 @@ impl ClientConnection {
                 "payload of {payload_bytes} bytes, expected 1 to {max_bytes}"
             )));
         }
-        let received_bytes = &self.context.received_bytes;
-        received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
+        if request_id != HEARTBEAT_REQUEST_ID {
+            let received_bytes = &self.context.received_bytes;
+            received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
+        }
         // The call was abandoned, or never made.
         if !is_authentication && (calls.get(&request_id)).is_none_or(|call| call.sender.is_closed())
         {

@@ -5,7 +5,8 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::client_connection::{ClientConnection, PendingCall, PendingCalls, get_principal_key};
-use crate::{CallError, MAX_NOTIFICATION_DELAY, encode_frame, open_raw_stream};
+use crate::tls::open_stream;
+use crate::{CallError, MAX_NOTIFICATION_DELAY, encode_frame};
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
     ValidatorInfo, compute_max_response_bytes, decode_response,
@@ -197,6 +198,11 @@ impl Link {
         let needs_task = state.begin_connecting()?;
         if let Some(call) = call {
             state.calls.insert(request_id, call);
+            if let Phase::Connected(connection) = &mut state.phase
+                && connection.record_call()
+            {
+                state.wake_task();
+            }
         }
         state.queue_deferred_frames();
         state.queue.push_frame(frame, None);
@@ -229,7 +235,7 @@ impl Link {
 
     async fn connect(&self) -> Result<(), CallError> {
         let network_id = self.context.network_id;
-        let (stream, binding) = open_raw_stream(&self.address, network_id, self.identity_key)
+        let (stream, binding) = open_stream(&self.address, network_id, self.identity_key)
             .await
             .map_err(|error| self.create_unreachable_error(error))?;
         let (socket, tls) = stream.into_inner();

@@ -5,6 +5,7 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::connection_table::Registration;
+use crate::heartbeat::HeartbeatSender;
 use crate::{
     ClientProgress, FrameDecoder, FrameEvent, FrameHeader, Permit, ServerLimits, Session,
     encode_frame,
@@ -89,6 +90,7 @@ pub(crate) struct ServerConnection {
     read_progress: Progress,
     write_progress: Progress,
     timer: Option<Pin<Box<Sleep>>>,
+    heartbeat_sender: Option<HeartbeatSender>,
 }
 
 impl ServerConnection {
@@ -99,6 +101,7 @@ impl ServerConnection {
         limits: ServerLimits,
     ) -> Self {
         Self {
+            heartbeat_sender: channel.has_heartbeats().then(HeartbeatSender::default),
             channel,
             session,
             registration,
@@ -177,7 +180,21 @@ impl ServerConnection {
         if self.session.poll_eviction(context, progress).is_ready() {
             return Poll::Ready(Err(io::Error::other("evicted for holding buffers")));
         }
+        // Sent last, so that its bytes do not count as the client's progress.
+        self.send_due_heartbeat(context)?;
         self.poll_stall(context).map(Err)
+    }
+
+    fn send_due_heartbeat(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let has_requests = !self.requests.is_empty() || !matches!(self.input, Input::Header);
+        let (channel, queue) = (&mut self.channel, &mut self.responses);
+        if let Some(sender) = &mut self.heartbeat_sender
+            && sender.queue_due_heartbeat(context, channel, has_requests, queue)
+            && !channel.write_batch(queue)?
+        {
+            context.waker().wake_by_ref();
+        }
+        Ok(())
     }
 
     fn is_awaiting_input(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The operating system's clock, randomness and threads.
 
+use crate::randomness::fill_random_bytes;
 use crate::thread_pool::ThreadPool;
 use crate::{Environment, JobClass, SharedEnvironment};
 use certda_core::{Timestamp, to_milliseconds};
@@ -69,7 +70,7 @@ impl Environment for SystemEnvironment {
 
     fn generate_seed(&self) -> [u8; 32] {
         let mut seed = [0; 32];
-        aws_lc_rs::rand::fill(&mut seed).expect("the system's random number generator works");
+        fill_random_bytes(&mut seed).expect("the system's random number generator works");
         seed
     }
 

@@ -1,8 +1,11 @@
 //! The TLS 1.3 handshake: pinned raw public keys, ALPN and the channel binding.
 
-use crate::socket::connect_socket;
+use crate::randomness::{KernelRandom, KernelSeededX25519};
+use crate::socket::{connect_address, resolve_address};
 use aws_lc_rs::signature::Ed25519KeyPair;
-use certda_core::{ChannelBinding, Ed25519PublicKey, Ed25519SecretKey, NetworkId};
+use certda_core::{
+    ChannelBinding, Ed25519PublicKey, Ed25519SecretKey, NetworkId, SmallOrderKeyError,
+};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, alg_id};
@@ -13,6 +16,7 @@ use rustls::{
     SignatureScheme,
 };
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
@@ -20,6 +24,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 const PROTOCOL_NAME: &str = "certda/2";
+/// Ends the ALPN name of a connection with heartbeats.
+pub(crate) const HEARTBEAT_SUFFIX: &[u8] = b"/heartbeat";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -29,7 +35,8 @@ const MAX_HANDSHAKE_BYTES: u64 = 32 << 10;
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![provider::kx_group::X25519],
+        kx_groups: vec![&KernelSeededX25519],
+        secure_random: &KernelRandom,
         ..provider::default_provider()
     })
 });
@@ -38,6 +45,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub enum ConnectError {
     #[error("the server does not have the identity key {identity_key} of the network file")]
     WrongKey { identity_key: Ed25519PublicKey },
+    #[error("identity_key {0}")]
+    SmallOrderKey(SmallOrderKeyError),
     #[error("the server belongs to another network than {network_id}")]
     OtherNetwork { network_id: NetworkId },
     #[error("the server does not support protocol version {PROTOCOL_NAME}")]
@@ -53,15 +62,25 @@ pub enum ConnectError {
 /// A TLS stream without framing.
 pub type RawStream = tokio_rustls::client::TlsStream<TcpStream>;
 
-/// Connects to `address` (`host:port`) and verifies the server's key and network.
-///
-/// The pool builds on this. Tests use it directly, to send bytes that a correct client never sends.
+/// Connects to `address` (`host:port`), verifies the server's key and network, and asks for heartbeats.
+pub(crate) async fn open_stream(
+    address: &str,
+    network_id: NetworkId,
+    identity_key: Ed25519PublicKey,
+) -> Result<(RawStream, ChannelBinding), ConnectError> {
+    let addresses = resolve_address(address).await?;
+    let handshake = |socket| run_handshake(socket, network_id, identity_key, true);
+    try_addresses(&addresses, handshake).await
+}
+
+/// A verified stream without heartbeats. Tests use it to send bytes that a correct client never sends.
 pub async fn open_raw_stream(
     address: &str,
     network_id: NetworkId,
     identity_key: Ed25519PublicKey,
 ) -> Result<(RawStream, ChannelBinding), ConnectError> {
-    start_raw_stream(connect_socket(address).await?, network_id, identity_key).await
+    let handshake = |socket| start_raw_stream(socket, network_id, identity_key);
+    try_addresses(&resolve_address(address).await?, handshake).await
 }
 
 /// [`open_raw_stream`] on a connected `socket`.
@@ -70,12 +89,43 @@ pub async fn start_raw_stream(
     network_id: NetworkId,
     identity_key: Ed25519PublicKey,
 ) -> Result<(RawStream, ChannelBinding), ConnectError> {
+    run_handshake(socket, network_id, identity_key, false).await
+}
+
+/// Returns the first successful `handshake`. A handshake's error says more than a refused connection.
+async fn try_addresses<T, F: Future<Output = Result<T, ConnectError>>>(
+    addresses: &[SocketAddr],
+    handshake: impl Fn(TcpStream) -> F,
+) -> Result<T, ConnectError> {
+    let mut connect_error = io::Error::other("the host name has no IP address");
+    let mut handshake_error = None;
+    for &address in addresses {
+        match connect_address(address).await {
+            Ok(socket) => match handshake(socket).await {
+                Ok(stream) => return Ok(stream),
+                Err(error) => handshake_error = Some(error),
+            },
+            Err(error) => connect_error = error,
+        }
+    }
+    Err(handshake_error.unwrap_or(connect_error.into()))
+}
+
+async fn run_handshake(
+    socket: TcpStream,
+    network_id: NetworkId,
+    identity_key: Ed25519PublicKey,
+    offers_heartbeats: bool,
+) -> Result<(RawStream, ChannelBinding), ConnectError> {
+    identity_key
+        .check_order()
+        .map_err(ConnectError::SmallOrderKey)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier { identity_key }))
         .with_no_client_auth();
-    config.alpn_protocols = list_protocols(network_id);
+    config.alpn_protocols = list_protocols(network_id, offers_heartbeats);
     config.resumption = rustls::client::Resumption::disabled();
     // An IP address as the name omits the SNI extension.
     let server_name = ServerName::from(socket.peer_addr()?.ip());
@@ -125,7 +175,7 @@ impl Acceptor {
             .map_err(io::Error::other)?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(resolver));
-        config.alpn_protocols = list_protocols(network_id);
+        config.alpn_protocols = list_protocols(network_id, true);
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         Ok(Self {
@@ -151,9 +201,12 @@ impl Acceptor {
     }
 }
 
-/// The second entry is negotiated if only the network differs, which tells the two errors apart.
-fn list_protocols(network_id: NetworkId) -> Vec<Vec<u8>> {
-    vec![format_protocol(network_id), PROTOCOL_NAME.into()]
+/// The last entry is negotiated if only the network differs, which tells the two errors apart.
+fn list_protocols(network_id: NetworkId, offers_heartbeats: bool) -> Vec<Vec<u8>> {
+    let name = format_protocol(network_id);
+    let mut names = Vec::from_iter(offers_heartbeats.then(|| [&name, HEARTBEAT_SUFFIX].concat()));
+    names.extend([name, PROTOCOL_NAME.into()]);
+    names
 }
 
 fn format_protocol(network_id: NetworkId) -> Vec<u8> {
@@ -161,7 +214,8 @@ fn format_protocol(network_id: NetworkId) -> Vec<u8> {
 }
 
 fn is_same_network(connection: &rustls::CommonState, network_id: NetworkId) -> bool {
-    connection.alpn_protocol() == Some(&format_protocol(network_id))
+    let name = connection.alpn_protocol().unwrap_or_default();
+    name.strip_suffix(HEARTBEAT_SUFFIX).unwrap_or(name) == format_protocol(network_id)
 }
 
 /// RFC 7250 puts the `SubjectPublicKeyInfo` where the certificate would be.
@@ -214,5 +268,45 @@ impl ServerCertVerifier for PinnedKeyVerifier {
 
     fn requires_raw_public_keys(&self) -> bool {
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::TcpListener;
+
+    /// Accepts one connection. Without a `key`, closes it like a forwarder that has no backend.
+    async fn start_server(key: Option<Ed25519SecretKey>) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            let (socket, _) = listener.accept().await.unwrap();
+            let acceptor = Acceptor::new(NetworkId::ZERO, &key?).unwrap();
+            acceptor.accept_handshake(socket).await.ok()
+        });
+        address
+    }
+
+    #[tokio::test]
+    async fn a_small_order_identity_key_identifies_no_server() {
+        let address = start_server(None).await.to_string();
+        let result = open_stream(&address, NetworkId::ZERO, Ed25519PublicKey::ZERO).await;
+        assert!(matches!(result, Err(ConnectError::SmallOrderKey(_))));
+    }
+
+    #[tokio::test]
+    async fn the_next_address_is_tried_after_a_failed_handshake() {
+        let [key, other_key] = [[1; 32], [2; 32]].map(Ed25519SecretKey::from_seed);
+        let public_key = key.public_key();
+        let servers = [None, Some(other_key), Some(key)].map(start_server);
+        let addresses = futures::future::join_all(servers).await;
+        let handshake = |socket: TcpStream| async move {
+            let address = socket.peer_addr()?;
+            start_raw_stream(socket, NetworkId::ZERO, public_key).await?;
+            Ok(address)
+        };
+        let address = try_addresses(&addresses, handshake).await.unwrap();
+        assert_eq!(address, addresses[2]);
     }
 }

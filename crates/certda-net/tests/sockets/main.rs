@@ -4,4 +4,5 @@
 mod fixture;
 mod hostile_server;
 mod pool;
+mod proxy;
 mod server;

@@ -1,0 +1,103 @@
+//! Detects a dead connection behind a proxy, which acknowledges bytes that it never delivers.
+//!
+//! Only the validator can tell a slow upload from a lost one, so it sends heartbeats while it
+//! receives or works. See journal/bugs/black-holed-connection.md.
+
+use crate::channel::{Channel, SendQueue};
+use crate::encode_frame;
+use certda_core::Response;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::time::{Sleep, sleep};
+
+pub(crate) const HEARTBEAT_REQUEST_ID: u64 = u64::MAX;
+/// A busy validator is silent for at most two intervals.
+const INTERVAL: Duration = Duration::from_secs(2);
+/// Intervals are counted, so that a pause of the client itself is only one.
+const MAX_SILENT_INTERVALS: u32 = 6;
+pub(crate) const SILENCE_TIMEOUT: Duration = INTERVAL.saturating_mul(MAX_SILENT_INTERVALS);
+
+/// The validator's side. An idle connection has no timer.
+#[derive(Default)]
+pub(crate) struct HeartbeatSender {
+    timer: Option<Pin<Box<Sleep>>>,
+    /// The channel's counts at the start of the interval.
+    received_bytes: u64,
+    written_bytes: u64,
+}
+
+impl HeartbeatSender {
+    /// Returns whether it queued a heartbeat. `has_requests` includes a partly received one.
+    pub fn queue_due_heartbeat(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: &Channel,
+        has_requests: bool,
+        queue: &mut SendQueue,
+    ) -> bool {
+        let mut is_due = false;
+        loop {
+            if self.timer.is_none()
+                && (has_requests || self.received_bytes != channel.received_bytes())
+            {
+                self.received_bytes = channel.received_bytes();
+                self.written_bytes = channel.written_bytes();
+                self.timer = Some(Box::pin(sleep(INTERVAL)));
+            }
+            let has_elapsed = |timer: &mut Pin<Box<Sleep>>| timer.as_mut().poll(context).is_ready();
+            if self.timer.take_if(has_elapsed).is_none() {
+                break;
+            }
+            is_due = self.written_bytes == channel.written_bytes()
+                && !channel.has_unwritten_ciphertext();
+        }
+        if is_due {
+            let frame = encode_frame(HEARTBEAT_REQUEST_ID, false, &Response::Done);
+            queue.push_frame(frame, None);
+        }
+        is_due
+    }
+}
+
+/// The client's side.
+#[derive(Default)]
+pub(crate) struct SilenceDetector {
+    timer: Option<Pin<Box<Sleep>>>,
+    /// The channel's count at the last poll.
+    received_bytes: u64,
+    /// A call, which may have been abandoned, has been pending since the last received byte.
+    is_response_due: bool,
+    silent_interval_count: u32,
+}
+
+impl SilenceDetector {
+    /// Returns whether [`Self::poll_timeout`] must be called to start the timer.
+    pub fn record_call(&mut self) -> bool {
+        self.is_response_due = true;
+        self.timer.is_none()
+    }
+
+    /// Ready once a response has been due for [`SILENCE_TIMEOUT`], and `received_bytes` is unchanged.
+    pub fn poll_timeout(
+        &mut self,
+        context: &mut Context<'_>,
+        received_bytes: u64,
+        has_pending_calls: bool,
+    ) -> Poll<()> {
+        if std::mem::replace(&mut self.received_bytes, received_bytes) != received_bytes {
+            (self.is_response_due, self.silent_interval_count) = (false, 0);
+        }
+        self.is_response_due |= has_pending_calls;
+        while self.silent_interval_count < MAX_SILENT_INTERVALS {
+            if self.timer.is_none() && !self.is_response_due {
+                return Poll::Pending;
+            }
+            let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(INTERVAL)));
+            ready!(timer.as_mut().poll(context));
+            self.timer = None;
+            self.silent_interval_count += u32::from(self.is_response_due);
+        }
+        Poll::Ready(())
+    }
+}
