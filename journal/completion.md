@@ -116,7 +116,6 @@ Found by reading, and not fixed:
 - An app can fill each validator's quota with other abandoned uploads for a time T, and have a liar certify them all at once. All validators then
   store up to `k` quotas for T, and the app's debt is about `k T / 2`. This is by calculation.
 - A validator whose promised fragment is damaged stays `repairing` for as long as liars or silent validators may be the blob's other holders.
-- Debt is in memory, so a restart of a validator clears that validator's share.
 
 ## Parameters of the implementation
 

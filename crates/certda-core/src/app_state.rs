@@ -1,9 +1,9 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, AttestedHeaders, Certificate, EquivocationProof, LOCK_WINDOW, Lock, LockKind,
-    Locks, Record, StateHeader, StateProposal, Timestamp, UnresolvedVotes, ValidatorIndex,
-    Verified,
+    AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, LOCK_WINDOW, Lock,
+    LockKind, Locks, Record, StateHeader, StateProposal, Timestamp, UnresolvedVotes,
+    ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
@@ -26,6 +26,9 @@ pub struct AppState {
     /// Collected after a loss, and sent only on request. The store encodes it after `unresolved`.
     #[borsh(skip)]
     pub attested: AttestedHeaders,
+    /// Never sent. The store encodes it after `attested`.
+    #[borsh(skip)]
+    pub debt: Option<Debt>,
 }
 
 /// Applies a verified record, and returns the app whose state it may have changed.
@@ -50,6 +53,7 @@ impl AppState {
         fence: None,
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
+        debt: None,
     };
 
     /// A copy of what readers and peers are told.
@@ -60,6 +64,7 @@ impl AppState {
             locks: self.locks.clone(),
             unresolved: UnresolvedVotes::EMPTY,
             attested: AttestedHeaders::EMPTY,
+            debt: None,
             ..*self
         }
     }
@@ -182,6 +187,7 @@ impl AppState {
             {
                 self.attested.insert_header(attested)
             }
+            Record::Debt { debt, .. } => self.debt = Some(*debt),
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
             Record::Settlement { subject, timestamp } => {
                 self.unresolved.apply_settlement(subject, *timestamp);

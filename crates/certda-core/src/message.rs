@@ -2,9 +2,9 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId, BootId, Bucket,
-    BucketSummary, Certificate, CertificateKey, Codec, Completion, Denial, Fragment, Proposal,
-    Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
+    AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
+    BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion, Denial,
+    Fragment, Proposal, Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -114,6 +114,8 @@ pub enum Request {
     /// `Promises`, with the timestamp of the unresolved vote for the blob if no app signed that.
     /// Needs a validator's authentication.
     GetUnsignedVote { app_id: AppId, blob_id: BlobId },
+    /// `Done` once the grant is in force and synced. Needs no authentication.
+    SubmitGrant(AppGrant),
 }
 
 impl Request {

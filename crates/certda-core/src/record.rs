@@ -1,7 +1,7 @@
 //! The facts that a validator writes to its log.
 
 use crate::{
-    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, EquivocationProof,
+    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
     Fragment, Lock, SignedHeader, Subject, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,6 +38,11 @@ pub enum Record {
         timestamp: Timestamp,
     },
     AttestedHeader(AttestedHeader),
+    /// Replaces the app's earlier debt.
+    Debt {
+        app_id: AppId,
+        debt: Debt,
+    },
 }
 
 impl Record {
@@ -52,7 +57,7 @@ impl Record {
             Self::Lock(lock) => Some(lock.header().app_id),
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
-            Self::Fence { app_id, .. } => Some(*app_id),
+            Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),
             Self::Settlement { subject, .. } => Some(subject.app_id()),
         }
     }

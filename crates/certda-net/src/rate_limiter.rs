@@ -57,6 +57,13 @@ impl RateLimiter {
         self.full_at.saturating_duration_since(now + self.burst)
     }
 
+    /// Puts the bucket in debt for at least `delay`, unless that is zero.
+    pub fn raise_delay(&mut self, delay: Duration, now: Instant) {
+        if !delay.is_zero() {
+            self.full_at = (self.full_at).max(now + self.burst + delay.min(self.max_debt));
+        }
+    }
+
     /// Whether a charge of `units` would leave the bucket out of debt.
     pub fn has_units(&self, units: u64, now: Instant) -> bool {
         let mut charged = self.clone();

@@ -4,6 +4,7 @@
 //! decision) and `log` (the sync). Everything but `process` and `monitoring` reaches the outside
 //! only through `certda_net`'s traits and `certda_store::Disk`.
 
+mod accounts;
 mod admission;
 mod app_usage;
 mod attestations;

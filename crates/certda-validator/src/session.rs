@@ -253,6 +253,11 @@ impl ValidatorSession {
                 let peer = self.get_peer().await?;
                 (validator.handle_completion(peer, *completion, Some(proof_blob_id))).await
             }
+            Request::SubmitGrant(grant) => {
+                // Anyone may ask for this signature check and sync.
+                validator.admission.wait_for_penalty(&self.connection).await;
+                validator.accept_grant(grant).await
+            }
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
                 let _order_guard = self.repair_order.lock().await;

@@ -76,6 +76,8 @@ pub const UNDECIDED_VOTE_PENALTY: Duration = Duration::from_secs(10);
 /// How often a recovered validator asks one peer which of its blobs are still undecided.
 pub const UNDECIDED_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A peer gets votes for one header at one timestamp in this time. It is below `MIN_RETRY_DELAY`.
+pub const MIN_STATE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// A recovering peer may be waiting for a blob's completion.
 pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);

@@ -1,6 +1,6 @@
 //! The state that all parts of a validator share, and its start.
 
-use crate::admission::{Admission, AppAccount};
+use crate::admission::Admission;
 use crate::catch_up::CatchUpStatus;
 use crate::certificates::CertificateQueue;
 use crate::completion::CompletionState;
@@ -14,8 +14,8 @@ use crate::signing::VoteSigner;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
-    AppGrant, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal, Record,
-    Refusal, ValidatorIndex, ValidatorKeys, get_fallback_reason,
+    BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal, Refusal,
+    ValidatorIndex, ValidatorKeys, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -196,6 +196,7 @@ impl Validator {
         environment.spawn(validator.clone().run_health_log());
         environment.spawn(validator.clone().run_anti_entropy());
         environment.spawn(validator.clone().run_repair_requests());
+        environment.spawn(validator.clone().run_account_sync());
         let scheduled = validator.clone();
         environment.spawn(async move { scheduled.admission.run_scheduler_timer().await });
         Ok(validator)
@@ -205,23 +206,8 @@ impl Validator {
     /// start replays nothing.
     pub async fn flush(self: &Arc<Self>) -> Result<(), Refusal> {
         self.verify_submitted_certificates().await;
+        self.sync_accounts();
         self.run_on_store(JobClass::Commit, Store::flush).await
-    }
-
-    /// Verifies and stores `grant`, and returns its app's account with the latest grant's quota.
-    pub(crate) fn open_account(&self, grant: AppGrant) -> Result<Arc<AppAccount>, Refusal> {
-        if self.log.lock_apps().get_state(grant.app_id).grant.as_ref() != Some(&grant) {
-            grant.verify(&self.network)?;
-        }
-        let mut apps = self.log.lock_apps();
-        let stored = apps.get_state(grant.app_id);
-        let current = (stored.grant.as_ref()).filter(|_| !stored.is_new_grant(&grant));
-        let quota = current.unwrap_or(&grant).quota;
-        if current.is_none() {
-            // A full disk must not fail the connection; the first vote appends the grant then.
-            let _ = self.log.append(&mut apps, &[Record::Grant(grant.clone())]);
-        }
-        Ok(self.admission.open_account(grant, quota))
     }
 
     /// Runs a blocking store operation off the async threads.

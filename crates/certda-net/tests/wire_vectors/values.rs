@@ -90,6 +90,7 @@ pub fn create_grant() -> AppGrant {
 
 pub fn create_app_state() -> AppState {
     AppState {
+        debt: None,
         grant: Some(create_grant()),
         head: Some(create_certificate()),
         locks: Locks::from_iter([Lock {

@@ -110,6 +110,7 @@ pub fn list_requests() -> Vec<Request> {
             app_id: APP_ID,
             blob_id: BLOB_ID,
         },
+        Request::SubmitGrant(create_grant()),
     ]
 }
 

@@ -82,15 +82,15 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
         .ok_or_else(|| report_corrupt_index(format_args!("{name} is damaged")))
 }
 
-/// An entry that has not changed since version 2 lacks the attested headers.
+/// An entry that has not changed since version 2 lacks the attested headers and the debt.
 fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
     let name = "an app's state";
-    let ((app_id, mut state, unresolved), attested): ((_, AppState, _), _) =
+    let ((app_id, mut state, unresolved), attested, debt): ((_, AppState, _), _, _) =
         match unseal_value(bytes, name)? {
             Some(entry) => entry,
-            None => (unseal_entry(bytes, name)?, AttestedHeaders::EMPTY),
+            None => (unseal_entry(bytes, name)?, AttestedHeaders::EMPTY, None),
         };
-    (state.unresolved, state.attested) = (unresolved, attested);
+    (state.unresolved, state.attested, state.debt) = (unresolved, attested, debt);
     Ok((app_id, state))
 }
 
@@ -306,7 +306,13 @@ impl Index {
             if let Some(state) = self.apps.get(&app_id) {
                 self.tables.put_bytes(
                     keys::encode_app_key(app_id),
-                    seal_value(&(app_id, state, &state.unresolved, &state.attested)),
+                    seal_value(&(
+                        app_id,
+                        state,
+                        &state.unresolved,
+                        &state.attested,
+                        state.debt,
+                    )),
                 );
             }
         }

@@ -3,8 +3,8 @@
 use super::FrameAccount;
 use super::allowance::Allowance;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, LOCK_WINDOW, Quota, Refusal, SignatureHint, Subject,
-    Timestamp, VoteMessage, to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, Quota, Refusal, SignatureHint,
+    Subject, Timestamp, VoteMessage, to_milliseconds,
 };
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ const MAX_QUOTA_DELAY: Duration = Duration::from_millis(500);
 const TOTAL_RATE_FACTOR: u64 = 2;
 /// What has accumulated when the validator starts.
 const INITIAL_TOTAL_PERIOD: Duration = Duration::from_secs(120);
+/// A smaller change of the debt is not written to the log.
+const MIN_RECORDED_DEBT: Duration = Duration::from_secs(1);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
 /// Enough for the votes whose certificates are on their way.
@@ -48,6 +50,7 @@ pub(crate) struct AppAccount {
 }
 
 struct AccountState {
+    quota: Quota,
     bytes: RateLimiter,
     proposals: RateLimiter,
     total_bytes: Allowance,
@@ -78,11 +81,17 @@ impl AccountState {
         self.total_requests.charge_units(count, now);
     }
 
+    /// For bytes, and for requests.
+    fn compute_debts(&self, now: Instant) -> [Duration; 2] {
+        [
+            (self.bytes.get_delay(now)).max(self.total_bytes.get_delay(now)),
+            (self.proposals.get_delay(now)).max(self.total_requests.get_delay(now)),
+        ]
+    }
+
     fn compute_debt(&self, now: Instant) -> Duration {
-        (self.bytes.get_delay(now))
-            .max(self.proposals.get_delay(now))
-            .max(self.total_bytes.get_delay(now))
-            .max(self.total_requests.get_delay(now))
+        let [byte_debt, request_debt] = self.compute_debts(now);
+        byte_debt.max(request_debt)
     }
 }
 
@@ -92,6 +101,7 @@ impl AppAccount {
         let max_period = retention.unwrap_or(Duration::MAX).max(INITIAL_TOTAL_PERIOD);
         let create_allowance = || Allowance::new(INITIAL_TOTAL_PERIOD + uptime, max_period);
         let state = AccountState {
+            quota: grant.quota,
             bytes: RateLimiter::new_strict(0, BYTE_BURST),
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
             total_bytes: create_allowance(),
@@ -111,8 +121,45 @@ impl AppAccount {
         }
     }
 
-    pub(super) fn set_quota(&self, quota: Quota) {
+    /// Takes over the debt from before a restart, at the quota of that time.
+    pub(super) fn restore_debt(&self, debt: Debt, time: Timestamp) {
+        let [byte_debt, request_debt] = debt.compute_remaining_durations(time);
+        if !byte_debt.max(request_debt).is_zero() {
+            self.set_quota(debt.quota);
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            state.bytes.raise_delay(byte_debt, now);
+            state.proposals.raise_delay(request_debt, now);
+        }
+    }
+
+    /// The debt at `time`, if `recorded` is out of date. A repayment is recorded too, so that a clock
+    /// that is behind at the next start cannot revive the debt.
+    pub fn find_unrecorded_debt(&self, recorded: Option<Debt>, time: Timestamp) -> Option<Debt> {
+        let state = self.state.lock();
+        let (quota, durations) = (state.quota, state.compute_debts(Instant::now()));
+        let expected = recorded.map_or([Duration::ZERO; 2], |debt| {
+            debt.compute_remaining_durations(time)
+        });
+        let has_changed = (durations.iter().zip(expected))
+            .any(|(actual, expected)| actual.abs_diff(expected) > MIN_RECORDED_DEBT);
+        let is_repaid = durations == [Duration::ZERO; 2]
+            && recorded.is_some_and(|debt| debt.durations_ms != [0; 2]);
+        // At a rate of zero, a bucket reports a constant delay.
+        let has_rates = quota.bytes_per_second > 0 && quota.requests_per_second > 0;
+        (has_rates && (has_changed || is_repaid)).then(|| Debt {
+            recorded_at: time,
+            quota,
+            durations_ms: durations.map(to_milliseconds),
+        })
+    }
+
+    pub fn get_quota(&self) -> Quota {
+        self.state.lock().quota
+    }
+
+    pub fn set_quota(&self, quota: Quota) {
         let mut state = self.state.lock();
+        state.quota = quota;
         state.bytes.set_rate(quota.bytes_per_second);
         state.proposals.set_rate(quota.requests_per_second.into());
         (state.total_bytes).set_rate(quota.bytes_per_second.saturating_mul(TOTAL_RATE_FACTOR));

@@ -33,7 +33,8 @@ use crate::config::Limits;
 use budget::ByteBudget;
 use buffer_pool::{BufferPermit, LargeBufferPool, SmallBufferPool};
 use certda_core::{
-    AppGrant, AppId, Network, Quota, Refusal, ValidatorIndex, compute_max_response_bytes,
+    AppGrant, AppId, Debt, Network, Quota, Refusal, Timestamp, ValidatorIndex,
+    compute_max_response_bytes,
 };
 use certda_net::{ConnectionOwner, RateLimiter, sleep_unless_zero};
 use connection_limit::ConnectionLimitMonitor;
@@ -168,17 +169,27 @@ impl Admission {
     }
 
     /// Returns the app's one account, whatever connection it is on, with `quota` in force.
-    pub fn open_account(&self, grant: AppGrant, quota: Quota) -> Arc<AppAccount> {
+    /// A new account starts with `debt`, given with the current time.
+    pub fn open_account(
+        &self,
+        grant: AppGrant,
+        quota: Quota,
+        debt: Option<(Debt, Timestamp)>,
+    ) -> Arc<AppAccount> {
         let mut accounts = self.accounts.lock();
         let account = accounts.entry(grant.app_id).or_insert_with(|| {
-            Arc::new(AppAccount::new(
-                grant,
-                self.started_at.elapsed(),
-                self.retention,
-            ))
+            let account = AppAccount::new(grant, self.started_at.elapsed(), self.retention);
+            if let Some((debt, time)) = debt {
+                account.restore_debt(debt, time);
+            }
+            Arc::new(account)
         });
         account.set_quota(quota);
         account.clone()
+    }
+
+    pub fn list_accounts(&self) -> Vec<Arc<AppAccount>> {
+        self.accounts.lock().values().cloned().collect()
     }
 
     pub fn find_account(&self, app_id: AppId) -> Option<Arc<AppAccount>> {

@@ -319,7 +319,7 @@ async fn a_full_bucket_is_not_spent_at_once() {
         0,
         quota,
     );
-    let account = create_admission().open_account(grant, quota);
+    let account = create_admission().open_account(grant, quota, None);
     let delays: Vec<_> = (0..160)
         .map(|_| account.reserve_proposal(0).unwrap())
         .collect();

@@ -15,8 +15,12 @@ mod schedule;
 mod undecided;
 mod voter;
 
-use crate::tuning::{COMPLETION_CALL_TIMEOUT, PEER_COMPLETION_BURST, PEER_COMPLETION_RATE};
-use certda_core::{AppId, BlobId, Parameters, Refusal, Thresholds, Timestamp, ValidatorIndex};
+use crate::tuning::{
+    COMPLETION_CALL_TIMEOUT, MIN_STATE_VOTE_INTERVAL, PEER_COMPLETION_BURST, PEER_COMPLETION_RATE,
+};
+use certda_core::{
+    AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
+};
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
 use claims::Suspects;
@@ -45,11 +49,23 @@ pub(crate) struct Completer {
     cost: Mutex<RateLimiter>,
     /// Lets a completion see the certificate that its sender submitted before it.
     pub certificate_order: tokio::sync::Mutex<()>,
+    /// The timestamp of each header that this peer has completed within `MIN_STATE_VOTE_INTERVAL`.
+    state_votes: Mutex<BTreeMap<StateHeader, (Timestamp, Instant)>>,
     /// For each app in deep debt, the last new blob that this peer sent, and until when it needs a certificate.
     debt_blobs: tokio::sync::Mutex<BTreeMap<AppId, (BlobId, Instant)>>,
 }
 
 impl Completer {
+    /// Each further timestamp can become a certificate that all validators store, and no app pays.
+    fn reserve_state_vote(&self, header: StateHeader, timestamp: Timestamp) -> Result<(), Refusal> {
+        let (mut votes, now) = (self.state_votes.lock(), Instant::now());
+        votes.retain(|_, (_, voted_at)| now - *voted_at < MIN_STATE_VOTE_INTERVAL);
+        let (reserved, _) = votes.entry(header).or_insert((timestamp, now));
+        (*reserved == timestamp)
+            .then_some(())
+            .ok_or(Refusal::Overloaded)
+    }
+
     pub fn reserve_cost(&self, cost: u64) -> Result<(), Refusal> {
         if !self.cost.lock().get_delay(Instant::now()).is_zero() {
             return Err(Refusal::Overloaded);
@@ -71,6 +87,7 @@ impl CompletionState {
                 PEER_COMPLETION_BURST,
             )),
             certificate_order: tokio::sync::Mutex::default(),
+            state_votes: Mutex::default(),
             debt_blobs: tokio::sync::Mutex::default(),
         };
         Self {

@@ -110,6 +110,9 @@ impl Validator {
         }
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
+        if let Some(header) = subject.state_header() {
+            completer.reserve_state_vote(*header, timestamp)?;
+        }
         if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob) {
             let vote = self.renew_proof(completer, &account, &status, proof_blob_id, timestamp);
             return vote.await;
@@ -309,7 +312,7 @@ impl Validator {
             let retry_after_ms = to_milliseconds(until - Instant::now());
             return Err(Refusal::QuotaExceeded { retry_after_ms });
         }
-        let quota = account.grant.quota;
+        let quota = account.get_quota();
         let cost_ms = (size.saturating_mul(1000) / quota.bytes_per_second.max(1))
             .max(1000_u64.div_ceil(quota.requests_per_second.max(1).into()));
         let share_count = self.network.thresholds().data_fragment_count() as u64;

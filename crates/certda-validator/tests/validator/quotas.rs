@@ -169,3 +169,61 @@ async fn the_queued_proposals_of_evicted_connections_are_dropped() {
     let queued_mib = (queued_count * FRAGMENT_BYTES) >> 20;
     assert!((64..=128).contains(&queued_mib), "{queued_mib} MiB");
 }
+
+/// Kills the validator. The clock of the next one starts at `START` again.
+async fn restart_validator(fixture: Fixture) -> Fixture {
+    sleep(Duration::from_secs(3)).await;
+    Fixture::start_on_disk(fixture.network, fixture.disk.duplicate()).await
+}
+
+/// App 1 owes 100 s of its quota.
+async fn start_with_debt() -> Fixture {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_vote(&post_blob(&fixture, &app, 108 << 10).await));
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_neither_forgives_debt_nor_revives_it() {
+    let fixture = restart_validator(start_with_debt().await).await;
+    fixture.validator.flush().await.unwrap();
+    let mut fixture = restart_validator(fixture).await;
+    sleep(Duration::from_secs(98)).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_over_quota(&post_blob(&fixture, &app, 10).await));
+    sleep(Duration::from_secs(2)).await;
+    for _ in 0..2 {
+        let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+        assert!(is_vote(&post_blob(&fixture, &app, 10).await));
+        fixture = restart_validator(fixture).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quota_raised_after_a_restart_repays_the_recorded_debt() {
+    let fixture = restart_validator(start_with_debt().await).await;
+    let app = fixture.connect_app_with_quota(1, 1, Quota::default()).await;
+    assert!(is_vote(&post_blob(&fixture, &app, 10).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_admin_can_lower_the_quota_of_a_connected_app() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    let app_id = app.key.app_id();
+    for (key, expected) in [
+        (
+            app.key.clone(),
+            Response::Refused(Refusal::InvalidGrant { app_id }),
+        ),
+        (testing::create_admin_key(), Response::Done),
+    ] {
+        let grant = AppGrant::sign(&key, fixture.network.id(), app_id, String::new(), 1, QUOTA);
+        let session = fixture.open_anonymous_session();
+        assert_eq!(call(&session, Request::SubmitGrant(grant)).await, expected);
+        assert!(is_vote(&post_blob(&fixture, &app, BLOB_BYTES).await));
+        let response = post_blob(&fixture, &app, 10).await;
+        assert_eq!(is_over_quota(&response), expected == Response::Done);
+    }
+}

@@ -94,3 +94,45 @@ async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
         .get_blob_status(proof_blob_id);
     assert!(status.unwrap().promised > Some(fixture.host.now() - Duration::from_secs(5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_gets_votes_for_a_pending_header_at_one_timestamp_a_second() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, session) = (fixture.connect_app(1).await, fixture.connect_peer(1).await);
+    let blob = app.encode_blob(100);
+    let header =
+        StateHeader::new_successor(app.key.app_id(), None, blob.blob_id(), StateRoot::ZERO);
+    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, START, None);
+    sleep(Duration::from_secs(3)).await;
+    let mut vote_count = 0;
+    for _ in 0..40 {
+        let request = Request::Complete(Box::new(Completion {
+            grant: app.grant.clone(),
+            proposal: Proposal {
+                body: ProposalBody::State(proposal.clone()),
+                fragment: Some(blob.get_fragment(VALIDATOR)),
+            },
+            timestamp: fixture.host.now(),
+            receipts: None,
+        }));
+        let (response, ()) =
+            tokio::join!(call(&session, request), sleep(Duration::from_millis(100)));
+        vote_count += usize::from(matches!(response, Response::Vote(_)));
+    }
+    assert_eq!(vote_count, 4);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a repeated proof adds a promise to the log")]
+async fn known_issue_a_repeated_invalid_encoding_grows_the_log() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let fragments = post_invalid_blob(&fixture).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    let create_request = || create_proposal(&fixture, &fragments, proof_blob_id);
+    let added_bytes =
+        repeat_request(&fixture, &fixture.connect_peer(1).await, create_request).await;
+    assert!(
+        added_bytes < 20,
+        "known issue: a repeated proof adds a promise to the log"
+    );
+}

@@ -1,6 +1,7 @@
 //! `certda app`.
 
 use super::app_list::list_apps;
+use super::app_publish::publish_grant;
 use super::block_on;
 use super::parameters::QuotaArguments;
 use crate::exit::ExitReason;
@@ -22,6 +23,12 @@ pub enum AppCommand {
     Grant(GrantArguments),
     /// Print each app's label, quota, head, and certified blobs and bytes
     List,
+    /// Send a grant to the validators, so that its quota applies without the app's help
+    Publish {
+        /// The grant file
+        #[arg(value_name = "FILE")]
+        grant: PathBuf,
+    },
     /// Print the app id and grant of --app-dir; with --network, verify the grant
     Show,
 }
@@ -51,6 +58,7 @@ pub fn run_app(options: &GlobalOptions, command: AppCommand) -> Result<()> {
     match command {
         AppCommand::Grant(arguments) => create_grant(options, arguments),
         AppCommand::List => block_on(list_apps(options)),
+        AppCommand::Publish { grant } => block_on(publish_grant(options, &grant)),
         AppCommand::Show => print_app(options),
     }
 }

@@ -2,6 +2,7 @@
 
 mod app;
 mod app_list;
+mod app_publish;
 mod audit;
 mod bench;
 mod certificate_summary;

@@ -62,3 +62,26 @@ fn expired_blobs_leave_the_usage() {
     wait_until(|| read_usage(&workspace, "app-0") == Some((1, 500)));
     wait_until(|| read_usage(&workspace, "app-0") == Some((0, 0)));
 }
+
+#[test]
+fn a_published_grant_lowers_the_quota_without_the_app() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    workspace.write_blob("blob", 1 << 20);
+    let app_id = workspace.run_json("post blob")["app_id"].clone();
+    let create_grant = format!(
+        "app grant --admin-key net/admin.key --app-id {} --label app-0 --output lower.toml",
+        app_id.as_str().unwrap()
+    );
+    workspace.run_json(&format!("{create_grant} --quota 1KiB/s"));
+    assert_eq!(
+        workspace.run_json("app publish lower.toml")["stored_count"],
+        4
+    );
+    workspace.write_blob("large", 2 << 20);
+    workspace.run_json("post large");
+    workspace.write_blob("small", 10);
+    workspace.assert_failure("post small --timeout 3s", 3, "quota");
+
+    workspace.run_json(&format!("{create_grant} --serial-number 1"));
+    workspace.assert_failure("app publish lower.toml", 1, "have another grant");
+}

@@ -73,3 +73,27 @@ async fn certified_proposals_that_a_liar_replays_after_an_outage_cause_no_debt()
 async fn certified_proposals_that_a_liar_replays_during_a_partition_cause_no_debt() {
     replay_certified_proposals(Duration::from_secs(70)).await;
 }
+
+/// For 50 s the app reached only the liar, so these proposals have no certificate.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: replayed uncertified proposals cause debt")]
+async fn known_issue_uncertified_proposals_that_a_liar_replays_cause_debt() {
+    let (world, app) = start_with_app().await;
+    let mut proposals = Vec::new();
+    for draft in app.create_chain(None, 50, 1.0) {
+        proposals.push((app.sign_blob(&draft, world.read_true_time()), draft));
+        sleep(Duration::from_secs(1)).await;
+    }
+    let liar = connect_liar(&world);
+    for (body, draft) in &proposals {
+        let _ = (liar.call(TARGET, &create_completion(&app, body, draft, TARGET))).await;
+    }
+    let draft = app.create_draft(None, true);
+    let body = app.sign_blob(&draft, world.read_true_time());
+    let response = app.send_proposal(body, &draft, TARGET).await.unwrap();
+    finish_test(&world);
+    assert!(
+        response.is_ok(),
+        "known issue: replayed uncertified proposals cause debt"
+    );
+}

@@ -265,9 +265,8 @@ async fn complete_selectively(
     blob_ids.len() as u64
 }
 
-/// Repair brings the blobs of five quotas to all validators, and is charged at twice the quota.
-#[tokio::test(start_paused = true)]
-async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
+/// Repair brings the blobs of five quotas to all validators.
+async fn certify_selectively() -> u64 {
     let liars = [9, 10, 11, 12].map(|index| (index, ValidatorBehavior::FalseInventories));
     // Within the vote window, the liar needs no receipts.
     let parameters = Parameters {
@@ -282,7 +281,23 @@ async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
                 .then(|| Response::Certificates(List(Vec::new())))
         });
     }
-    let count = complete_selectively(&world, &[0, 1, 2, 3, 4], &[5, 6, 7, 8], 300).await;
+    complete_selectively(&world, &[0, 1, 2, 3, 4], &[5, 6, 7, 8], 300).await
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an app with liars stores more than its quota")]
+async fn known_issue_selective_completions_exceed_the_quota() {
+    let count = certify_selectively().await;
+    assert!(
+        count <= MEASURED_DURATION_S + 5,
+        "known issue: an app with liars stores more than its quota"
+    );
+}
+
+/// Repair and all other charges together have twice the quota.
+#[tokio::test(start_paused = true)]
+async fn selective_completions_with_certificates_do_not_multiply_the_quota() {
+    let count = certify_selectively().await;
     assert!((MEASURED_DURATION_S..=2 * MEASURED_DURATION_S + 20).contains(&count));
 }
 

@@ -26,7 +26,7 @@ impl App {
         reserved_frames.add_app();
         Self {
             connection: admission.open_connection(ConnectionOwner::App(app_id)),
-            account: admission.open_account(grant, quota),
+            account: admission.open_account(grant, quota, None),
             reserved_frames,
         }
     }
@@ -145,4 +145,19 @@ async fn an_address_with_many_small_frames_evicts_only_its_own_connections() {
         frames.push((connection, reservation));
     }
     assert!(!frames[0].0.is_evicted() && frames[1].0.is_evicted());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: other apps' large uploads close a slow upload")]
+async fn known_issue_a_slow_upload_is_closed_beside_large_uploads() {
+    let admission = start_admission(4);
+    let apps = [64, 65].map(|index| App::connect(&admission, index));
+    let admit_frame = |index: usize| apps[index].admit_frame(&admission, MAX_FRAGMENT_BYTES);
+    let _frames = (admit_frame(0).await, admit_frame(1).await);
+    let _posts = spawn_large_posts(&admission);
+    let eviction = wait_for_eviction(&apps[1].connection, MAX_FRAGMENT_BYTES as u64 / 8);
+    assert!(
+        timeout(Duration::from_secs(8), eviction).await.is_err(),
+        "known issue: other apps' large uploads close a slow upload"
+    );
 }

@@ -48,3 +48,15 @@ async fn pools_have_their_documented_sizes_and_those_of_clients_are_below_1_gib(
         assert!(page.contains(&row), "{path} lacks the row {row}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the memory bound exceeds the provisioned 2 GiB")]
+async fn known_issue_the_memory_bound_exceeds_the_provisioned_memory() {
+    /// The parts in no pool, for 4 validators, as calculated in journal/memory-bounds.md.
+    const UNPOOLED_BYTES: usize = 1543 << 20;
+    let pool_bytes: usize = list_pool_bytes(4).iter().map(|row| row.1).sum();
+    assert!(
+        pool_bytes + UNPOOLED_BYTES <= 2 << 30,
+        "known issue: the memory bound exceeds the provisioned 2 GiB"
+    );
+}

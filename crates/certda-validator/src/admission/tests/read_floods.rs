@@ -246,3 +246,34 @@ async fn a_replay_at_the_address_of_a_flood_is_served_and_regains_the_rate_after
         () = check_served_bytes => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: slow readers from many addresses starve a large read")]
+async fn known_issue_slow_readers_from_many_addresses_starve_a_large_read() {
+    let admission = create_admission();
+    let connection = open_connection(&admission, 0);
+    let read_fragment = || read_fragments(&admission, &connection, LARGE_FRAGMENT_BYTES);
+    assert!(read_fragment().await.is_ok());
+    for host in 1..=600 {
+        let admission = admission.clone();
+        tokio::spawn(async move {
+            loop {
+                let connection = open_connection(&admission, host);
+                if let Ok(_response) =
+                    read_fragments(&admission, &connection, LARGE_FRAGMENT_BYTES).await
+                {
+                    wait_for_eviction(&connection, 1 << 10).await;
+                }
+            }
+        });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let mut failure_count = 0;
+    for _ in 0..5 {
+        failure_count += usize::from(read_fragment().await.is_err());
+    }
+    assert!(
+        failure_count == 0,
+        "known issue: slow readers from many addresses starve a large read"
+    );
+}
