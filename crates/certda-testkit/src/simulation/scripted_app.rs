@@ -247,6 +247,13 @@ impl ScriptedApp {
         Some(aggregator.build_certificate()?.into_inner())
     }
 
+    /// One-way, as a writer submits it.
+    #[cfg(test)]
+    pub fn notify_certificate(&self, certificate: Certificate, targets: &[ValidatorIndex]) {
+        let request = Request::from_certificate(certificate);
+        (targets.iter()).for_each(|target| self.client.transport.notify(*target, &request));
+    }
+
     pub async fn submit_certificate(&self, certificate: &Certificate, targets: &[ValidatorIndex]) {
         let request = Request::from_certificate(certificate.clone());
         let call = |target: &ValidatorIndex| {

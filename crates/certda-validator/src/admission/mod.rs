@@ -135,7 +135,7 @@ impl Admission {
         };
         Self {
             load: LoadMonitor::default(),
-            write_lag: write_lag::WriteLag::default(),
+            write_lag: write_lag::WriteLag::new(network.parameters().clock_allowance),
             backlog: backlog::Backlog::default(),
             connection_limit: ConnectionLimitMonitor::default(),
             scheduler: Scheduler::new(ReadRate::new(limits)),

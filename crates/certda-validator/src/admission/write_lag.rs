@@ -21,29 +21,56 @@ const USUAL_LAG: Duration = Duration::from_millis(400);
 const EXTENSION_FACTOR: u32 = 16;
 /// Also how long an app counts as writing after a submission.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
+/// A clock falls behind by at most the elapsed time divided by this.
+const DRIFT_DIVISOR: u32 = 1000;
 
-/// Each app's average, and when it was last updated. Only apps with a grant can submit.
-#[derive(Default)]
-pub(crate) struct WriteLag(Mutex<BTreeMap<AppId, (Duration, Instant)>>);
+struct AppLag {
+    average: Duration,
+    /// How far the app's clock may be behind: the least age of its submissions, plus the drift since.
+    clock_offset: Duration,
+    updated_at: Instant,
+}
+
+pub(crate) struct WriteLag {
+    /// Only apps with a grant can submit.
+    apps: Mutex<BTreeMap<AppId, AppLag>>,
+    clock_allowance: Duration,
+}
 
 impl WriteLag {
+    pub fn new(clock_allowance: Duration) -> Self {
+        Self {
+            apps: Mutex::default(),
+            clock_allowance,
+        }
+    }
+
     /// `age` is the time from a certificate's timestamp to its submission here.
     pub fn record_submission(&self, app_id: AppId, age: Duration) {
-        let (mut apps, now) = (self.0.lock(), Instant::now());
+        let (mut apps, now) = (self.apps.lock(), Instant::now());
         let sample_count = u32::try_from(SAMPLE_COUNT.div_ceil(apps.len().max(1))).unwrap_or(1);
-        let (average, updated_at) = apps.entry(app_id).or_insert((Duration::ZERO, now));
-        *average = ((sample_count - 1) * *average + age.min(MAX_SAMPLE)) / sample_count;
-        *updated_at = now;
+        let app = apps.entry(app_id).or_insert(AppLag {
+            average: Duration::ZERO,
+            clock_offset: self.clock_allowance,
+            updated_at: now,
+        });
+        let drift = (now - app.updated_at) / DRIFT_DIVISOR;
+        app.clock_offset = (app.clock_offset + drift)
+            .min(age)
+            .min(self.clock_allowance);
+        let sample = (age - app.clock_offset).min(MAX_SAMPLE);
+        app.average = ((sample_count - 1) * app.average + sample) / sample_count;
+        app.updated_at = now;
     }
 
     /// What is added to each grace period. It runs out when the writes stop.
     pub fn compute_grace_extension(&self) -> Duration {
-        let (mut apps, now) = (self.0.lock(), Instant::now());
-        apps.retain(|_, (_, updated_at)| now - *updated_at < MAX_EXTENSION);
-        let compute_extension = |(average, updated_at): &(Duration, Instant)| {
-            (EXTENSION_FACTOR * average.saturating_sub(USUAL_LAG))
+        let (mut apps, now) = (self.apps.lock(), Instant::now());
+        apps.retain(|_, app| now - app.updated_at < MAX_EXTENSION);
+        let compute_extension = |app: &AppLag| {
+            (EXTENSION_FACTOR * app.average.saturating_sub(USUAL_LAG))
                 .min(MAX_EXTENSION)
-                .saturating_sub(now - *updated_at)
+                .saturating_sub(now - app.updated_at)
         };
         let mut extensions: Vec<_> = apps.values().map(compute_extension).collect();
         drop(apps);
@@ -58,6 +85,7 @@ impl WriteLag {
 mod tests {
     use super::*;
 
+    const CLOCK_ALLOWANCE: Duration = Duration::from_secs(5);
     const PROMPT_AGE: Duration = Duration::from_millis(100);
     const LATE_AGE: Duration = Duration::from_secs(4);
 
@@ -67,7 +95,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn grace_periods_grow_only_while_most_writes_are_late() {
-        let lag = WriteLag::default();
+        let lag = WriteLag::new(CLOCK_ALLOWANCE);
         record_submissions(&lag, 0, 2000, PROMPT_AGE);
         record_submissions(&lag, 0, 1, Duration::MAX);
         assert_eq!(lag.compute_grace_extension(), Duration::ZERO);
@@ -79,7 +107,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_app_that_resubmits_old_certificates_extends_no_grace_period() {
-        let lag = WriteLag::default();
+        let lag = WriteLag::new(CLOCK_ALLOWANCE);
         record_submissions(&lag, 0, 1, PROMPT_AGE);
         record_submissions(&lag, 1, 2000, Duration::MAX);
         assert_eq!(lag.compute_grace_extension(), Duration::ZERO);
@@ -87,7 +115,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_late_write_from_most_of_many_apps_extends_the_grace_periods() {
-        let lag = WriteLag::default();
+        let lag = WriteLag::new(CLOCK_ALLOWANCE);
         (0..=255).for_each(|app| record_submissions(&lag, app, 1, PROMPT_AGE));
         (0..128).for_each(|app| record_submissions(&lag, app, 1, LATE_AGE));
         assert_eq!(lag.compute_grace_extension(), Duration::ZERO);

@@ -85,3 +85,28 @@ async fn restarts_under_load_cause_no_round() {
     assert_eq!(world.get_event_count("completion/round"), 0);
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+async fn apps_with_a_slow_clock_do_not_delay_the_completion_of_another() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    for _ in 0..APP_COUNT {
+        let app = create_app(&world);
+        app.process.clone().spawn(async move {
+            let validators = app.world.scenario.list_honest();
+            loop {
+                let draft = app.create_draft(None, true);
+                let body =
+                    app.sign_blob(&draft, app.world.read_true_time() - Duration::from_secs(3));
+                let certificate = app.propose_body(&body, &draft, &validators).await.unwrap();
+                app.notify_certificate(certificate, &validators);
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(20)).await;
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    (app.propose_blob(&draft, &to_indexes(&[0, 1, 2])).await).unwrap();
+    wait_for_all_holders(&world, draft.header.blob_id, 7).await;
+    finish_test(&world);
+}
