@@ -93,6 +93,9 @@ pub const MAX_UNCHECKED_DEBT: Duration = Duration::from_secs(60);
 /// What one peer's completions and certificates may cost, in units of about one vote.
 pub const PEER_COMPLETION_RATE: u64 = 400;
 pub const PEER_COMPLETION_BURST: Duration = Duration::from_secs(4);
+/// The settled votes that one peer may reopen in a second.
+pub const PEER_REOPENING_RATE: u64 = 1;
+pub const PEER_REOPENING_BURST: Duration = Duration::from_secs(32);
 pub const PAIRING_COST: u64 = 4;
 pub const POLL_COST: u64 = 20;
 pub const BYTES_PER_COST_UNIT: u64 = 1 << 20;

@@ -10,6 +10,7 @@ mod claims;
 mod driver;
 mod goals;
 mod proof_renewal;
+mod reopening;
 mod replays;
 mod schedule;
 mod undecided;
@@ -17,6 +18,7 @@ mod voter;
 
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MIN_STATE_VOTE_INTERVAL, PEER_COMPLETION_BURST, PEER_COMPLETION_RATE,
+    PEER_REOPENING_BURST, PEER_REOPENING_RATE,
 };
 use certda_core::{
     AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
@@ -47,6 +49,7 @@ pub(crate) struct CompletionState {
 /// A peer that sends completions. Its budget is apart from that for repair.
 pub(crate) struct Completer {
     cost: Mutex<RateLimiter>,
+    reopenings: Mutex<RateLimiter>,
     /// Lets a completion see the certificate that its sender submitted before it.
     pub certificate_order: tokio::sync::Mutex<()>,
     /// The timestamp of each header that this peer has completed within `MIN_STATE_VOTE_INTERVAL`.
@@ -86,6 +89,7 @@ impl CompletionState {
                 PEER_COMPLETION_RATE,
                 PEER_COMPLETION_BURST,
             )),
+            reopenings: Mutex::new(RateLimiter::new(PEER_REOPENING_RATE, PEER_REOPENING_BURST)),
             certificate_order: tokio::sync::Mutex::default(),
             state_votes: Mutex::default(),
             debt_blobs: tokio::sync::Mutex::default(),

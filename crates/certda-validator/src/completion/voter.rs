@@ -117,6 +117,9 @@ impl Validator {
             let vote = self.renew_proof(completer, &account, &status, proof_blob_id, timestamp);
             return vote.await;
         }
+        if is_receipt && status.promised.is_some() && status.certified.is_none() {
+            self.admit_reopening(completer, &subject)?;
+        }
         if let Some(fragment) = &fragment
             && status.promised.is_none()
             && account.get_debt() > MAX_UNCHECKED_DEBT

@@ -245,3 +245,29 @@ async fn a_late_vote_needs_valid_receipts_for_its_blob_and_timestamp() {
     }
     finish_test(&world);
 }
+
+/// Each reopened vote delays a recovering peer for 60 s.
+#[tokio::test(start_paused = true)]
+async fn a_liar_reopens_settled_votes_at_a_bounded_rate() {
+    let world = start_custom_network(7, &[(6, LIAR)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let mut uploads = Vec::new();
+    for draft in app.create_chain(None, 200, 1.0) {
+        let body = app.sign_blob(&draft, world.read_true_time());
+        let result = app.send_proposal(body.clone(), &draft, TARGET).await;
+        result.unwrap().unwrap();
+        uploads.push((body, draft));
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(150)).await;
+    assert_eq!(count_overdue_votes(&world), 0.0);
+    let started_at = Instant::now();
+    for (body, draft) in &uploads {
+        send_completion(&liar, &app, (body, draft), world.read_true_time(), TARGET).await;
+    }
+    let max_count = 33.0 + started_at.elapsed().as_secs_f64();
+    sleep(Duration::from_millis(4500)).await;
+    let count = count_overdue_votes(&world);
+    assert!((1.0..=max_count).contains(&count), "{count} reopened votes");
+    finish_test(&world);
+}
