@@ -21,7 +21,7 @@ The validator then stays `repairing` until that peer answers. It votes, repairs 
 | After 60 s, take the vote out of `ready` and `repair_backlog`, but keep retrying it | Built as `fd2041e`, with which all eight seeds pass, and **reverted**. A validator that lacks a blob that it promised must show that, and must not be `ready`. `b6faf5a` made the same change after a failed check, and was undone for that reason |
 | Make the checker expect the wait, where it counts fewer than `k` correct holders of that vote's blob | Not built. It relaxes a check, so it needs an independent review |
 
-The product keeps the wait, and the fault model lists it. **The eight seeds still fail.**
+The product keeps the wait beside a silent validator. [Counting the holders](bugs/lost-fragment-prevents-ready.md) showed that the other cases need none.
 
 The argument for the reverted option is the one for a wipe: a certificate has `k` correct holders, and one that stays unreachable for 60 s while a quorum
 answers counts among the `f`. Adopting it would change what `ready` promises.

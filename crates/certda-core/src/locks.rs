@@ -152,6 +152,13 @@ impl Locks {
         }
     }
 
+    /// Makes an own lock on `header` one that may be a vote. It binds as before, but promises no
+    /// fragment, and no vote for a descendant rests on it (S14).
+    pub fn disown_lock(&mut self, header: &StateHeader) {
+        let locks = self.0.iter_mut().filter(|lock| lock.header() == header);
+        locks.for_each(|lock| lock.kind = lock.kind.min(LockKind::Loss));
+    }
+
     /// Ends the locks that `head` covers, and returns them. Also ends those that provably do not
     /// descend from it, and no others: a descendant may have a hidden certificate.
     pub fn apply_head(&mut self, head: &StateHeader) -> Vec<Lock> {

@@ -16,7 +16,7 @@ use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentI
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
 use crate::retention::Retention;
-use certda_core::{BlobHeader, Codec, Network, Timestamp};
+use certda_core::{BlobHeader, Codec, Network, Record, Timestamp};
 use std::{collections::BTreeSet, io, mem};
 
 /// Returns an index of everything durable in the log. Signs of lost locks go into `mark`, which
@@ -39,6 +39,7 @@ pub(crate) fn recover_index(
             index,
             gap: None,
             group: None,
+            group_votes: Vec::new(),
             torn_losses: Vec::new(),
             unsaved_record_count: 0,
         };
@@ -113,6 +114,8 @@ struct Replay<'a> {
     gap: Option<(Cause, SegmentId)>,
     /// That of the last intact header.
     group: Option<Group>,
+    /// The first votes in `group`.
+    group_votes: Vec<Record>,
     torn_losses: Vec<Loss>,
     unsaved_record_count: u64,
 }
@@ -156,6 +159,9 @@ impl Replay<'_> {
         if let Some((Cause::Damage, segment_id)) = self.gap {
             self.index.count_damage();
             self.report_lock_loss(segment_id, "ends in damaged records");
+        }
+        if self.index.damage_count == 0 && !self.torn_losses.is_empty() {
+            (self.group_votes.iter()).try_for_each(|vote| self.index.withdraw_torn_vote(vote))?;
         }
         self.index.progress.cursor.counts = self.counts;
         Ok(self.index)
@@ -236,6 +242,9 @@ impl Replay<'_> {
                 self.index
                     .update_segment(segment_id, |segment| segment.add_damage(start..range.start));
             }
+            if self.index.is_first_vote(&record) {
+                self.group_votes.push(record.clone());
+            }
             let record = CommittedRecord {
                 summary: RecordSummary::from_record(&record, &self.codec),
                 location,
@@ -263,6 +272,7 @@ impl Replay<'_> {
                 }
             }
             group => {
+                self.group_votes.clear();
                 *group = Some(Group {
                     segment_id,
                     first_record_count,

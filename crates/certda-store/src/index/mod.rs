@@ -8,6 +8,7 @@ pub(crate) mod keys;
 pub(crate) mod overlay;
 mod state_floors;
 mod summaries;
+mod torn_votes;
 mod usage;
 mod version_1;
 

@@ -70,7 +70,33 @@ fn power_loss_keeps_every_confirmed_record_and_is_no_lock_loss() {
                     .chain(survivors.map(|(_, record)| record))
                     .cloned()
                     .collect();
-                fold_apps(&records) == opened.apps
+                let mut apps = fold_apps(&records);
+                if apps == opened.apps {
+                    return true;
+                }
+                // A lock of a torn group still binds, but promises no fragment that the log never had.
+                let is_torn = records.len() < durable.len() + unconfirmed.len();
+                let is_stored = |blob_id| {
+                    records.iter().any(|record| {
+                        matches!(record, Record::Fragment { fragment, .. }
+                        if fixture.network.codec().compute_blob_id(&fragment.header) == blob_id)
+                    })
+                };
+                let is_confirmed = |header| {
+                    (durable.iter()).any(
+                        |record| matches!(record, Record::Lock(lock) if lock.header() == header),
+                    )
+                };
+                for record in &records[durable.len()..] {
+                    if let Record::Lock(lock) = record
+                        && !is_stored(lock.header().blob_id)
+                        && !is_confirmed(lock.header())
+                    {
+                        let state = apps.get_mut(&lock.header().app_id).unwrap();
+                        state.locks.disown_lock(lock.header());
+                    }
+                }
+                is_torn && apps == opened.apps
             });
             assert!(is_explained, "seed {seed}");
             // Repeating them makes the blobs' facts definite; a head beyond them does so for locks.

@@ -20,4 +20,5 @@ mod relocation_model;
 mod replacement_forks;
 mod restores;
 mod stored_formats;
+mod torn_votes;
 mod verification;

@@ -4,6 +4,7 @@
 //! `n - k` answer without a claim. In between, the missing answers decide.
 
 use super::compute_transfer_timeout;
+use crate::peers::PeerError;
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, POLL_GRACE_PERIOD, PROBE_INTERVAL,
 };
@@ -144,6 +145,23 @@ impl Validator {
         }
     }
 
+    /// The suspects among `holders` that answer a request for their fragment without it. A correct
+    /// validator that has its fragment delivers it, or else refuses.
+    pub(super) async fn count_false_claims(
+        &self,
+        blob_id: BlobId,
+        holders: &[ValidatorIndex],
+    ) -> usize {
+        let trusted = self.completion.suspects.list_trusted(holders);
+        let suspects = holders.iter().filter(|holder| !trusted.contains(holder));
+        let is_false = async |suspect: &ValidatorIndex| {
+            let answer = self.request_fragment(*suspect, blob_id, COMPLETION_CALL_TIMEOUT);
+            matches!(answer.await, Ok(None))
+        };
+        let results = join_all(suspects.map(is_false)).await;
+        results.into_iter().filter(|is_false| *is_false).count()
+    }
+
     /// Whether `holder_count` claims among `answer_count` answers rule out `k` holders.
     pub(super) fn is_short_of_holders(&self, answer_count: usize, holder_count: usize) -> bool {
         let thresholds = self.network.thresholds();
@@ -221,14 +239,24 @@ impl Validator {
         blob_id: BlobId,
         timeout: Duration,
     ) -> Option<VerifiedFragment> {
+        self.request_fragment(holder, blob_id, timeout).await.ok()?
+    }
+
+    /// `None` if `holder` answers without its valid fragment.
+    async fn request_fragment(
+        &self,
+        holder: ValidatorIndex,
+        blob_id: BlobId,
+        timeout: Duration,
+    ) -> Result<Option<VerifiedFragment>, PeerError> {
         let blob_ids = List(vec![blob_id]);
         let request = Request::GetFragments { blob_ids };
-        let response = self.call_peer_within(timeout, holder, &request).await;
-        let Ok(Response::Fragments(List(mut answers))) = response else {
-            return None;
+        let response = self.call_peer_within(timeout, holder, &request).await?;
+        let Response::Fragments(List(mut answers)) = response else {
+            return Ok(None);
         };
         let codec = self.network.codec();
-        match answers.pop()? {
+        Ok(match answers.pop().ok_or(PeerError::UnexpectedResponse)? {
             FragmentAnswer::Found(fragment)
                 if fragment.index == codec.assign_fragment(blob_id, holder) =>
             {
@@ -236,6 +264,6 @@ impl Validator {
                 self.environment.run_job(JobClass::Background, verify).await
             }
             _ => None,
-        }
+        })
     }
 }

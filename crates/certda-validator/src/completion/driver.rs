@@ -2,7 +2,9 @@
 
 use super::goals::Goal;
 use super::schedule::{Outcome, Schedule, Task};
-use crate::tuning::{CONCURRENT_COMPLETION_COUNT, MIN_RETRY_DELAY, SCAN_INTERVAL};
+use crate::tuning::{
+    CONCURRENT_COMPLETION_COUNT, MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY, SCAN_INTERVAL,
+};
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, Subject, Timestamp, ValidatorIndex};
 use certda_net::sleep_unless_zero;
@@ -203,6 +205,7 @@ impl Validator {
         let blobs = join_all(polled.iter().map(create_query)).await;
         let (claims, thresholds) = (self.poll_holders(&blobs).await, self.network.thresholds());
         let has_quorum = claims.answer_count >= thresholds.quorum();
+        let mut disputed = Vec::new();
         for (task, holders) in polled.into_iter().zip(claims.holders) {
             // Its proof may stand for the blob, however few hold it.
             let is_invalid = matches!(task.goal, Goal::State(_))
@@ -215,12 +218,33 @@ impl Validator {
                 Ok(holders)
             } else if self.is_short_of_holders(claims.answer_count, holders.len()) {
                 Err(Outcome::ShortOfHolders)
+            } else if disputed.len() < MAX_UNDECIDED_POLL_LENGTH
+                && self.is_short_of_holders(claims.answer_count, trusted_count)
+                && self.completion.is_fragment_lost(task.goal.blob_id())
+            {
+                disputed.push(self.check_suspects(task, holders, claims.answer_count));
+                continue;
             } else {
                 Err(Outcome::Inconclusive)
             };
             findings.push((task, finding));
         }
+        findings.extend(join_all(disputed).await);
         (findings, Some(has_quorum))
+    }
+
+    /// A vote without its fragment delays `ready` without limit, so suspects must prove their claims on its blob.
+    async fn check_suspects(
+        &self,
+        task: Task,
+        holders: Vec<ValidatorIndex>,
+        answer_count: usize,
+    ) -> Finding {
+        let false_count = self.count_false_claims(task.goal.blob_id(), &holders).await;
+        match self.is_short_of_holders(answer_count, holders.len() - false_count) {
+            true => (task, Err(Outcome::ShortOfHolders)),
+            false => (task, Err(Outcome::Inconclusive)),
+        }
     }
 
     /// An unsigned vote is often alone on a blob that all validators hold. It stands for this validator's

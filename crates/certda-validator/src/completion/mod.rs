@@ -138,6 +138,10 @@ impl CompletionState {
         self.summary.lock().lost_fragments.len()
     }
 
+    fn is_fragment_lost(&self, blob_id: BlobId) -> bool {
+        self.summary.lock().lost_fragments.contains(&blob_id)
+    }
+
     /// Whether the fragment of an unresolved vote may be among the store's `damage_count` losses:
     /// that of `blob_id`, or any.
     pub fn may_lack_fragment(&self, blob_id: Option<BlobId>, damage_count: u64) -> bool {

@@ -218,3 +218,23 @@ async fn a_post_waits_for_the_recovery_of_a_lost_window() {
     assert_eq!(result.unwrap().subject.state_header().unwrap().sequence, 4);
     finish_test(&world);
 }
+
+/// Two correct validators have locked a rival, and the liars do not repeat their votes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the hidden state stays pending")]
+async fn known_issue_a_hidden_state_with_rival_locks_is_never_completed() {
+    let world = start_beside_liars(ValidatorBehavior::Silent).await;
+    let app = create_app(&world);
+    let rival = app.create_chain(None, 1, 1.0);
+    app.propose_chain(&rival, None, &to_indexes(&[0, 4])).await;
+    let hidden = hide_chain(&app, None, 1).await.remove(0);
+    wait_for_all_holders(&world, hidden.subject.blob_id(), 60).await;
+    sleep(Duration::from_secs(120)).await;
+    let state = create_reader(&world).get_state(app.grant.app_id, 0).await;
+    finish_test(&world);
+    assert_eq!(
+        state.ok().map(|state| state.subject),
+        Some(hidden.subject),
+        "known issue: the hidden state stays pending"
+    );
+}

@@ -109,3 +109,21 @@ async fn an_app_adds_undecided_votes_ever_more_slowly_and_is_not_refused_for_eve
     wait_for_success(2560, upload).await;
     finish_test(&world);
 }
+
+/// `n = 4`. Validator 0 can build the proof, but validators 1 and 2 find only one holder, and never vote for it.
+#[tokio::test(start_paused = true)]
+async fn an_invalid_blob_whose_holders_the_voters_cannot_reach_becomes_undecided() {
+    let world = start_custom_network(4, &[], None).await;
+    let app = create_app(&world);
+    world.block_links(&[3], &[1, 2], Duration::from_secs(3600));
+    (app.propose_blob(&app.create_draft(None, false), &to_indexes(&[0, 3]))).await;
+    // The blob, and that of its proof.
+    let has_warning =
+        || get_warning(&world, 0).is_some_and(|text| text.starts_with("undecided blobs: 2;"));
+    assert!(
+        world
+            .wait_until(Duration::from_secs(120), has_warning)
+            .await
+    );
+    finish_test(&world);
+}

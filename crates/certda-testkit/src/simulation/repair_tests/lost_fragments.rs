@@ -1,0 +1,38 @@
+//! Damage takes the fragment of a vote whose blob then has `k - 1` correct holders. `n = 7`, so `k = 3`.
+
+use super::unresolved_votes::damage_fragment;
+use super::*;
+
+async fn is_ready_after_damage(liar: ValidatorBehavior, holders: &[u16]) -> bool {
+    let world = start_custom_network(7, &[(6, liar)], None).await;
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    app.propose_blob(&draft, &to_indexes(holders)).await;
+    damage_fragment(&world, draft.header.blob_id).await;
+    assert!(!is_ready(&world));
+    let timeout = Duration::from_secs(240);
+    let has_recovered = world.wait_until(timeout, || is_ready(&world)).await;
+    finish_test(&world);
+    has_recovered
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_claim_does_not_keep_a_damaged_validator_from_ready() {
+    assert!(is_ready_after_damage(ValidatorBehavior::FalseInventories, &[0, 1, 2]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_fragment_does_not_keep_a_damaged_validator_from_ready() {
+    assert!(is_ready_after_damage(ValidatorBehavior::CorruptFragments, &[0, 1, 2, 6]).await);
+}
+
+/// The silent validator may be the third correct holder of a hidden certificate.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: not ready beside a silent validator")]
+async fn known_issue_a_silent_validator_keeps_a_damaged_one_from_ready() {
+    let has_recovered = is_ready_after_damage(ValidatorBehavior::Silent, &[0, 1, 2]).await;
+    assert!(
+        has_recovered,
+        "known issue: not ready beside a silent validator"
+    );
+}
