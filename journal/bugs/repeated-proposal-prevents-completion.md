@@ -19,7 +19,7 @@ Its certificate resolves the votes up to the selection. A later vote stays open 
 
 A failed round whose holders delivered, or a proof that awaits its certificate, restarts the 60 s. Two cases still time out, since no retry can help them:
 
-- More than `f` voters find fewer than `k` claims. A correct voter then cannot reach `k` holders.
+- More than `f` voters find fewer than `k` claims, in a round for the blob or for its proof. A correct voter then cannot reach `k` holders.
 - The proposal is ahead of the clock, which a liar can arrange through a lock that a recovering validator adopts.
 
 | Option | Why not |

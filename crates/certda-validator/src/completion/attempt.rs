@@ -93,6 +93,9 @@ impl Validator {
             Ok(certificate) => certificate,
             Err(Shortfall::Outage) => return Ok(Outcome::Postponed),
             Err(Shortfall::Claims) => return Ok(Outcome::Inconclusive),
+            Err(_) if self.completion.unclaimed_proofs.contains_blob(blob_id) => {
+                return Ok(Outcome::Inconclusive);
+            }
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
         self.submit_completions(vec![certificate]).await?;

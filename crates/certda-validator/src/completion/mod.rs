@@ -13,6 +13,7 @@ mod proof_renewal;
 mod reopening;
 mod replays;
 mod schedule;
+mod unclaimed_proofs;
 mod undecided;
 mod voter;
 
@@ -31,6 +32,7 @@ use schedule::Summary;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
+use unclaimed_proofs::UnclaimedProofs;
 
 pub(crate) struct CompletionState {
     summary: Mutex<Summary>,
@@ -40,6 +42,7 @@ pub(crate) struct CompletionState {
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
     peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
+    pub unclaimed_proofs: UnclaimedProofs,
     /// By validator index.
     completers: Vec<Completer>,
     /// Held while a large blob is in memory.
@@ -99,6 +102,7 @@ impl CompletionState {
             repeated_votes: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
+            unclaimed_proofs: UnclaimedProofs::default(),
             completers: thresholds
                 .validator_indexes()
                 .map(create_completer)

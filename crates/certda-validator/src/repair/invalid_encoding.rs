@@ -5,12 +5,14 @@
 //! (`proof_voting`). The certificate links the invalid blob to the proof's blob, which is read and
 //! repaired like any other.
 
+use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_client::ReadError;
 use certda_core::{
     BlobHeader, BlobId, Certificate, Fragment, FragmentAnswer, InvalidEncodingProof, List, Refusal,
     Request, Response, Subject, ValidatorIndex, Verified, VoteAggregator,
 };
+use certda_net::CallError;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -259,7 +261,13 @@ impl Validator {
         let voters = self.network.thresholds().validator_indexes();
         let mut responses: FuturesUnordered<_> = voters.map(ask_voter).collect();
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        let (thresholds, mut unclaimed_count) = (self.network.thresholds(), 0);
         while let Some((voter, response)) = responses.next().await {
+            if let Err(PeerError::Call(CallError::Refused(Refusal::MissingFragment { blob_id }))) =
+                &response
+            {
+                unclaimed_count += usize::from(*blob_id == subject.blob_id());
+            }
             let certificate = match response {
                 Ok(Response::Vote(vote)) => {
                     aggregator.add_vote(voter, &vote);
@@ -274,6 +282,8 @@ impl Validator {
                 return Ok(certificate);
             }
         }
+        let is_unclaimed = thresholds.validator_count() - unclaimed_count < thresholds.quorum();
+        (self.completion.unclaimed_proofs).record_failed_round(subject.blob_id(), is_unclaimed);
         Ok(None)
     }
 }
