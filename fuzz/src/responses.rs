@@ -87,6 +87,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         fence: Some(START),
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
+        debt: None,
         equivocation: Some(FIXTURE.equivocation),
     };
     let subject = FIXTURE.blob_certificate.subject;
