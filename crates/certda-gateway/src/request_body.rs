@@ -4,7 +4,7 @@ use crate::body_digest::{check_digests, list_digest_trailers, parse_digests};
 use crate::error::{ApiError, Reason};
 use crate::sequence_order::OrderedWrite;
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
-use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteBudget};
+use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteBudget, WriteKind};
 use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{Version, header};
@@ -70,6 +70,7 @@ fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
 /// slice of the result is dropped, so it also covers the writer's cache, window and background uploads.
 pub async fn receive_body(
     request: Request,
+    kind: WriteKind,
     max_size: u64,
     budget: &WriteBudget,
     share: Option<&AppShare>,
@@ -88,7 +89,7 @@ pub async fn receive_body(
     let mut body = request.into_body();
     let declared_size = body.size_hint().exact().map(check_size).transpose()?;
     let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
-    let mut reservations = budget.reserve_body(share, reserved_size).await?;
+    let mut reservations = budget.reserve_body(share, kind, reserved_size).await?;
     let record_reservation = || ordered_write.inspect(|write| write.record_reservation());
     if declared_size.is_some() {
         record_reservation();
@@ -118,7 +119,7 @@ pub async fn receive_body(
         let chunk = frame.into_data().unwrap_or_default();
         if check_size((bytes.len() + chunk.len()) as u64)? > reserved_size {
             reserved_size = max_size;
-            reservations = budget.promote_body(share, reserved_size).await?;
+            reservations = budget.promote_body(share, kind, reserved_size).await?;
             // The wait for the budget does not count against the client.
             deadline = TransferDeadline::start(client_timeout);
         }

@@ -16,11 +16,21 @@ pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// A waiting write occupies a connection, and one app must not occupy all of them.
 pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
 
+/// Waiting blobs must leave memory and waiting slots to the states that follow them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteKind {
+    Blob,
+    /// With or without its block.
+    State,
+}
+
 struct SizeClasses {
     small: ByteBudget,
     large: ByteBudget,
     /// The part of `small` that bodies of unknown length may hold while they wait for `large`.
     promotions: ByteBudget,
+    /// The part of `small` that [`WriteKind::Blob`] may hold.
+    small_blobs: ByteBudget,
 }
 
 impl SizeClasses {
@@ -30,6 +40,7 @@ impl SizeClasses {
         Self {
             small: ByteBudget::new(names[0], capacities[0].max(max_small_bytes)),
             large: ByteBudget::new(names[1], capacities[1].max(max_blob_bytes)),
+            small_blobs: ByteBudget::new(names[0], (capacities[0] / 4 * 3).max(max_small_bytes)),
             promotions: ByteBudget::new(
                 "waiting chunked write",
                 (capacities[0] / 2).max(max_small_bytes),
@@ -37,10 +48,12 @@ impl SizeClasses {
         }
     }
 
-    fn select_budget(&self, size: u64) -> &ByteBudget {
-        match size <= MAX_SMALL_BODY_BYTES {
-            true => &self.small,
-            false => &self.large,
+    /// In the order of acquisition.
+    fn select_budgets(&self, kind: WriteKind, size: u64) -> Vec<&ByteBudget> {
+        match kind {
+            _ if size > MAX_SMALL_BODY_BYTES => vec![&self.large],
+            WriteKind::Blob => vec![&self.small_blobs, &self.small],
+            WriteKind::State => vec![&self.small],
         }
     }
 }
@@ -54,7 +67,8 @@ pub struct WriteBudget {
 
 pub struct AppShare {
     classes: SizeClasses,
-    waiting_writes: Semaphore,
+    /// By [`WriteKind`].
+    waiting_writes: [Semaphore; 2],
 }
 
 impl WriteBudget {
@@ -82,7 +96,7 @@ impl WriteBudget {
         let names = ["app's small write", "app's large write"];
         AppShare {
             classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
-            waiting_writes: Semaphore::new(MAX_WAITING_WRITES_PER_APP),
+            waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
         }
     }
 
@@ -94,9 +108,10 @@ impl WriteBudget {
     pub async fn reserve_body(
         &self,
         share: Option<&AppShare>,
+        kind: WriteKind,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let permit = share.map(|share| share.waiting_writes.try_acquire());
+        let permit = share.map(|share| share.waiting_writes[kind as usize].try_acquire());
         let _permit = permit.transpose().map_err(|_| {
             Reason::Overloaded.with_message(format!(
                 "{MAX_WAITING_WRITES_PER_APP} writes of this app are waiting for memory; retry later"
@@ -105,8 +120,10 @@ impl WriteBudget {
         let start = Instant::now();
         let mut reservations = Vec::new();
         for classes in (share.map(|share| &share.classes).into_iter()).chain([&self.total]) {
-            let timeout = self.queue_timeout.saturating_sub(start.elapsed());
-            reservations.push(classes.select_budget(size).reserve(size, timeout).await?);
+            for budget in classes.select_budgets(kind, size) {
+                let timeout = self.queue_timeout.saturating_sub(start.elapsed());
+                reservations.push(budget.reserve(size, timeout).await?);
+            }
         }
         Ok(reservations)
     }
@@ -115,22 +132,40 @@ impl WriteBudget {
     pub async fn promote_body(
         &self,
         share: Option<&AppShare>,
+        kind: WriteKind,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        if let Some(result) = self.reserve_body(share, size).now_or_never() {
+        if let Some(result) = self.reserve_body(share, kind, size).now_or_never() {
             return result;
         }
         let _waiting_bytes = (share.map(|share| &share.classes).into_iter())
             .chain([&self.total])
             .map(|classes| classes.promotions.try_reserve(MAX_SMALL_BODY_BYTES))
             .collect::<Result<Vec<_>, _>>()?;
-        self.reserve_body(share, size).await
+        self.reserve_body(share, kind, size).await
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn waiting_blobs_delay_no_state() {
+        for has_share in [true, false] {
+            let capacities = BudgetCapacities::new(203 << 20, 64 << 20);
+            let budget = WriteBudget::new(&capacities, 64 << 20, Duration::from_secs(90));
+            let share = has_share.then(|| budget.create_app_share());
+            let reserve = |kind| budget.reserve_body(share.as_ref(), kind, 512 << 10);
+            let blobs = futures::future::join_all((0..1000).map(|_| reserve(WriteKind::Blob)));
+            let states = async {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let reserve_at_once = |_| reserve(WriteKind::State).now_or_never()?.ok();
+                Vec::from_iter((0..16).filter_map(reserve_at_once)).len()
+            };
+            assert_eq!(tokio::join!(blobs, states).1, 16);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn refuses_beyond_the_waiting_limit_at_once_and_the_others_at_the_timeout() {
@@ -141,7 +176,7 @@ mod tests {
             queue_timeout,
         );
         let share = budget.create_app_share();
-        let reserve = || budget.reserve_body(Some(&share), 1 << 20);
+        let reserve = || budget.reserve_body(Some(&share), WriteKind::State, 1 << 20);
         let _held = reserve().await.unwrap();
         let start = Instant::now();
         let writes = (0..=MAX_WAITING_WRITES_PER_APP)

@@ -7,7 +7,7 @@ use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApp;
 use crate::request_body::receive_body;
 use crate::sequence_order::OrderedWrite;
-use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES};
+use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteKind};
 use axum::extract::Request;
 use axum::http::HeaderMap;
 use bytes::Bytes;
@@ -70,12 +70,22 @@ impl GatewayContext {
         &self,
         app: &HeldApp,
         request: Request,
+        kind: WriteKind,
         max_size: u64,
         ordered_write: Option<&OrderedWrite>,
     ) -> Result<Bytes, ApiError> {
         let (budget, share) = (&self.write_budget, self.select_share(app));
         let timeout = self.limits.client_timeout;
-        receive_body(request, max_size, budget, share, timeout, ordered_write).await
+        receive_body(
+            request,
+            kind,
+            max_size,
+            budget,
+            share,
+            timeout,
+            ordered_write,
+        )
+        .await
     }
 
     /// Reserves the memory of a blob that the writer will load or retrieve itself.
@@ -84,7 +94,8 @@ impl GatewayContext {
         app: &HeldApp,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        (self.write_budget.reserve_body(self.select_share(app), size)).await
+        let (budget, share) = (&self.write_budget, self.select_share(app));
+        budget.reserve_body(share, WriteKind::State, size).await
     }
 
     /// Reserves the memory of a certified blob that the writer may retrieve. A certificate has no

@@ -8,6 +8,7 @@ use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
 use crate::held_apps::HeldApp;
+use crate::write_budget::WriteKind;
 use crate::write_steps::{finish_state_write, run_announced_write};
 use axum::Json;
 use axum::extract::{Path, Query, Request, State};
@@ -59,7 +60,7 @@ pub async fn post_blob(
 ) -> Result<Verified<Certificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
     let max_size = context.get_max_blob_bytes();
-    let bytes = context.receive_body(&app, request, max_size, None).await?;
+    let bytes = (context.receive_body(&app, request, WriteKind::Blob, max_size, None)).await?;
     let (size, writer) = (bytes.len() as u64, app.writer.clone());
     let write = async move { writer.post_blob(bytes).await };
     let certificate = context.spawn_write(size, write).await?;
@@ -108,8 +109,8 @@ async fn write_block(
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
     let ordered_write = context.order_write(&app, sequence).await?;
-    let max_size = context.get_max_blob_bytes();
-    let bytes = (context.receive_body(&app, request, max_size, Some(&ordered_write))).await?;
+    let (kind, max_size) = (WriteKind::State, context.get_max_blob_bytes());
+    let bytes = (context.receive_body(&app, request, kind, max_size, Some(&ordered_write))).await?;
     let size = bytes.len() as u64;
     (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
     let write = async move {
@@ -160,7 +161,8 @@ async fn write_state(
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
     let network = context.client.network.clone();
-    let body = (context.receive_body(&app, request, MAX_STATE_BODY_BYTES, None)).await?;
+    let body =
+        (context.receive_body(&app, request, WriteKind::State, MAX_STATE_BODY_BYTES, None)).await?;
     let body_size = body.len() as u64;
     // The job frees the body's reservation, which must not be held while the blob's is awaited.
     let parse = move || parse_state_body(&network, &body);
