@@ -166,3 +166,22 @@ async fn known_issue_a_quorum_latency_above_one_second_fails_writes_at_one_block
         "known issue: a quorum latency above 1 s serializes writes"
     );
 }
+
+/// The round trip stands for the queue that thousands of other apps have built on the validators.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: writes start too late to finish")]
+async fn known_issue_behind_a_long_queue_a_block_is_certified_in_time_or_refused_unsent() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(TIMEOUT * 2 / 5);
+    let results = offer_blocks(&writer, true, 8000, Duration::from_millis(12)).await;
+    assert!(results.iter().any(|(result, _)| result.is_ok()));
+    let late_results = results.iter().skip(2000).filter(|(result, latency)| {
+        *latency > TIMEOUT || !matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }))
+    });
+    assert_eq!(
+        late_results.count(),
+        0,
+        "known issue: writes start too late to finish"
+    );
+}

@@ -52,3 +52,27 @@ impl ProofDownloads {
         (download().await, Some(permit))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: slow proposers hold the budget in turn")]
+    async fn known_issue_the_delays_of_slow_proposers_do_not_add_up() {
+        const FAULTY_DURATION: Duration = Duration::from_secs(34 * 60);
+        let (downloads, started_at) = (ProofDownloads::default(), Instant::now());
+        let durations = [[FAULTY_DURATION; 33].as_slice(), &[Duration::from_secs(90)]].concat();
+        let delays = join_all(durations.into_iter().map(async |duration| {
+            drop(downloads.run_download(64 << 20, || sleep(duration)).await);
+            started_at.elapsed()
+        }));
+        let honest_delay = delays.await[33];
+        assert!(
+            honest_delay < 2 * FAULTY_DURATION,
+            "known issue: slow proposers hold the budget in turn: {honest_delay:?}"
+        );
+    }
+}
