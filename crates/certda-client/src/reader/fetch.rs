@@ -40,7 +40,19 @@ impl Reader {
         max_bytes: usize,
         deprioritized: &[ValidatorIndex],
     ) -> Vec<FetchOutcome> {
-        let attempt = Attempt::new(self.client.timeout, STRAGGLER_TIMEOUT);
+        (self.fetch_slow_fragments(blob_ids, max_bytes, deprioritized, 1)).await
+    }
+
+    /// [`Self::fetch_fragments`], with each of its timeouts multiplied by `timeout_factor`.
+    pub async fn fetch_slow_fragments(
+        &self,
+        blob_ids: &[BlobId],
+        max_bytes: usize,
+        deprioritized: &[ValidatorIndex],
+        timeout_factor: u32,
+    ) -> Vec<FetchOutcome> {
+        let timeout = self.client.timeout.saturating_mul(timeout_factor);
+        let attempt = Attempt::new(timeout, STRAGGLER_TIMEOUT * timeout_factor);
         let mut fetch = Fetch::new(self, blob_ids, max_bytes, deprioritized, attempt);
         fetch.add_blobs();
         let blobs = fetch.run().await.into_iter();

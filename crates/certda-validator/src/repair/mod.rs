@@ -13,6 +13,7 @@ mod invalid_encoding;
 mod leases;
 mod progress;
 mod proof_voting;
+mod read_timeouts;
 mod receiver;
 mod repairer;
 mod repairer_selection;

@@ -4,6 +4,7 @@
 //! what it lost. A repairer decodes a blob once, and sends each recovering validator its fragment.
 
 use super::deliveries::{Deliveries, Delivery};
+use super::read_timeouts::ReadTimeouts;
 use super::repairer_selection::list_candidates;
 use super::requester::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
 use crate::config::Limits;
@@ -46,6 +47,7 @@ pub(super) struct Repairer {
     batches: Semaphore,
     rate: Mutex<RateLimiter>,
     requesters: Mutex<BTreeMap<ValidatorIndex, Requester>>,
+    own_read_timeouts: Mutex<ReadTimeouts>,
     pub deliveries: Deliveries,
 }
 
@@ -65,6 +67,7 @@ impl Repairer {
                 Duration::from_millis(50),
             )),
             requesters: Mutex::default(),
+            own_read_timeouts: Mutex::default(),
             deliveries: Deliveries::default(),
         }
     }
@@ -241,9 +244,15 @@ impl Validator {
             })
             .collect();
         let recipients: Vec<_> = deliveries.iter().map(Delivery::recipient).collect();
+        let timeouts = (requester == self.index).then_some(&repairer.own_read_timeouts);
+        let factor = timeouts.map_or(1, |timeouts| timeouts.lock().get_factor(&blob_ids));
+        let started_at = Instant::now();
         let outcomes = (self.reader)
-            .fetch_fragments(&blob_ids, BATCH_BYTES, &recovering)
+            .fetch_slow_fragments(&blob_ids, BATCH_BYTES, &recovering, factor)
             .await;
+        if let Some(timeouts) = timeouts {
+            (timeouts.lock()).record_read(&blob_ids, &outcomes, factor, started_at.elapsed());
+        }
         self.metrics.decoded_batches.inc();
         let first_remaining = blob_ids.get(outcomes.len()).copied();
         let mut fragment_lists = vec![Vec::new(); recipients.len()];

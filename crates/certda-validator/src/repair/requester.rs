@@ -4,6 +4,7 @@
 //! bounded part of it in memory, and no repairer waits for another: a batch that stalls leaves the
 //! window, and its blobs go to other repairers.
 
+use super::read_timeouts::MAX_TIMEOUT_FACTOR;
 use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
 use crate::peers::PeerError;
@@ -298,7 +299,11 @@ impl Validator {
                         .collect(),
                 ),
             };
-            let response = self.call_peer_within(BATCH_TIMEOUT, repairer, &request);
+            let batch_timeout = match repairer == self.index {
+                true => BATCH_TIMEOUT * MAX_TIMEOUT_FACTOR,
+                false => BATCH_TIMEOUT,
+            };
+            let response = self.call_peer_within(batch_timeout, repairer, &request);
             let Response::Repaired { attempted_count } = response.await? else {
                 return Err(PeerError::UnexpectedResponse);
             };

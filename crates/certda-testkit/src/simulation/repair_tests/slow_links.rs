@@ -1,4 +1,4 @@
-//! Completions whose transfers and checks take longer than a call's timeout.
+//! Completions and repairs whose transfers and checks take longer than a call's timeout.
 
 use super::*;
 
@@ -19,6 +19,19 @@ async fn a_large_hidden_blob_is_completed_over_slow_links() {
     let blob_id = app.run_attack(attack).await.unwrap()[0].subject.blob_id();
     replace_disk(&world, TARGET).await;
     wait_for_all_holders(&world, blob_id, 60).await;
+    finish_test(&world);
+}
+
+/// A fragment takes 20 s, which is longer than a repairer's first read.
+#[tokio::test(start_paused = true)]
+async fn a_large_blob_is_repaired_over_slow_links() {
+    let world = start_custom_network(4, &[], None).await;
+    let (_process, writer) = create_writer(&world);
+    let certificate = writer.post_blob(vec![7; 4_000_000].into()).await.unwrap();
+    writer.flush().await;
+    world.limit_peer_bandwidth(100_000);
+    wipe_target(&world);
+    wait_for_all_holders(&world, certificate.subject.blob_id(), 1800).await;
     finish_test(&world);
 }
 
