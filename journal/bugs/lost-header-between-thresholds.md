@@ -1,6 +1,6 @@
 # A lost header has too many holders to be replaced, and too few to be finished
 
-**Found by** the review of [the replacement's design](../replacement.md).
+**Found by** the analysis in [the replacement's design](../replacement.md).
 
 **Symptom.** With five correct validators, an app loses its directory while a header and its fragments are on two. Every post gets `PendingUnrecoverable` until the app posts the lost bytes.
 

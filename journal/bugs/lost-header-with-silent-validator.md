@@ -1,6 +1,6 @@
 # A lost header blocks its chain while a validator is silent
 
-**Found by** the review of [the replacement's design](../replacement.md).
+**Found by** the analysis in [the replacement's design](../replacement.md).
 
 **Symptom.** An app loses its directory while a header and its fragment are on one of four validators, and another validator is silent. Every post gets `PendingUnrecoverable` until that one answers.
 

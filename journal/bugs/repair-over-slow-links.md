@@ -1,6 +1,6 @@
 # A large blob was never repaired over slow links
 
-**Found by** the review of [the validator's memory bounds](../memory-bounds.md), by calculation.
+**Found by** calculation. The documentation listed it as a limit.
 
 **Symptom.** A blob of 64 MiB needed a downlink of 54 Mbit/s. Below that, a validator with a new disk never got its fragment.
 
