@@ -1,5 +1,7 @@
 # Completing what an app left unfinished (S11, S15)
 
+[bugs/](bugs/) has the later changes to decision 5, and to the defects that this entry lists as open.
+
 ## Problem
 
 At `8c8d821` every validator scanned its peers' lists of uncertified blobs, polled for claims, and put a blob

@@ -6,7 +6,7 @@ use super::voter::Position;
 use super::{compute_transfer_timeout, select_state_timestamp};
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MAX_COMPLETION_BATCH_LENGTH, MIN_COMPLETION_AGE, MIN_RETRIEVAL_RATE,
-    MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
+    MIN_STATE_VOTE_INTERVAL, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
 };
 use crate::validator::Validator;
 use certda_core::{
@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// Why a round of votes gave no certificate.
 enum Shortfall {
@@ -59,8 +59,13 @@ impl Validator {
         let is_invalid = (self.read_blob_status(blob_id).await?.invalid_encoding).is_some();
         let trusted = self.completion.suspects.list_trusted(holders);
         let mut result = Err(Shortfall::Fragments);
+        let first_timestamp = self.environment.now();
+        let mut first_round_ended_at = None;
         if is_invalid || trusted.len() >= thresholds.quorum() {
-            result = self.collect_votes(&task.body, None, &[]).await?;
+            result = self
+                .collect_votes(&task.body, first_timestamp, None, &[])
+                .await?;
+            first_round_ended_at = Some(Instant::now());
         }
         let is_on_quorum = result.is_ok();
         if matches!(result, Err(Shortfall::Fragments)) && !self.is_proof_queued(blob_id) {
@@ -81,7 +86,16 @@ impl Validator {
                         encoded,
                         retrieval_duration: started_at.elapsed(),
                     };
-                    result = self.collect_votes(&task.body, Some(&blob), holders).await?;
+                    let timestamp = match first_round_ended_at.filter(|_| !task.goal.is_blob()) {
+                        Some(ended_at) => {
+                            self.select_second_timestamp(first_timestamp, ended_at)
+                                .await
+                        }
+                        None => self.environment.now(),
+                    };
+                    result = self
+                        .collect_votes(&task.body, timestamp, Some(&blob), holders)
+                        .await?;
                 }
                 Some(Reconstruction::Invalid(proof)) => {
                     self.enqueue_proof(self.index, proof).await;
@@ -107,6 +121,20 @@ impl Validator {
         Ok(Outcome::Resolved)
     }
 
+    /// Voters refuse another timestamp for a header within `MIN_STATE_VOTE_INTERVAL`. So a second
+    /// round keeps that of the first, or waits if too little of its vote window remains.
+    async fn select_second_timestamp(
+        &self,
+        first: Timestamp,
+        first_ended_at: Instant,
+    ) -> Timestamp {
+        if self.environment.now() < first + self.network.parameters().vote_window / 4 {
+            return first;
+        }
+        sleep_until(first_ended_at + MIN_STATE_VOTE_INTERVAL).await;
+        self.environment.now()
+    }
+
     /// Voters follow a chain of their own recent votes (S14), so the headers after `head` need no
     /// round each. The batches double, so that a chain which is on fewer validators costs little.
     async fn complete_descendants(&self, head: &StateHeader) -> Result<(), Refusal> {
@@ -121,7 +149,9 @@ impl Validator {
         while !remaining.is_empty() {
             let batch;
             (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
-            let rounds = batch.iter().map(|body| self.collect_votes(body, None, &[]));
+            let rounds = batch
+                .iter()
+                .map(|body| self.collect_votes(body, self.environment.now(), None, &[]));
             let results = try_join_all(rounds).await?;
             let certificates = Vec::from_iter(results.into_iter().map_while(Result::ok));
             let has_failed = certificates.len() < batch.len();
@@ -212,6 +242,7 @@ impl Validator {
     async fn collect_votes(
         &self,
         body: &ProposalBody,
+        now: Timestamp,
         blob: Option<&RetrievedBlob>,
         holders: &[ValidatorIndex],
     ) -> Result<Result<Verified<Certificate>, Shortfall>, Refusal> {
@@ -219,7 +250,7 @@ impl Validator {
         let app_id = subject.app_id();
         let grant = self.log.lock_apps().get_state(app_id).grant.clone();
         let grant = grant.ok_or(Refusal::UnknownApp { app_id })?;
-        let (now, mut holders) = (self.environment.now(), holders.to_vec());
+        let mut holders = holders.to_vec();
         let mut completion = Completion {
             grant,
             proposal: Proposal {

@@ -238,3 +238,17 @@ async fn known_issue_a_hidden_state_with_rival_locks_is_never_completed() {
         "known issue: the hidden state stays pending"
     );
 }
+
+/// A quorum holds the blob, but one of them has locked a rival. So a second round uploads a fragment.
+#[tokio::test(start_paused = true)]
+async fn a_header_that_needs_an_upload_after_its_first_round_is_completed() {
+    let world = start_custom_network(4, &[], None).await;
+    let app = create_app(&world);
+    let [chain, rival] = [(); 2].map(|()| app.create_chain(None, 1, 1.0));
+    app.propose_chain(&rival, None, &to_indexes(&[2])).await;
+    app.propose_chain(&chain, None, &to_indexes(&[0, 1, 2]))
+        .await;
+    let is_final = || world.ledger.lock().is_final(&chain[0].header);
+    assert!(world.wait_until(Duration::from_secs(7), is_final).await);
+    finish_test(&world);
+}
