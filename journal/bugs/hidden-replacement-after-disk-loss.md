@@ -1,4 +1,4 @@
-# An acknowledged replacement stays pending after a signer loses its disk (open)
+# An acknowledged replacement stays pending after a signer loses its disk
 
 **Found by** an independent test of the protocol, on four honest validator processes.
 
@@ -16,6 +16,9 @@ Validator 3 loses its disk before B is completed. B's blob stays retrievable, bu
 Validator 3 now gets the same answers as in the honest run: the early signature of A from 0, and B from 1 and 2. Its vote would give B a certificate too.
 This is an argument, and was not run. [Two related forks](../replacement-review.md) came from letting a holder yield.
 
-**What could help.** B's certificate ends the wait wherever it is submitted. A writer that synced it before the acknowledgment would do that on its return, at one more sync for each replacement. That was not tried.
+**Fix for acknowledged writes.** B's certificate ends the wait wherever it is submitted. So the writer acknowledges a replacement only once q validators have synced its certificate,
+at one more round trip for each. Syncing it to the app's log instead was rejected: the state would stay unreadable until that app returned, with a directory that it has just shown it can lose.
 
-**Test.** `known_issue_a_hidden_replacement_is_completed_after_a_signer_loses_its_disk` is expected to fail.
+**Open.** A writer that crashes between the votes and that submission has acknowledged nothing, but its chain is blocked in the same way. So is that of an app which hides the certificate.
+
+**Tests.** `a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate`. `known_issue_a_hidden_replacement_is_completed_after_a_signer_loses_its_disk` is expected to fail.

@@ -92,7 +92,7 @@ pub(super) struct Dispersal<S = Subject> {
     /// `None` for a denial.
     pub blob: Option<EncodedBlob>,
     /// Set for a replacement.
-    denials: Option<Denials>,
+    pub denials: Option<Denials>,
     pub requests: VoteRequests,
     pub round: Round<S>,
     /// Honest validators' times arrive during this wait, even if faulty ones answer first.

@@ -6,6 +6,7 @@ use super::chain::{Chain, Progress, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
 use super::log::LOG_STAGE;
 use super::preparation::Preparation;
+use super::replacement::store_on_quorum;
 use super::state_post::Call;
 use certda_core::{Certificate, Refusal, Subject, Verified};
 use futures::StreamExt;
@@ -57,6 +58,9 @@ impl Chain {
                 dispersal.send_due_requests().await;
                 dispersals.push(async move {
                     let result = dispersal.collect_quorum(None).await;
+                    if let (Ok(certificate), Some(_)) = (&result, &dispersal.denials) {
+                        store_on_quorum(&dispersal.context, certificate).await;
+                    }
                     (dispersal, result)
                 });
             }

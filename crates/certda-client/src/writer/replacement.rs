@@ -5,12 +5,14 @@ use super::WriteError;
 use super::chain::Chain;
 use super::context::Context;
 use super::dispersal::{Dispersal, Upload, certify_blob};
+use super::vote_request::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::ReadError;
-use certda_core::{Denial, Denials, EncodedBlob, StateHeader};
+use certda_core::{Certificate, Denial, Denials, EncodedBlob, Request, Response, StateHeader};
 use futures::future::{OptionFuture, try_join};
+use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Collects a quorum's denials of `sequence`, and certifies `new_blob`. Without that certificate,
 /// a second lost log could leave the validators split over two headers that nobody can finish.
@@ -29,6 +31,22 @@ pub(super) async fn prepare_replacement(
     // The fence also applies to the replacement's successors.
     context.raise_min_timestamp(denials.timestamp + Duration::from_millis(1));
     Ok(denials.into_inner())
+}
+
+/// Returns once a quorum has synced `certificate`. The holders of the replaced header never vote for
+/// its replacement, so after a crash of this writer the validators might be unable to certify it again.
+pub(super) async fn store_on_quorum(context: &Context, certificate: &Certificate) {
+    let request = &Request::from_certificate(certificate.clone());
+    let submit = |validator| async move {
+        let mut backoff = FIRST_BACKOFF;
+        while context.client.transport.call(validator, request).await != Ok(Response::Done) {
+            sleep(backoff).await;
+            backoff = MAX_BACKOFF.min(2 * backoff);
+        }
+    };
+    let thresholds = context.thresholds();
+    let submissions: FuturesUnordered<_> = thresholds.validator_indexes().map(submit).collect();
+    submissions.take(thresholds.quorum()).count().await;
 }
 
 /// Names the header that the denials would have replaced, if one is known.

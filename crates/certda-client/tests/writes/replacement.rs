@@ -26,7 +26,12 @@ async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
             (header.sequence, header.blob_id),
             (1, cluster.compute_blob_id(2))
         );
-        let replacement = cluster.get_validator(1).app_state.locks[0].proposal.clone();
+        let replacement = cluster
+            .get_validator(1)
+            .list_state_proposals()
+            .pop()
+            .unwrap();
+        assert_eq!(*replacement.header(), header);
         assert_eq!(lock.find_equivocation(&replacement), None);
     }
 }
@@ -240,4 +245,16 @@ async fn known_issue_a_full_window_after_a_lost_log_times_out_on_a_distant_netwo
         results.iter().all(|(result, _)| result.is_ok()),
         "known issue: the states after a lost log are not pipelined"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);
+    let has_head =
+        |index: &usize| cluster.get_validator(*index).app_state.head_header() == Some(&header);
+    let holder_count = (0..7).filter(has_head).count();
+    assert!(holder_count >= 5, "{holder_count}");
 }
