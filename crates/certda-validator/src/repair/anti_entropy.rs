@@ -4,8 +4,8 @@
 //! holder of anything certified; only then may it deny a blob (S7). Otherwise it compares with one
 //! random peer at a time.
 //!
-//! After a loss, a certificate that an app hides may hold a vote that this validator has forgotten.
-//! So it compares a second time, with peers that have resolved all their earlier votes (S11).
+//! A certificate that an app hides may hold a vote that this validator has forgotten, and a rollback leaves
+//! no sign. So it compares a second time, with peers that have resolved all their earlier votes (S11).
 
 use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
@@ -54,21 +54,16 @@ impl Validator {
                 .has_reached(self.get_current_comparison(), stage)
     }
 
-    /// Lets later starts report `ready` without the second comparison, until the next loss.
+    /// Lets the store release damaged segments, until the next loss.
     pub(super) async fn persist_restoration(self: &Arc<Self>) {
-        if self.store.get_statistics().is_restored || !self.is_loss_repaired() {
+        if self.store.get_statistics().is_restored || !self.is_inventory_restored() {
             return;
         }
         let validator = self.clone();
-        let mark = move |store: &Store| store.mark_restored(|| validator.is_loss_repaired());
+        let mark = move |store: &Store| store.mark_restored(|| validator.is_inventory_restored());
         if let Err(refusal) = self.run_on_store(JobClass::Background, mark).await {
             tracing::debug!(%refusal, "cannot record that the inventory is restored");
         }
-    }
-
-    /// The peers' undecided blobs are in memory only, so the next start must ask for them again.
-    fn is_loss_repaired(&self) -> bool {
-        self.is_inventory_restored() && !self.completion.has_undecided_peer()
     }
 
     pub(super) fn get_current_comparison(&self) -> Comparison {
@@ -115,10 +110,8 @@ impl Validator {
         // The checkpoint brings the count of missing blobs up to date.
         let flush = || self.run_on_store(JobClass::Background, Store::flush);
         flush().await?;
-        if !self.store.get_statistics().is_restored {
-            (self.compare_with_enough_peers(comparison, true, Some(started_at))).await;
-            flush().await?;
-        }
+        (self.compare_with_enough_peers(comparison, true, Some(started_at))).await;
+        flush().await?;
         progress.record_stage(comparison, Stage::Scanned);
         tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
         self.wait_for_undecided_blobs(started_at).await;

@@ -4,6 +4,7 @@ use super::scripted_responses::script_responses;
 use super::*;
 use crate::simulation::cluster::Loss;
 use crate::simulation::disk_check::find_absent_fragment;
+use crate::simulation::faults::take_backup;
 use certda_store::{Disk, MemoryDisk};
 
 fn get_disk(world: &World, index: ValidatorIndex) -> MemoryDisk {
@@ -189,4 +190,65 @@ async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
         vec![FragmentAnswer::NotFound; 13]
     );
     finish_test(&world);
+}
+
+fn roll_back_target(world: &Arc<World>) {
+    assert!(inject_fault(
+        world,
+        Fault::UndetectedRollback,
+        TARGET,
+        Duration::ZERO
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_undetected_rollback_a_hidden_blob_is_repaired_before_ready_and_never_denied() {
+    let world = start_custom_network(4, &[], None).await;
+    take_backup(&world, TARGET);
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    app.propose_blob(&draft, &to_indexes(&[0, 1, 2])).await;
+    assert_eq!(world.ledger.lock().list_signed_by(TARGET).len(), 1);
+    roll_back_target(&world);
+    sleep(Duration::from_millis(100)).await;
+    let check_answer = async || {
+        let was_ready = is_ready(&world);
+        match read_fragment_answer(&world, draft.header.blob_id).await {
+            FragmentAnswer::Found(_) => Ok(()),
+            answer => {
+                assert_eq!((answer, was_ready), (FragmentAnswer::CatchingUp, false));
+                Err("the fragment is missing".to_owned())
+            }
+        }
+    };
+    wait_for_success(20, check_answer).await;
+    wait_until_ready(&world).await;
+    finish_test(&world);
+}
+
+/// No message tells this run from one in which `TARGET` never saw the header, and must deny it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a rolled-back validator denies a header that it signed")]
+async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed() {
+    let world = start_network(None).await;
+    take_backup(&world, TARGET);
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    let body = app.sign_header(&draft, world.read_true_time(), None);
+    for index in to_indexes(&[0, 1]) {
+        let response = app.send_proposal(body.clone(), &draft, index).await;
+        assert!(
+            matches!(response, Some(Ok(Response::Vote(_)))),
+            "{response:?}"
+        );
+    }
+    roll_back_target(&world);
+    wait_until_ready(&world).await;
+    let quorum = to_indexes(&[0, 2, 3, 4, 5, 6, 7, 8, 9]);
+    let denials = app.collect_denials(0, &quorum).await;
+    world.cluster.lock().stop_all();
+    assert!(
+        denials.is_none(),
+        "known issue: a rolled-back validator denies a header that it signed"
+    );
 }

@@ -59,11 +59,13 @@ async fn the_warning_and_the_wait_end_once_an_undecided_blob_is_ruled_out() {
     let answer = read_fragment_answer(&world, blob_id).await;
     assert_eq!(answer, FragmentAnswer::NotFound);
 
-    // The loss is repaired, so the next start waits for no undecided blob.
+    // The next start waits again, but not for the holders to return.
     upload_to_holders(&app, &[1, 2, 3]).await;
     disconnect_validators(&world, &[4, 5], 100);
     restart_target(&world);
     sleep(Duration::from_secs(15)).await;
+    assert!(!is_ready(&world));
+    sleep(Duration::from_secs(80)).await;
     assert!(is_ready(&world));
     finish_test(&world);
 }

@@ -37,15 +37,18 @@ async fn assert_found(world: &World, blob_id: BlobId) {
     assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
 }
 
+/// A disk that looks intact may have been rolled back.
 #[tokio::test(start_paused = true)]
-async fn with_an_intact_disk_an_undecided_blob_delays_nothing() {
+async fn after_a_restart_an_undecided_blob_delays_ready() {
     let world = start_network(Some(ValidatorBehavior::Silent)).await;
     post_blobs(&world, 1, None).await;
     let blob_id = post_undecided_blob(&world).await;
     restart_target(&world);
-    for _ in 0..5 {
-        check_denials(&world, blob_id, true).await;
+    for _ in 0..4 {
+        check_denials(&world, blob_id, false).await;
     }
+    sleep(Duration::from_secs(15)).await;
+    check_denials(&world, BlobId::ZERO, true).await;
     finish_test(&world);
 }
 
@@ -206,11 +209,11 @@ async fn a_lost_fragment_leaves_the_backlog_once_no_certificate_can_exist() {
 
 /// Liars bring the claims of an abandoned upload to `k`, so its retrieval fails throughout the wait.
 #[tokio::test(start_paused = true)]
-async fn an_undeliverable_blob_delays_ready_only_after_a_loss() {
+async fn an_undeliverable_blob_delays_ready_after_every_start() {
     let world = start_network(Some(ValidatorBehavior::FalseInventories)).await;
     let blob_id = upload_blob(&world, &[1, 2, 4, 5]).await.1.header.blob_id;
     restart_target(&world);
-    check_denials(&world, blob_id, true).await;
+    check_denials(&world, blob_id, false).await;
     wipe_target(&world);
     check_denials(&world, blob_id, false).await;
     restart_target(&world);

@@ -1,0 +1,24 @@
+# After an undetected rollback, a validator was `ready` without blobs that it had signed
+
+**Found by** reading the storage manual. A snapshot rollback without `--recover`, `rsync --inplace` after a crash, and a zeroed synced tail look like a restart. In the simulation,
+such a validator was `ready` and denied a blob whose hidden certificate held its vote.
+
+**Cause.** A flag in the checkpoint let a start skip the wait for the peers to resolve their earlier votes. A rollback restores that flag too.
+
+**Fix.** Every start waits, as after a loss. 2f peers suffice: the rolled-back validator is one of the f, so f + 1 other correct validators signed, and 2f answers leave out only f.
+Every start also verifies the last segment, which is the only one that a restore can change without replacing the anchor.
+
+**Cost.** Beside an unfinished upload, a restarted validator votes and serves at once, but is `ready` and denies only when the peers have resolved that vote: after the vote window,
+or 60 s more if a holder is unreachable. Three simulation tests asserted the shorter wait, and now assert this one.
+
+**Test.** `after_an_undetected_rollback_a_hidden_blob_is_repaired_before_ready_and_never_denied`, `every_start_verifies_the_last_segment`.
+
+## What no start can make safe
+
+Take two runs in which f peers report a header X, and one validator restarts. In the first it voted for X and was rolled back, and X has a hidden certificate with f liars' votes.
+In the second it never saw X, and the app has lost X's blob. Its disk and all messages are equal in both. In the second run the chain continues only if it denies X and votes for
+the replacement. So it does that in the first run too, and counts among the f.
+`known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed` shows the denial.
+
+One more case could be closed, and was not: a restart within the vote window of a forgotten vote, whose other signers vote only after the comparison. Closing it would
+keep every start from `ready` for 40 s. Completion restores that fragment.
