@@ -33,8 +33,12 @@ never had one (ZFS, or a mark of 0.1.0), it counts as a restore, as in 0.1.0.
 
 The first version let equal birth times decide in that case. `a_backup_from_before_a_crash_is_a_loss` had left the case
 out, and fails on it: `cp -a backup/. data` passed as a `chgrp`, so a validator could vote without locks that 0.1.0 knew
-it had lost. A false alarm costs a catch-up, and only where 0.1.0 raised it too. A symbolic link as the anchor may
-serve both cases, since no tool can overwrite one in place; it was not built.
+it had lost. A false alarm costs a catch-up, and only where 0.1.0 raised it too.
+
+A symbolic link beside the anchor was built for that case, since no tool can overwrite one in place, and rejected: it hides a rollback. A backup that follows
+links (`cp -rL`) has a regular file under the link's name, and `cp -r backup/. data` writes through the link and leaves it unchanged.
+`a_backup_from_before_a_crash_is_a_loss` has that restore, and failed with the link. The false alarm stays, in
+`known_issue_a_change_of_owner_is_no_loss_without_a_reservation`.
 
 For 3, a replaced anchor is given a length of 1 before it is unlinked, which its hard links see. The anchor is now also
 replaced at a clean shutdown and with each new segment, which detects `rsync --inplace` of a running validator's

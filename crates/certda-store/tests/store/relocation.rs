@@ -386,3 +386,20 @@ fn a_clock_that_is_set_back_during_a_relocation_keeps_the_skipped_records() {
         assert_eq!(read_fragment(&store, &skipped), Some(skipped.fragment));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full disk keeps the expired part of a mixed segment")]
+fn known_issue_a_full_disk_frees_the_expired_part_of_a_mixed_segment() {
+    let (fixture, disk, store, _) = create_mixed_store();
+    let space = certda_store::Disk::get_space(&disk).unwrap();
+    // The live records take about 9 KB, so their copies would fit.
+    disk.set_capacity(Some(space.total_bytes - space.free_bytes + 14_000));
+    store.flush().unwrap();
+    relocate_records(&store);
+    store.flush().unwrap();
+    assert_ne!(
+        fixture.list_segments()[0],
+        "segment-0000000001.log",
+        "known issue: a full disk keeps the expired part of a mixed segment"
+    );
+}

@@ -19,7 +19,8 @@ const WITHOUT_RESERVATION: IdentityEdit = |_, identity| FileIdentity {
 };
 
 /// The commands that create the backup and restore it.
-const RESTORES: [(&str, &str); 10] = [
+const RESTORES: [(&str, &str); 11] = [
+    ("cp -rL data backup", "cp -r backup/. data"),
     ("cp -a data backup", "rm -r data; cp -a backup data"),
     ("cp -a data backup", "rm -r data; mv backup data"),
     ("cp -a data backup", "cp -a backup/. data"),
@@ -269,5 +270,18 @@ fn the_index_of_another_network_is_discarded() {
     assert_eq!(
         (opened.apps.len(), list_missing_ids(&opened.store)),
         (0, vec![])
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a change of owner is a lock loss without fallocate")]
+fn known_issue_a_change_of_owner_is_no_loss_without_a_reservation() {
+    let directory = Directory::new();
+    drop(directory.open_intact(WITHOUT_RESERVATION, 0));
+    directory.run_shell("chgrp -R $(id -g) data");
+    let loss = directory.open_store(WITHOUT_RESERVATION).lock_loss;
+    assert_eq!(
+        loss, None,
+        "known issue: a change of owner is a lock loss without fallocate"
     );
 }
