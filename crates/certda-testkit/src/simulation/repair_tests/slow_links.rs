@@ -84,3 +84,21 @@ async fn a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_netwo
     wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ancestors are completed one at a time")]
+async fn known_issue_a_window_of_ancestors_takes_over_15_s_on_a_distant_network() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    set_peer_latency(&world, Duration::from_millis(150));
+    let (app, signers) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 64, 1.0);
+    let top = app.propose_chain(&chain, None, &signers).await.pop();
+    app.submit_certificate(&top.unwrap().unwrap(), &signers)
+        .await;
+    let duration = wait_for_success(240, async || check_convergence(&world).await).await;
+    finish_test(&world);
+    assert!(
+        duration <= Duration::from_secs(15),
+        "known issue: ancestors are completed one at a time: {duration:?}"
+    );
+}
