@@ -252,6 +252,8 @@ async fn a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate() 
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    // The ordinary submission waits for this validator's vote.
+    cluster.get_validator(6).round_trip = 4 * ROUND_TRIP;
     let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);
     let has_head =
         |index: &usize| cluster.get_validator(*index).app_state.head_header() == Some(&header);
