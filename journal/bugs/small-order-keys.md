@@ -10,7 +10,7 @@
 
 | Key | Refused by | Still accepted by, and why |
 |---|---|---|
-| Admin key | `network create`, and the Rust and TypeScript parsers of the network file | Nothing. No secret key exists, so every grant of such a network is forged |
+| Admin key | `network create`, and `Authenticate` of every app, since every grant is forged | The parsers. They refused it at first, which made existing certificates unverifiable |
 | Identity key | `network create`, the TLS client, and `Authenticate` | The parsers: the other validators may have signed certificates, which must stay verifiable |
 | App id | `app grant` and `Authenticate` | The checks of grants and headers: catch-up discards an answer with one invalid record, so no validator could recover |
 

@@ -1,6 +1,5 @@
 /** The network file: a verifier's only trusted input. */
 
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parse as parseToml } from "smol-toml";
 import { SIGNATURE_LENGTH, VOTE_KEY_LENGTH, verifyVoteKey, type VoteKey } from "./bls.js";
@@ -42,7 +41,7 @@ export function parseNetwork(text: string): Network {
   const validators = parseValidators(file.fields.validators);
   const id = hashWithDomain(
     "certda/v1/network",
-    file.parseField("admin_key", parseAdminKey),
+    file.parseField("admin_key", (hex) => parseHex(hex, ED25519_KEY_LENGTH)),
     ...[maxBlobBytes, voteWindowMs, clockAllowanceMs].map(encodeU64),
     ...(retentionMs === undefined
       ? [Uint8Array.of(0)]
@@ -57,18 +56,6 @@ export function parseNetwork(text: string): Network {
     retentionMs,
     voteKeys: validators.map(({ voteKey }) => voteKey),
   };
-}
-
-function parseAdminKey(hex: string): Uint8Array {
-  const key = parseHex(hex, ED25519_KEY_LENGTH);
-  // `true` includes the non-canonical encodings.
-  if (
-    ed25519.utils.isValidPublicKey(key, true) &&
-    ed25519.Point.fromBytes(key, true).isSmallOrder()
-  ) {
-    throw new Error(`${hex} is a point of small order, for which anyone can sign`);
-  }
-  return key;
 }
 
 function parseParameters(value: unknown) {

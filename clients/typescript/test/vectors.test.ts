@@ -100,15 +100,6 @@ test("the network id depends on values, not on their spelling", () => {
   assert.throws(() => verifyCertificate(otherNetwork, stateHex), { reason: "wrong_network" });
 });
 
-test("an admin key of small order is rejected", () => {
-  const orderEightKey = "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa";
-  const nonCanonicalKeys = [`01${"00".repeat(30)}80`, `ee${"ff".repeat(31)}`];
-  for (const key of ["00".repeat(32), orderEightKey, ...nonCanonicalKeys]) {
-    const text = toml.replace(/admin_key = .*/, `admin_key = "${key}"`);
-    assert.throws(() => parseNetwork(text), /admin_key .* small order/);
-  }
-});
-
 test("an invalid network file is rejected with its cause", () => {
   const [firstProof = "", secondProof = ""] = toml.match(/proof_of_possession = .*/g) ?? [];
   const [firstKey = "", secondKey = ""] = toml.match(/vote_key = .*/g) ?? [];

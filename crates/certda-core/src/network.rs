@@ -3,8 +3,7 @@
 use crate::vote_keys::VoteKeys;
 use crate::{
     BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Ed25519PublicKey, Ed25519SecretKey, NetworkId,
-    PointError, SmallOrderKeyError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain,
-    to_milliseconds,
+    PointError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain, to_milliseconds,
 };
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -146,8 +145,6 @@ pub enum NetworkError {
         vote_window: Duration,
         clock_allowance: Duration,
     },
-    #[error("admin_key {0}")]
-    AdminKey(SmallOrderKeyError),
     #[error("validator {index} has address {address:?}, expected host:port")]
     InvalidAddress { index: usize, address: String },
     #[error("validators {first_index} and {second_index} have the same {field}")]
@@ -185,7 +182,6 @@ impl Network {
     ) -> Result<Self, NetworkError> {
         let thresholds = Thresholds::new(validators.len())?;
         parameters.validate()?;
-        admin_key.check_order().map_err(NetworkError::AdminKey)?;
         if let Some(index) = validators
             .iter()
             .position(|info| !is_valid_address(&info.address))

@@ -39,12 +39,18 @@ fn count_accepted_forgeries(network: &Network, principal: Principal) -> usize {
 }
 
 #[test]
-fn a_network_file_with_a_small_order_admin_key_is_refused() {
+fn a_small_order_admin_keeps_its_network_file_and_admits_no_app() {
     let network = create_network(4, Parameters::default());
     for key in list_small_order_keys() {
         let text = (network.to_toml()).replace(&network.admin_key().to_string(), &key.to_string());
-        let expected = format!("admin_key {}", SmallOrderKeyError(key));
-        assert_eq!(Network::from_toml(&text).unwrap_err().to_string(), expected);
+        let network = Network::from_toml(&text).unwrap();
+        let key = Ed25519SecretKey::from_seed([9; 32]);
+        let principal = Principal::App(sign_grant(&network, key.public_key()));
+        let authentication = Credential { principal, key }.authenticate(network.id(), &[0; 32]);
+        assert_eq!(
+            authentication.verify(&network, &[0; 32]),
+            Err(Refusal::InvalidAuthentication)
+        );
     }
 }
 

@@ -97,6 +97,10 @@ fn create_network_file(options: &GlobalOptions, arguments: &CreateArguments) -> 
         arguments.parameters.to_parameters(),
         validators.collect::<Result<_>>()?,
     )?;
+    network
+        .admin_key()
+        .check_order()
+        .context("--admin-public-key")?;
     for (info, path) in network.validators().iter().zip(&arguments.validators) {
         (info.identity_key.check_order())
             .with_context(|| format!("identity_key of {}", path.display()))?;

@@ -105,7 +105,10 @@ fn small_order_keys_are_refused() {
         workspace.assert_failure(&command, 1, &message);
     };
     let admin_key = get_text(&admin, "admin_public_key");
-    assert_refusal(format_creation("4.public.toml", &zero_key), "admin_key");
+    assert_refusal(
+        format_creation("4.public.toml", &zero_key),
+        "--admin-public-key:",
+    );
     assert_refusal(
         format_creation("zero.toml", &admin_key),
         "identity_key of zero.toml:",
