@@ -11,3 +11,6 @@ That cost 3 to 5 s on four idle validators. The wait has 2 minutes more than the
 A vote that stays undecided does not fail the audit, since any app could cause that; `certda status` shows it.
 
 **Test.** `census_waits_for_an_acknowledged_blob_whose_certificate_is_not_submitted`.
+
+**Cost.** Two independent tests found that `--all` now exits with 3 while more than f validators run the previous release, which refuses the request. The audit cannot know its listing
+to be complete there, so the result stays, and the changelog has the validators upgraded first.

@@ -38,10 +38,11 @@ async fn describe_replay(
         Ok(ReplayItem::Expired {
             first_sequence,
             last_sequence,
-            ..
-        }) => {
-            format!("expired:{first_sequence}-{last_sequence}")
-        }
+            certificate,
+        }) => match get_sequence(certificate) {
+            sequence if sequence == last_sequence => format!("expired:{first_sequence}-{sequence}"),
+            sequence => format!("expired:{first_sequence}-{last_sequence}(by:{sequence})"),
+        },
         Ok(ReplayItem::Equivocation(proof)) => {
             format!("equivocation:{}", proof.first.header.sequence)
         }
@@ -514,7 +515,7 @@ async fn expired_range_ends_before_a_state_that_is_dated_after_its_successor() {
         network.set_behavior(0..1, fault);
         assert_eq!(
             describe_replay(&network, app_id, ReplayOptions::default()).await,
-            "expired:0-1 block:2 expired:3-4 block:5",
+            "expired:0-1(by:4) block:2 expired:3-4 block:5",
             "{fault:?}"
         );
     }

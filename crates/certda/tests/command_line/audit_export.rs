@@ -379,3 +379,16 @@ fn a_later_from_omits_no_block_of_a_resumed_export_of_all_apps() {
         2
     );
 }
+
+#[test]
+fn an_export_fails_after_a_replay_that_found_no_quorum() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json("localnet pause --dir net 0 1");
+    run_lines(&workspace, &format!("{export} --timeout 1s"), 3);
+    run_lines(&workspace, "audit verify-export export", 3);
+    workspace.run_json("localnet resume --dir net 0 1");
+    workspace.run_json(export);
+    assert_verified_range(&workspace, "export", 0, 0);
+}

@@ -135,3 +135,19 @@ fn verify_tells_a_fork_attempt_from_headers_with_different_predecessors() {
         assert_eq!(statement.contains("no attempt to fork"), !is_fork_attempt);
     }
 }
+
+/// The signal comes long before the follower would report the state as pending.
+#[test]
+fn a_follower_does_not_pass_before_the_locks_at_its_start_are_resolved() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    assert!(!post_without_submission(&workspace, 1));
+    workspace.run_json("localnet pause --dir net 3");
+    let mut command =
+        workspace.build_command("audit replay --all --follow --output-dir export --timeout 10min");
+    let mut follower = command.spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("kind=block")));
+    kill_process(Pid::from_child(&follower), Signal::TERM).unwrap();
+    assert_exit_code(&follower.wait_with_output().unwrap(), 3);
+    assert_exit_code(&workspace.run_command("audit verify-export export"), 3);
+}

@@ -1,8 +1,9 @@
-//! The apps of a replay, each with its number of certified states.
+//! The apps of a replay, and the states that each had when it was selected.
 
+use super::export::get_sequence;
 use super::replay_arguments::ReplayArguments;
 use anyhow::{Context, Result};
-use certda_client::Reader;
+use certda_client::{ReadError, Reader};
 use certda_core::{AppId, Timestamp};
 use futures::future::try_join;
 use futures::{FutureExt, Stream, stream};
@@ -13,11 +14,29 @@ use tokio::time::sleep;
 const APP_LIST_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
+pub struct SelectedApp {
+    pub app_id: AppId,
+    pub state_count: u64,
+    /// The sequence after the last one that may have been acknowledged without a submitted certificate, or 0.
+    pub locked_end_sequence: u64,
+}
+
+/// The number of states of `app_id`, once its locked headers are certified or ruled out.
+pub async fn wait_for_state_count(reader: &Reader, app_id: AppId) -> u64 {
+    loop {
+        match reader.get_head(app_id).await {
+            Ok(head) => return get_sequence(&head).saturating_add(1),
+            Err(ReadError::NotFound) => return 0,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
 /// Also returns the validators' time. With `--follow`, it waits through an outage.
 pub async fn select_apps(
     reader: &Reader,
     arguments: &ReplayArguments,
-) -> Result<(Vec<(AppId, u64)>, Timestamp)> {
+) -> Result<(Vec<SelectedApp>, Timestamp)> {
     loop {
         let time = reader
             .get_validator_time()
@@ -30,7 +49,7 @@ pub async fn select_apps(
     }
 }
 
-pub fn watch_apps(reader: Reader) -> impl Stream<Item = Vec<(AppId, u64)>> {
+pub fn watch_apps(reader: Reader) -> impl Stream<Item = Vec<SelectedApp>> {
     stream::unfold(reader, |reader| async {
         sleep(APP_LIST_INTERVAL).await;
         let apps = count_states(&reader, None).await;
@@ -40,7 +59,7 @@ pub fn watch_apps(reader: Reader) -> impl Stream<Item = Vec<(AppId, u64)>> {
 }
 
 /// Of `app_id`, or of every app.
-async fn count_states(reader: &Reader, app_id: Option<AppId>) -> Result<Vec<(AppId, u64)>> {
+async fn count_states(reader: &Reader, app_id: Option<AppId>) -> Result<Vec<SelectedApp>> {
     let views = match app_id {
         Some(app_id) => {
             let view = reader.get_app(app_id).await;
@@ -53,6 +72,10 @@ async fn count_states(reader: &Reader, app_id: Option<AppId>) -> Result<Vec<(App
     };
     let views = views.into_iter();
     Ok(views
-        .map(|(app_id, view)| (app_id, view.next_sequence()))
+        .map(|(app_id, view)| SelectedApp {
+            app_id,
+            state_count: view.next_sequence(),
+            locked_end_sequence: view.highest_locked_sequence.map_or(0, |last| last + 1),
+        })
         .collect())
 }

@@ -61,7 +61,7 @@ pub async fn run_availability(
             check_no_contested_states(&report.contested_states)
         }
         0 => Err(ExitReason::Unavailable.to_error(
-            "fewer than a quorum of validators have compared their inventories, so lost blobs may be unlisted",
+            "fewer than a quorum of validators have compared their inventories and, for --all, reported their earlier votes as resolved, so lost blobs may be unlisted",
         )),
         count => Err(ExitReason::Unavailable.to_error(format!(
             "{count} of {} blobs have fewer than the {required_count} holders that a read needs",

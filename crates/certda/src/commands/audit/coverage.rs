@@ -18,6 +18,8 @@ pub struct AppCoverage {
     pub request: AppRequest,
     /// The sequence after the last one that was verified or had expired.
     pub next_sequence: u64,
+    /// For a follower, the end of the sequences that were locked at its start and are not ruled out.
+    pub locked_end_sequence: u64,
     /// Whether `--from oldest` may still move the start.
     pub is_before_first_block: bool,
     /// Whether a follower is retrying a read that has timed out.
@@ -37,7 +39,8 @@ impl AppCoverage {
     }
 
     pub fn is_complete(&self) -> bool {
-        !self.is_unavailable && self.next_sequence >= self.request.end_sequence
+        !self.is_unavailable
+            && self.next_sequence >= self.request.end_sequence.max(self.locked_end_sequence)
     }
 }
 

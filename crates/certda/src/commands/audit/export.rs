@@ -171,6 +171,11 @@ impl Export {
         self.has_changed = true;
     }
 
+    pub fn set_unknown_end(&mut self, has_unknown_end: bool) {
+        self.position.has_unknown_end = has_unknown_end;
+        self.has_changed = true;
+    }
+
     pub fn mark_all_apps_requested(&mut self) {
         self.position.has_all_apps = true;
         self.has_changed = true;

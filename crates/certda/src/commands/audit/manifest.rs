@@ -39,6 +39,9 @@ pub struct ExportPosition {
     /// From version 3: a run had `--all`, so an app without a request began after that run.
     #[serde(default)]
     pub has_all_apps: bool,
+    /// From version 3: the latest run could not read the apps' heads.
+    #[serde(default)]
+    pub has_unknown_end: bool,
 }
 
 /// The blocks of one app that a replay was asked for.

@@ -1,6 +1,6 @@
 //! `certda audit replay`.
 
-use super::app_selection::{select_apps, watch_apps};
+use super::app_selection::{SelectedApp, select_apps, wait_for_state_count, watch_apps};
 use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
@@ -17,12 +17,13 @@ use certda_client::{
     create_directory, write_file_atomically,
 };
 use certda_core::{AppId, Artifact, Network, Timestamp};
-use futures::StreamExt;
-use futures::stream::{self, BoxStream, SelectAll};
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll};
+use futures::{FutureExt, StreamExt};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -57,16 +58,20 @@ struct ReplaySummary {
 enum Event {
     Item(AppId, Box<Result<ReplayItem, ReplayError>>),
     AppFinished,
-    AppsListed(Vec<(AppId, u64)>),
+    StatesCounted(AppId, u64),
+    AppsListed(Vec<SelectedApp>),
 }
 
 struct Replay {
     arguments: ReplayArguments,
     is_json: bool,
     network: Arc<Network>,
+    reader: Reader,
     auditor: Auditor,
     export: Option<Export>,
     events: SelectAll<BoxStream<'static, Event>>,
+    /// Apart from `events`, so that they do not prolong the replay.
+    state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
     waiting_apps: VecDeque<(AppId, ReplayOptions)>,
     apps: BTreeMap<AppId, AppCoverage>,
     progress_bar: ProgressBar,
@@ -91,9 +96,11 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     let mut replay = Replay {
         is_json: options.json,
         network,
+        reader: reader.clone(),
         auditor: create_auditor(reader.clone()),
         export: export.transpose()?,
         events: SelectAll::new(),
+        state_counts: FuturesUnordered::new(),
         waiting_apps: VecDeque::new(),
         apps: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
@@ -107,6 +114,9 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         apps = select_apps(&reader, &replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
+    if let Some(export) = &mut replay.export {
+        export.set_unknown_end(apps.is_err());
+    }
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time))?;
@@ -150,18 +160,19 @@ fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
 
 impl Replay {
     /// Only the first listing has a `start_time`. An app that appears later had no state then.
-    fn add_apps(&mut self, apps: Vec<(AppId, u64)>, start_time: Option<Timestamp>) -> Result<()> {
-        for (app_id, state_count) in apps {
+    fn add_apps(&mut self, apps: Vec<SelectedApp>, start_time: Option<Timestamp>) -> Result<()> {
+        for app in apps {
+            let app_id = app.app_id;
             if !self.apps.contains_key(&app_id) {
                 let request = AppRequest {
-                    initial_state_count: start_time.map_or(0, |_| state_count),
+                    initial_state_count: start_time.map_or(0, |_| app.state_count),
                     initial_time_ms: start_time.map_or(0, |time| time.0),
                     first_sequence: self.arguments.get_from_sequence().unwrap_or(0),
                     end_sequence: 0,
                 };
                 let request = (self.export.as_ref())
                     .map_or(request, |export| export.resume_request(app_id, request));
-                self.add_app(app_id, request, state_count)?;
+                self.add_app(app, request)?;
             }
         }
         if let Some(export) = self.export.as_mut().filter(|_| self.arguments.all) {
@@ -170,7 +181,12 @@ impl Replay {
         Ok(())
     }
 
-    fn add_app(&mut self, app_id: AppId, mut request: AppRequest, state_count: u64) -> Result<()> {
+    fn add_app(&mut self, app: SelectedApp, mut request: AppRequest) -> Result<()> {
+        let SelectedApp {
+            app_id,
+            state_count,
+            locked_end_sequence,
+        } = app;
         let arguments = &self.arguments;
         let mut options = ReplayOptions {
             from: match arguments.all {
@@ -205,9 +221,21 @@ impl Replay {
             request,
             next_sequence: options.from,
             is_before_first_block,
+            locked_end_sequence: if options.follow {
+                locked_end_sequence.min(limit)
+            } else {
+                0
+            },
             is_unavailable: false,
             counted_end_sequence: options.from,
         };
+        if coverage.next_sequence < coverage.locked_end_sequence {
+            let reader = self.reader.clone();
+            let count = async move {
+                Event::StatesCounted(app_id, wait_for_state_count(&reader, app_id).await)
+            };
+            self.state_counts.push(count.boxed());
+        }
         self.apps.insert(app_id, coverage);
         self.extend_progress(app_id, request.end_sequence);
         self.waiting_apps.push_back((app_id, options));
@@ -219,7 +247,13 @@ impl Replay {
 
     /// Lists the apps whose range is not verified, in the summary and in the export.
     fn record_unverified_states(&mut self) {
-        for (&app_id, app) in self.apps.iter().filter(|(_, app)| !app.is_complete()) {
+        let pending_apps =
+            BTreeSet::from_iter(self.summary.pending_states.iter().map(|state| state.app_id));
+        for (&app_id, app) in self
+            .apps
+            .iter()
+            .filter(|(app_id, app)| !app.is_complete() || pending_apps.contains(app_id))
+        {
             let sequence = app.next_sequence;
             self.summary
                 .unverified_states
@@ -297,6 +331,7 @@ impl Replay {
         loop {
             let event = tokio::select! {
                 event = self.events.next() => event,
+                Some(event) = self.state_counts.next() => Some(event),
                 _ = checkpoints.tick() => {
                     self.start_checkpoint().await?;
                     checkpoints.reset();
@@ -309,6 +344,11 @@ impl Replay {
                     Ok(item) => self.handle_item(app_id, &item).await?,
                     Err(error) => self.handle_error(app_id, error),
                 },
+                Some(Event::StatesCounted(app_id, state_count)) => {
+                    if let Some(app) = self.apps.get_mut(&app_id) {
+                        app.locked_end_sequence = app.locked_end_sequence.min(state_count);
+                    }
+                }
                 Some(Event::AppFinished) => self.start_next_app(),
                 Some(Event::AppsListed(apps)) => self.add_apps(apps, None)?,
                 None => return Ok(()),

@@ -64,6 +64,10 @@ pub async fn run_verify_export(
     let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
     check_no_findings(finding_count, &Vec::from_iter(paths).join(", "))?;
     check_no_unverified_states(&export.list_unverified_states())?;
+    if export.has_unknown_end {
+        return Err(ExitReason::Unavailable
+            .to_error("the latest replay could not read the apps' heads; run it again"));
+    }
     export.check_no_absent_parts(arguments.from)?;
     let missed_counts = export.apps.iter().map(|(app_id, app)| {
         let initial_state_count = export.initial_state_counts.get(app_id);
@@ -86,6 +90,7 @@ pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<Ch
         listed_apps: Vec::new(),
         initial_state_counts: BTreeMap::new(),
         end_sequences: BTreeMap::new(),
+        has_unknown_end: false,
         first_archived_index: None,
     };
     for path in paths {
@@ -112,6 +117,7 @@ pub struct CheckedExport {
     initial_state_counts: BTreeMap<AppId, u64>,
     /// The sequence after the last one that a replay which has ended had to export.
     end_sequences: BTreeMap<AppId, u64>,
+    has_unknown_end: bool,
     /// The index of the first part, if the chain begins in a directory without a manifest.
     first_archived_index: Option<u32>,
 }
@@ -204,6 +210,7 @@ impl CheckedExport {
             let result = self.check_equivocation_copy(directory, app_id);
             result.map_err(|error| reject_file(directory, &error))?;
         }
+        self.has_unknown_end |= position.has_unknown_end && !is_running;
         for (app_id, request) in position.requests {
             self.initial_state_counts
                 .entry(app_id)
