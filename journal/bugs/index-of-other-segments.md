@@ -11,6 +11,7 @@
 does not list a copied segment. Each case was a lock loss before, or is a restore. Storing the owner in the checkpoint would not cover indexes of earlier versions.
 
 With a retention, an unlisted copy is still deleted: a copy of a running directory has such files, and a rebuild would lose the heads and locks of expired segments.
+`known_issue_with_a_retention_segments_that_are_restored_beside_a_newer_index_are_read` shows it.
 
 **Cost.** A start reads one block of each segment.
 

@@ -19,4 +19,4 @@ Rereading alone was rejected by reasoning: an outage of all disks would empty al
 if the index is lost too. The alternative counts an outage at boot as lost locks, which on more than `f` validators halts the network.
 
 **Tests.** `read_errors_on_all_validators_lose_nothing` and `the_records_of_a_bad_sector_are_repaired` in the simulation; `an_outage_of_all_reads_discards_nothing` and
-`the_records_of_a_bad_block_are_missing_until_it_is_readable_again` in the store.
+`the_records_of_a_bad_block_are_missing_until_it_is_readable_again` in the store. Those use the in-memory disk, so `an_unreadable_block_fails_the_read` covers the real disk layer.

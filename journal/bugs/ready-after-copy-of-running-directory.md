@@ -16,5 +16,6 @@ File identities do not tell which segments differ, since `cp -a backup/. data` k
 meanwhile. Any other start reads up to 1 GiB first.
 
 **Tests.** `restores_from_copies_of_running_directories_lose_nothing_in_any_order_of_copying` in the simulation, and the store's `verification` tests.
+The former still passes if a restore verifies only the last segment; `a_restored_validator_repairs_an_incomplete_closed_segment_before_ready` then fails.
 The simulation used to read fragments through the validator, only after a loss, and such a read starts repair. It now also reads a duplicate of the disk
 whenever a validator becomes `ready`.

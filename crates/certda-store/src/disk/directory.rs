@@ -181,18 +181,16 @@ struct DirectFile {
     write_buffer: Vec<u8>,
 }
 
-impl DirectFile {
-    /// Fills `blocks` and returns the length read.
-    fn read_blocks(&self, blocks: &mut [u8], offset: u64) -> io::Result<usize> {
-        let mut filled = 0;
-        while filled < blocks.len() && filled.is_multiple_of(BLOCK_BYTES) {
-            match (self.file).read_at(&mut blocks[filled..], offset + filled as u64)? {
-                0 => break,
-                length => filled += length,
-            }
+/// Fills `blocks` and returns the length read.
+fn read_blocks(file: &impl FileExt, blocks: &mut [u8], offset: u64) -> io::Result<usize> {
+    let mut filled = 0;
+    while filled < blocks.len() && filled.is_multiple_of(BLOCK_BYTES) {
+        match file.read_at(&mut blocks[filled..], offset + filled as u64)? {
+            0 => break,
+            length => filled += length,
         }
-        Ok(filled)
     }
+    Ok(filled)
 }
 
 impl DiskFile for DirectFile {
@@ -201,8 +199,8 @@ impl DiskFile for DirectFile {
         let block_bytes = (skipped + length).next_multiple_of(BLOCK_BYTES);
         let mut buffer = vec![0; block_bytes + BLOCK_BYTES];
         let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-        let filled = self
-            .read_blocks(&mut buffer[start..][..block_bytes], offset - skipped as u64)
+        let blocks = &mut buffer[start..][..block_bytes];
+        let filled = read_blocks(&self.file, blocks, offset - skipped as u64)
             .map_err(describe_error("read", &self.path))?;
         let end = start + filled.clamp(skipped, skipped + length);
         Ok(Bytes::from(buffer).slice(start + skipped..end))
@@ -285,5 +283,35 @@ impl DiskFile for DirectFile {
     fn sync_all(&self) -> io::Result<()> {
         let result = self.file.sync_all();
         result.map_err(describe_error("sync", &self.path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every block but the first fails with `EIO`.
+    struct FailingFile;
+
+    impl FileExt for FailingFile {
+        fn read_at(&self, _: &mut [u8], offset: u64) -> io::Result<usize> {
+            match offset {
+                0 => Ok(BLOCK_BYTES),
+                _ => Err(Errno::IO.into()),
+            }
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[test]
+    fn an_unreadable_block_fails_the_read() {
+        let results = [1, 2].map(|block_count| {
+            read_blocks(&FailingFile, &mut vec![0; block_count * BLOCK_BYTES], 0)
+                .map_err(|error| Errno::from_io_error(&error))
+        });
+        assert_eq!(results, [Ok(BLOCK_BYTES), Err(Some(Errno::IO))]);
     }
 }

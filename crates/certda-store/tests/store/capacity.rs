@@ -351,3 +351,36 @@ fn a_partly_written_group_that_the_next_segment_repeats_is_no_lock_loss() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full disk without its index expires nothing")]
+fn known_issue_a_full_disk_that_lost_its_index_frees_expired_segments() {
+    let count_freed_segments = |is_index_lost| {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+        let chain = create_chain(&fixture.network, 1, 30, 8000);
+        // Each start begins a segment.
+        for blocks in chain.chunks(10) {
+            commit_blocks(&fixture.open_intact(), blocks);
+        }
+        if is_index_lost {
+            fixture.open_disk().remove_index().unwrap();
+        }
+        let space = fixture.open_disk().get_space().unwrap();
+        disk.set_capacity(Some(space.total_bytes - space.free_bytes));
+        let mut names = fixture.list_segments();
+        let store = fixture.open_store().store;
+        assert!(read_fragment(&store, &chain[0]).is_some());
+        for elapsed in (30..300).map(Duration::from_secs) {
+            let result = store.maintain_storage(START + elapsed, elapsed);
+            assert!(matches!(result, Ok(()) | Err(StoreError::DiskFull)));
+        }
+        names.retain(|name| disk.get_file_content(name).is_none());
+        names.len()
+    };
+    assert_eq!(count_freed_segments(false), 3);
+    assert_eq!(
+        count_freed_segments(true),
+        3,
+        "known issue: a full disk without its index expires nothing"
+    );
+}

@@ -403,3 +403,57 @@ fn known_issue_a_full_disk_frees_the_expired_part_of_a_mixed_segment() {
         "known issue: a full disk keeps the expired part of a mixed segment"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: repeated promises stall a relocation")]
+fn known_issue_a_relocation_ends_although_a_promise_is_extended_during_each_copy() {
+    let (fixture, _, store, live) = create_mixed_store();
+    let blob_id = live[0].header.blob_id;
+    // Without the promises, two steps release the segment.
+    for step_count in 1..=100 {
+        let records = store.prepare_relocation().unwrap().unwrap_or_default();
+        assert!(step_count > 1 || records.len() == 4);
+        let timestamp = live[0].timestamp + Duration::from_millis(step_count);
+        commit_records(&store, &[Record::Promise { blob_id, timestamp }]);
+        commit_records(&store, &records);
+    }
+    store.flush().unwrap();
+    let first_segment = fixture.list_segments().remove(0);
+    finish_relocation(&fixture, &store);
+    check_live_blocks(&store, &live);
+    assert_ne!(
+        first_segment, "segment-0000000001.log",
+        "known issue: repeated promises stall a relocation"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: consecutive relocations fill the disk")]
+fn known_issue_consecutive_relocations_leave_space_for_votes() {
+    let (fixture, disk, chain) = create_fixture();
+    // Each start begins a segment.
+    for (expired, live) in chain[..24].chunks(3).zip(chain[200..].chunks(2)) {
+        commit_blocks(&fixture.open_intact(), &[expired, live].concat());
+    }
+    let store = fixture.open_intact();
+    let proven_second = EXPIRY_SECONDS + 60;
+    commit_blocks(&store, &chain[proven_second..=proven_second]);
+    maintain_at(&store, proven_second as u64);
+    let space = certda_store::Disk::get_space(&disk).unwrap();
+    // The copies of each of the 8 segments take about 9 KB.
+    disk.set_capacity(Some(space.total_bytes - space.free_bytes + 70_000));
+    store.flush().unwrap();
+    assert!(store.get_statistics().writable_bytes > 30_000);
+    let relocate_and_vote = || {
+        while let Some(records) = store.prepare_relocation()? {
+            store.append(&records)?;
+            store.commit()?;
+        }
+        store.append(&chain[proven_second + 1].to_records())
+    };
+    assert_ne!(
+        relocate_and_vote().err(),
+        Some(certda_store::StoreError::DiskFull),
+        "known issue: consecutive relocations fill the disk"
+    );
+}

@@ -5,7 +5,7 @@
 use crate::fixture::*;
 use crate::portable_disk::{IdentityEdit, open_edited_disk};
 use certda_store::{FileIdentity, OpenedStore, Store};
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 const WITH_STATX: IdentityEdit = |_, identity| identity;
 const WITHOUT_STATX: IdentityEdit = |_, identity| FileIdentity {
@@ -44,7 +44,11 @@ struct Directory {
 
 impl Directory {
     fn new() -> Self {
-        let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+        Self::with_retention(None)
+    }
+
+    fn with_retention(retention: Option<Duration>) -> Self {
+        let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, retention));
         let chain = create_chain(&fixture.network, 1, 2, 100);
         Self {
             fixture,
@@ -209,9 +213,7 @@ fn hard_links_from_before_a_rollover_are_a_loss() {
         .fixture
         .flip_bit(&directory.chain[0].to_fragment_record(), 100);
     assert_eq!(read_fragment(&store, &directory.chain[0]), None);
-    store
-        .maintain_storage(START, std::time::Duration::ZERO)
-        .unwrap();
+    store.maintain_storage(START, Duration::ZERO).unwrap();
     assert_eq!(count_segments(), initial_count + 1);
     commit_blocks(&store, &directory.chain[1..]);
     drop(store);
@@ -241,22 +243,36 @@ fn entries_of_other_programs_are_no_loss() {
     }
 }
 
+/// Copies the segments of a store with one block into a new directory that was opened `start_count`
+/// times. Returns whether the block can be read from that directory.
+fn can_read_copied_segments(retention: Option<Duration>, start_count: usize) -> bool {
+    let directory = Directory::with_retention(retention);
+    drop(directory.open_intact(WITH_STATX, 0));
+    directory.run_shell("mv data backup");
+    (0..start_count).for_each(|_| drop(directory.open_store(WITH_STATX)));
+    directory.run_shell("cp backup/segment-* data");
+    let (opened, block) = (directory.open_store(WITH_STATX), &directory.chain[0]);
+    assert!(opened.lock_loss.is_some());
+    read_fragment(&opened.store, block).as_ref() == Some(&block.fragment)
+}
+
 #[test]
 fn segments_that_are_restored_beside_another_index_are_read() {
     for start_count in 1..4 {
-        let directory = Directory::new();
-        drop(directory.open_intact(WITH_STATX, 0));
-        directory.run_shell("mv data backup");
-        (0..start_count).for_each(|_| drop(directory.open_store(WITH_STATX)));
-        directory.run_shell("cp backup/segment-* data");
-        let (opened, block) = (directory.open_store(WITH_STATX), &directory.chain[0]);
-        assert!(opened.lock_loss.is_some());
-        assert_eq!(
-            read_fragment(&opened.store, block).as_ref(),
-            Some(&block.fragment),
-            "{start_count}"
-        );
+        assert!(can_read_copied_segments(None, start_count), "{start_count}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unlisted copy of a segment is deleted as expired")]
+fn known_issue_with_a_retention_segments_that_are_restored_beside_a_newer_index_are_read() {
+    let retention = Some(Duration::from_secs(86_400));
+    // After one start, the index still lists the id of the copied segment.
+    assert!(can_read_copied_segments(retention, 1));
+    assert!(
+        can_read_copied_segments(retention, 3),
+        "known issue: an unlisted copy of a segment is deleted as expired"
+    );
 }
 
 #[test]

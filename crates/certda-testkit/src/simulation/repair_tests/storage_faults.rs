@@ -94,6 +94,33 @@ async fn restores_from_copies_of_running_directories_lose_nothing_in_any_order_o
     }
 }
 
+/// Every start verifies the last segment, so here the copy lacks records of an earlier one.
+#[tokio::test(start_paused = true)]
+async fn a_restored_validator_repairs_an_incomplete_closed_segment_before_ready() {
+    let world = start_custom_network(4, &[], None).await;
+    world.cluster.lock().limits.scrub_bytes_per_second.0 = 1;
+    let (disk, copy) = (get_disk(&world, TARGET), MemoryDisk::new());
+    post_blobs(&world, 20, None).await;
+    let earlier_disk = disk.duplicate();
+    post_blobs(&world, 20, None).await;
+    sleep(Duration::from_secs(12)).await;
+    // A start begins a segment.
+    restart_target(&world);
+    sleep(Duration::from_secs(12)).await;
+    (0..3).for_each(|part| copy_part(&disk, &copy, part));
+    copy_part(&earlier_disk, &copy, 0);
+    world.cluster.lock().get_node(TARGET).backup = Some(copy.take_snapshot());
+    assert!(inject_fault(
+        &world,
+        Fault::RestoreCopy,
+        TARGET,
+        Duration::ZERO
+    ));
+    wait_until_all_ready(&world).await;
+    assert_disks_whole(&world);
+    finish_test(&world);
+}
+
 #[tokio::test(start_paused = true)]
 async fn read_errors_on_all_validators_lose_nothing() {
     // An outage of each disk, and errors that look like bad sectors.
@@ -145,6 +172,28 @@ async fn list_answers(world: &World, blob_id: BlobId) -> Vec<FragmentAnswer> {
     answers
 }
 
+/// Wipes the disks of `lost` at once, and forces the recovery of the first `forced_count`.
+async fn wipe_and_force_recovery(world: &World, lost: &[ValidatorIndex], forced_count: usize) {
+    for &index in lost {
+        let mut cluster = world.cluster.lock();
+        assert!(cluster.reserve_loss(index, Loss::Permanent, lost.len()));
+        cluster.get_node(index).stop_for(Duration::ZERO);
+        cluster.get_node(index).disk.wipe();
+    }
+    for &index in &lost[..forced_count] {
+        sleep(Duration::from_secs(1)).await;
+        let running = world
+            .cluster
+            .lock()
+            .get_node(index)
+            .running
+            .clone()
+            .unwrap();
+        (running.validator.force_recovery(&BTreeSet::new()).await).unwrap();
+        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
+    }
+}
+
 /// With 10 of 13 disks lost, a validator can make its whole comparison with other lost ones.
 #[tokio::test(start_paused = true)]
 async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
@@ -162,24 +211,7 @@ async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
                 .then_some(Response::Refused(certda_core::Refusal::Overloaded))
         });
     }
-    for &index in lost {
-        let mut cluster = world.cluster.lock();
-        assert!(cluster.reserve_loss(index, Loss::Permanent, lost.len()));
-        cluster.get_node(index).stop_for(Duration::ZERO);
-        cluster.get_node(index).disk.wipe();
-    }
-    for &index in &lost[..6] {
-        sleep(Duration::from_secs(1)).await;
-        let running = world
-            .cluster
-            .lock()
-            .get_node(index)
-            .running
-            .clone()
-            .unwrap();
-        (running.validator.force_recovery(&BTreeSet::new()).await).unwrap();
-        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
-    }
+    wipe_and_force_recovery(&world, lost, 6).await;
     for _ in 0..30 {
         sleep(Duration::from_secs(1)).await;
         let answers = list_answers(&world, blob_id).await;
@@ -190,6 +222,36 @@ async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
         vec![FragmentAnswer::NotFound; 13]
     );
     finish_test(&world);
+}
+
+/// Certifies a blob with all 13 votes, and loses `lost_count` disks before any validator stores the
+/// certificate. Returns whether a validator denies the blob within 30 s of the forced recovery.
+async fn is_unpublished_certificate_denied(lost_count: usize) -> bool {
+    let world = start_network(None).await;
+    let validators = world.scenario.list_honest();
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    assert!(app.propose_blob(&draft, &validators).await.is_some());
+    // The other f = 4 recover normally.
+    wipe_and_force_recovery(&world, &validators[..lost_count], lost_count - 4).await;
+    let mut answers = Vec::new();
+    for _ in 0..300 {
+        sleep(Duration::from_millis(100)).await;
+        answers.extend(list_answers(&world, draft.header.blob_id).await);
+    }
+    world.cluster.lock().stop_all();
+    answers.contains(&FragmentAnswer::NotFound)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a certificate that no survivor stored is denied")]
+async fn known_issue_after_a_forced_recovery_no_validator_denies_an_unpublished_certificate() {
+    // f + 1 survivors can complete the blob.
+    assert!(!is_unpublished_certificate_denied(8).await);
+    assert!(
+        !is_unpublished_certificate_denied(9).await,
+        "known issue: a certificate that no survivor stored is denied"
+    );
 }
 
 fn roll_back_target(world: &Arc<World>) {
