@@ -43,6 +43,10 @@ impl ClockOffset {
         Timestamp(local_time.0.saturating_add_signed(self.0))
     }
 
+    pub fn compute_distance(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+
     /// Moves only as far as more than `max_faulty` of `reports` agree, so never past the offset of
     /// an honest validator.
     pub fn apply_reports(&mut self, mut reports: Vec<Self>, max_faulty: usize) {

@@ -405,9 +405,13 @@ impl<S: VoteSubject> Dispersal<S> {
         let is_accepted = |own: ClockOffset, report: &ClockOffset| {
             check_vote_window(parameters, own.correct_time(now), report.correct_time(now)).is_ok()
         };
+        // A report omits the request's delay, so a refused offset may appear to be accepted.
+        let is_distant =
+            offset.compute_distance(self.round.clock_offset) > parameters.clock_allowance;
         let mut reports = self.round.clock_reports.values();
         if reports.any(|report| {
-            is_accepted(offset, report) && !is_accepted(self.round.clock_offset, report)
+            is_accepted(offset, report)
+                && (is_distant || !is_accepted(self.round.clock_offset, report))
         }) {
             self.context.observations.lock().clock_offset = offset;
             self.round.ends_at = Instant::now();

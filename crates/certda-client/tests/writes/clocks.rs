@@ -3,6 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_client::MemoryLog;
+use std::time::Duration;
 use tokio::time::Instant;
 
 #[tokio::test(start_paused = true)]
@@ -43,4 +44,20 @@ async fn validators_with_wrong_clocks_do_not_delay_a_slow_quorum() {
         post_block(&writer, 0).await.unwrap();
         assert_eq!(started_at.elapsed(), TIMEOUT / 4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_refused_by_less_than_the_link_delay_is_corrected() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.map_validators(ALL, |validator| validator.clock_skew_ms = 29_800);
+    // A scripted validator handles a request at once, so its skew includes the request's delay.
+    let link_delay = Duration::from_millis(300);
+    cluster.get_validator(0).clock_skew_ms = 30_100;
+    cluster.get_validator(0).round_trip = link_delay;
+    cluster.set_fault(5..7, Fault::Silent);
+    writer.post_blob(create_block(0)).await.unwrap();
+    let started_at = Instant::now();
+    post_block(&writer, 1).await.unwrap();
+    assert_eq!(started_at.elapsed(), link_delay);
 }
