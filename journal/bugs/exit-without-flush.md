@@ -20,6 +20,6 @@ saw the result, and the call gets `SequenceRequired` with both candidate sequenc
 take 10 syncs, against 6 with sequences. Calls with `sequence`, and so the gateway, pay nothing. `certda bench` posts without sequences, and pays it.
 
 **What remains.** After a lost log the writer knows only the head and the locked headers. A retry of an earlier state without its sequence is a
-new state, and a block that equals a locked header is its retry.
+new state. See [restored-log-drops-equal-block.md](restored-log-drops-equal-block.md).
 
 **Tests.** `a_block_that_an_earlier_process_may_have_returned_needs_a_sequence`, `only_a_call_without_a_sequence_takes_a_second_sync`.

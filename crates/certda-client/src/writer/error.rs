@@ -84,7 +84,7 @@ pub enum WriteError {
         describe_possible_retry(*equal_sequence)
     )]
     SequenceRequired {
-        /// Of a state with equal content, which an earlier process may have returned. `None` if the
+        /// Of a state with equal content, whose certificate the app may have received. `None` if the
         /// writer had too many posts of unknown outcome to record them all.
         equal_sequence: Option<u64>,
         /// The sequence that a new state would get.
@@ -181,7 +181,7 @@ impl WriteError {
 fn describe_possible_retry(equal_sequence: Option<u64>) -> String {
     match equal_sequence {
         Some(sequence) => format!(
-            "an earlier process posted the same blob and state root, and may have received the \
+            "an earlier post had the same blob and state root, and the app may have received its \
              certificate; for a retry, pass sequence {sequence}"
         ),
         None => "too many posts since the last synchronize() have an unknown outcome to recognize \

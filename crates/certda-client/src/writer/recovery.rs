@@ -160,7 +160,6 @@ impl Chain {
                 self.window.clear();
                 let mut unreturned = self.context.unreturned.lock();
                 unreturned.truncate_records(header.sequence);
-                unreturned.mark_returns_unknown();
                 unreturned.insert_header(&header, CallId::new(), ReturnStatus::Unknown);
             }
             self.advance_head(head);
@@ -177,6 +176,7 @@ impl Chain {
             }
         }
         if !is_log_current {
+            self.context.unreturned.lock().mark_returns_unknown();
             // Each certificate of the lost log is the head or a lock, and a window may follow it.
             let locked_end = locks.last().map(|lock| lock.header().sequence + 1);
             let end = locked_end.unwrap_or(self.next_sequence());
@@ -251,7 +251,8 @@ impl Chain {
             Ok(blob) => {
                 self.clear_window();
                 let entry = Entry::new(header, denials, Some(blob));
-                self.append_entry(entry, CallId::new(), ReturnStatus::Withheld);
+                // Its signer may have returned a certificate that no validator has received.
+                self.append_entry(entry, CallId::new(), ReturnStatus::Unknown);
                 Ok(())
             }
             Err(WriteError::Read(cause)) => Err(WriteError::PendingUnrecoverable {

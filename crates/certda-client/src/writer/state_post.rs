@@ -8,9 +8,9 @@ use super::admission::Reservation;
 use super::chain::Chain;
 use super::context::Context;
 use super::log::{LOG_STAGE, WriteAheadLog};
+use super::unreturned::PendingReturn;
 use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Verified};
 use futures::future::{BoxFuture, Shared};
-use std::ops::RangeBounds;
 use std::sync::{Arc, Weak};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout_at};
@@ -93,7 +93,8 @@ impl ChainHandle {
 
     pub async fn synchronize_chain(&self, deadline: Instant) -> Result<u64, WriteError> {
         let (next_sequence, _) = self.send_call(&Arc::new(()), None, None, deadline).await?;
-        self.log_returns(..next_sequence, deadline).await?;
+        let pending_return = self.context.unreturned.lock().begin_report(next_sequence);
+        self.log_returns(&pending_return, deadline).await?;
         self.context.unreturned.lock().finish_report(next_sequence);
         Ok(next_sequence)
     }
@@ -120,6 +121,7 @@ impl ChainHandle {
         deadline: Instant,
     ) -> Result<Verified<Certificate>, WriteError> {
         let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
+        let is_explicit = sequence.is_some();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
         let (sequence, certificate) = answer.await?;
         let certificate = match certificate {
@@ -139,18 +141,20 @@ impl ChainHandle {
             let existing = Box::new(existing);
             return Err(WriteError::Conflict { existing });
         }
-        self.log_returns(sequence..=sequence, deadline).await?;
-        self.context.unreturned.lock().finish_return(sequence);
+        let unreturned = &self.context.unreturned;
+        let pending_return = unreturned.lock().begin_return(sequence, is_explicit);
+        self.log_returns(&pending_return, deadline).await?;
+        unreturned.lock().finish_return(sequence, is_explicit);
         Ok(certificate)
     }
 
     /// Without this, a restart would take the next equal block for a retry, and drop it.
     async fn log_returns(
         &self,
-        sequences: impl RangeBounds<u64>,
+        pending_return: &PendingReturn,
         deadline: Instant,
     ) -> Result<(), WriteError> {
-        if !self.context.unreturned.lock().begin_return(sequences) {
+        if !pending_return.needs_sync() {
             return Ok(());
         }
         let result = timeout_at(deadline, self.log.sync_returns()).await;

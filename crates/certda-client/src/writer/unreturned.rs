@@ -7,7 +7,7 @@ use super::log::{LogState, UnreturnedState};
 use super::state_post::{Call, CallId};
 use certda_core::{BlobId, StateHeader, StateRoot};
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::sync::{Arc, Weak};
 
 const MAX_RECORD_COUNT: usize = 1024;
 
@@ -25,6 +25,10 @@ struct Record {
     /// The call that waits for the state. Once it has ended, equal content is its retry.
     call_id: CallId,
     status: ReturnStatus,
+    /// An earlier process posted the state.
+    is_inherited: bool,
+    /// Can be upgraded while a [`PendingReturn`] includes the state.
+    return_token: Weak<()>,
     /// `synchronize` has reported the state, so only a call with a lower index can be its retry.
     end_call_index: Option<u64>,
 }
@@ -33,15 +37,39 @@ struct Record {
 pub(super) enum ReturnStatus {
     /// Logged as not returned, so the log must be synced again before it is.
     Withheld,
-    /// That sync has been requested.
-    Returning,
     /// Posted with a sequence. Logged as possibly returned from the start, which saves that sync.
     Sequenced,
-    /// Another process may have returned it.
+    /// Another process may have returned it, or the app may have read it from the chain.
     Unknown,
 }
 
+/// While it exists, its withheld states are logged as possibly returned. So a call that ends without
+/// a result leaves them withheld.
+pub(super) struct PendingReturn(Vec<Arc<()>>);
+
+impl PendingReturn {
+    fn new<'a>(records: impl Iterator<Item = &'a mut Record>) -> Self {
+        let withheld_records = records.filter(|record| record.status == ReturnStatus::Withheld);
+        Self(withheld_records.map(Record::acquire_return_token).collect())
+    }
+
+    /// Whether the log must be synced before the call returns.
+    pub fn needs_sync(&self) -> bool {
+        !self.0.is_empty()
+    }
+}
+
 impl Record {
+    fn acquire_return_token(&mut self) -> Arc<()> {
+        let token = self.return_token.upgrade().unwrap_or_default();
+        self.return_token = Arc::downgrade(&token);
+        token
+    }
+
+    fn may_be_returned(&self) -> bool {
+        self.status != ReturnStatus::Withheld || self.return_token.strong_count() > 0
+    }
+
     fn has_call(&self) -> bool {
         self.call_id.strong_count() > 0
     }
@@ -70,6 +98,8 @@ impl UnreturnedStates {
     ) {
         let record = Record {
             content,
+            is_inherited: call_id.ptr_eq(&CallId::new()),
+            return_token: Weak::new(),
             call_id,
             status,
             end_call_index: None,
@@ -124,26 +154,44 @@ impl UnreturnedStates {
         })
     }
 
-    /// Returns whether the log must be synced before a caller learns of the states at `sequences`.
-    pub fn begin_return(&mut self, sequences: impl RangeBounds<u64>) -> bool {
-        let mut needs_sync = false;
-        for (_, record) in self.records.range_mut(sequences) {
-            if let ReturnStatus::Withheld | ReturnStatus::Returning = record.status {
-                (record.status, needs_sync) = (ReturnStatus::Returning, true);
-            }
-        }
-        needs_sync
+    /// `synchronize` is about to return `next_sequence`.
+    pub fn begin_report(&mut self, next_sequence: u64) -> PendingReturn {
+        PendingReturn::new(self.records.range_mut(..next_sequence).map(|(_, own)| own))
+    }
+
+    /// A post is about to return the state at `sequence`, which its caller chose if `is_explicit`.
+    pub fn begin_return(&mut self, sequence: u64, is_explicit: bool) -> PendingReturn {
+        PendingReturn::new(self.list_disclosed_records(sequence, is_explicit))
     }
 
     /// A caller has the outcome of the post at `sequence`. By choosing that sequence, it has also
     /// shown that it had the outcome of any earlier equal state.
-    pub fn finish_return(&mut self, sequence: u64) {
-        let content = self.records.remove(&sequence).map(|record| record.content);
+    pub fn finish_return(&mut self, sequence: u64, is_explicit: bool) {
+        let content = self.records.get(&sequence).map(|record| record.content);
         self.records.retain(|other_sequence, record| {
-            *other_sequence > sequence
+            *other_sequence >= sequence
                 || record.status != ReturnStatus::Unknown
                 || Some(record.content) != content
         });
+        for record in self.list_disclosed_records(sequence, is_explicit) {
+            record.status = ReturnStatus::Unknown;
+        }
+        self.records.remove(&sequence);
+    }
+
+    /// The record at `sequence`, and the earlier ones that the app may have resolved with a read: it
+    /// has chosen a later sequence, or posted a new state after a restart, without retrying them.
+    fn list_disclosed_records(
+        &mut self,
+        sequence: u64,
+        is_explicit: bool,
+    ) -> impl Iterator<Item = &mut Record> {
+        let is_new = (self.records.get(&sequence)).is_some_and(|record| !record.is_inherited);
+        let records = self.records.range_mut(..=sequence);
+        records.filter_map(move |(other_sequence, record)| {
+            let is_skipped = !record.has_call() && (is_explicit || (is_new && record.is_inherited));
+            (*other_sequence == sequence || is_skipped).then_some(record)
+        })
     }
 
     /// The call has got a final error, so no retry follows.
@@ -171,7 +219,7 @@ impl UnreturnedStates {
                 sequence: *sequence,
                 blob_id: record.content.0,
                 state_root: record.content.1,
-                may_be_returned: record.status != ReturnStatus::Withheld,
+                may_be_returned: record.may_be_returned(),
             })
             .filter(|logged| logged.sequence < next_sequence || !logged.may_be_returned)
             .collect();

@@ -1,6 +1,7 @@
 //! Seven scripted validators and one app: `f` is 2, the quorum 5, and `k` 3.
 
 use crate::validator::{Fault, Validator};
+use assert_matches::assert_matches;
 use bytes::Bytes;
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, Client, MemoryLog, WriteError, Writer, write_grant_file,
@@ -282,6 +283,15 @@ pub async fn post_block(writer: &Writer, block_number: u8) -> WriteResult {
 #[track_caller]
 pub fn get_header(result: WriteResult) -> StateHeader {
     *result.unwrap().subject.state_header().unwrap()
+}
+
+#[track_caller]
+pub fn assert_sequence_required(result: WriteResult, expected_equal: u64, expected_next: u64) {
+    assert_matches!(
+        result,
+        Err(WriteError::SequenceRequired { equal_sequence, next_sequence })
+            if (equal_sequence, next_sequence) == (Some(expected_equal), expected_next)
+    );
 }
 
 impl Transport for Connection {

@@ -51,7 +51,7 @@ async fn a_block_that_the_log_cannot_hold_is_discarded_and_blocks_no_other() {
         let writer = Writer::with_log(cluster.create_client(), key, grant, log).unwrap();
         let post = writer.post_block(vec![0; MAX_BLOB_BYTES].into(), ROOT, Some(1));
         let error = post.await.unwrap_err();
-        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+        assert_eq!(get_header(post_at_sequence(&writer, 1).await).sequence, 1);
         assert_eq!(get_header(post_block(&writer, 9).await).sequence, 2);
         assert!(error.is_retryable(), "{error}");
         cluster.assert_no_fork_attempt();
@@ -67,7 +67,8 @@ async fn a_failed_sync_that_leaves_its_record_is_an_unknown_outcome() {
     assert!(error.is_retryable(), "{error}");
     let writer = cluster.open_writer(&log.create_copy());
     assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
-    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+    assert_sequence_required(post_block(&writer, 1).await, 1, 3);
+    assert_eq!(get_header(post_at_sequence(&writer, 1).await).sequence, 1);
 }
 
 #[tokio::test(start_paused = true)]

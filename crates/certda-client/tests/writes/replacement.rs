@@ -223,7 +223,7 @@ async fn synchronize_waits_for_an_undenied_header_and_does_not_delay_the_post_of
     );
     let post_later = async {
         sleep(TIMEOUT / 2).await;
-        post_block(&writer, 1).await
+        writer.post_block(create_block(1), ROOT, Some(1)).await
     };
     let (next_sequence, result) = join(writer.synchronize(), post_later).await;
     assert_eq!(

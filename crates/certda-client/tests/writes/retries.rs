@@ -3,7 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{MemoryLog, WriteError, Writer};
+use certda_client::{LOG_FILES, MemoryLog, WriteError, Writer};
 use futures::future::{join, join_all};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -71,10 +71,10 @@ async fn flush_records_the_returned_state_beside_an_unreturned_one() {
         writer.flush().await;
         cluster.kill_writers();
         let writer = cluster.open_writer(&log);
-        let new_header = get_header(post_block(&writer, returned_number).await);
-        assert_eq!(new_header.sequence, 3);
         let retried_header = get_header(post_block(&writer, dropped_number).await);
         assert_eq!(retried_header.sequence, u64::from(dropped_number));
+        let new_header = get_header(post_block(&writer, returned_number).await);
+        assert_eq!(new_header.sequence, 3);
     }
 }
 
@@ -162,4 +162,110 @@ async fn only_a_call_without_a_sequence_takes_a_second_sync() {
             expected_count
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry() {
+    for (is_restarted, sequence) in [(false, Some(2)), (true, Some(2)), (true, None)] {
+        for is_killed_afterwards in [false, true] {
+            let (cluster, log) = (Cluster::new(), MemoryLog::default());
+            let mut writer = start_writer_with_one_state(&cluster, &log).await;
+            drop_post_in_flight(&writer, 1).await;
+            if is_restarted {
+                cluster.kill_writers();
+                writer = cluster.open_writer(&log);
+            }
+            let post = writer.post_block(create_block(2), ROOT, sequence);
+            assert_eq!(get_header(post.await).sequence, 2);
+            if is_killed_afterwards {
+                cluster.kill_writers();
+                writer = cluster.open_writer(&log);
+            }
+            assert_sequence_required(post_block(&writer, 1).await, 1, 3);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_a_backup_lists_as_unreturned_needs_a_sequence() {
+    let (cluster, root) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let [directory, backup] = ["app", "backup"].map(|name| root.path().join(name));
+    cluster.write_app_directory(&directory);
+    cluster.write_app_directory(&backup);
+    let open_writer = |path| Writer::open(cluster.create_client(), path);
+    let writer = open_writer(&directory).await.unwrap();
+    post_block(&writer, 0).await.unwrap();
+    drop_post_in_flight(&writer, 1).await;
+    for name in LOG_FILES {
+        std::fs::copy(directory.join(name), backup.join(name)).unwrap();
+    }
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+    writer.flush().await;
+    let writer = open_writer(&backup).await.unwrap();
+    assert_sequence_required(post_block(&writer, 1).await, 1, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_equals_a_lock_of_a_lost_log_needs_a_sequence() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let close_connections = async {
+        sleep(ROUND_TRIP / 2).await;
+        cluster.kill_writers();
+    };
+    let (result, ()) = join(post_block(&writer, 1), close_connections).await;
+    assert_eq!(get_header(result).sequence, 1);
+    assert!(!cluster.get_validator(0).states.contains_key(&1));
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_sequence_required(post_block(&writer, 1).await, 1, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_that_times_out_in_its_second_sync_is_retried_after_a_flush() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    *cluster.log_delay.lock() = TIMEOUT * 6 / 10;
+    let result = post_block(&writer, 1).await;
+    assert_matches!(result, Err(WriteError::Timeout { .. }));
+    writer.flush().await;
+    cluster.kill_writers();
+    *cluster.log_delay.lock() = Duration::ZERO;
+    let result = post_block(&cluster.open_writer(&log), 1).await;
+    assert_eq!(get_header(result).sequence, 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a retry below the head is certified again")]
+async fn known_issue_a_retry_of_a_state_below_the_head_is_certified_again_after_a_lost_log() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    drop_post_in_flight(&writer, 1).await;
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
+    writer.flush().await;
+    cluster.kill_writers();
+    let result = post_block(&cluster.open_writer(&MemoryLog::default()), 1).await;
+    assert_matches!(result, Ok(_) | Err(WriteError::SequenceRequired { .. }));
+    assert_eq!(
+        cluster.list_signed_headers().len(),
+        3,
+        "known issue: a retry below the head is certified again"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an equal block is dropped after a snapshot rollback")]
+async fn known_issue_a_snapshot_rollback_to_a_post_in_flight_drops_an_equal_block() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    drop_post_in_flight(&writer, 1).await;
+    let snapshot = log.create_copy();
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+    writer.flush().await;
+    cluster.kill_writers();
+    let result = post_block(&cluster.open_writer(&snapshot), 1).await;
+    let is_refused = matches!(result, Err(WriteError::SequenceRequired { .. }));
+    assert!(
+        is_refused || get_header(result).sequence == 2,
+        "known issue: an equal block is dropped after a snapshot rollback"
+    );
 }

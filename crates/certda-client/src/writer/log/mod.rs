@@ -232,6 +232,10 @@ impl Slots {
             state.entries.push(entry);
         }
         if may_lack_headers {
+            // A missing record may have preceded the return of any of these states.
+            for unreturned in &mut state.unreturned {
+                unreturned.may_be_returned = true;
+            }
             let end = state.end_sequence.saturating_add(WINDOW_LENGTH);
             state.replacement_end = state.replacement_end.max(end);
             // Any next record removes the evidence, so it must have the result.
