@@ -115,6 +115,12 @@ impl Store {
         self.lock_index(|index| index.record_quorum_time(timestamp));
     }
 
+    /// A certificate that was ahead of the own clock stopped being evidence of time. This makes it
+    /// evidence again if it is before `agreed_time`, which the clocks of a quorum have reached.
+    pub fn restore_time_evidence(&self, agreed_time: Timestamp) -> Result<(), StoreError> {
+        Ok(self.update_index(|index| index.restore_time_evidence(agreed_time))?)
+    }
+
     /// Makes [`Self::read_summaries`] cover every committed certificate. The cost follows the
     /// buckets that changed since the last call.
     pub fn update_summaries(&self) -> Result<(), StoreError> {

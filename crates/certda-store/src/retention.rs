@@ -104,6 +104,14 @@ impl ExpiryClock {
         matches!(self.evidence, TimeEvidence::Certificate(latest) if latest > now + retention.clock_allowance)
     }
 
+    /// `None` while the time is provisional.
+    pub fn get_evidence(&self) -> Option<Timestamp> {
+        match self.evidence {
+            TimeEvidence::Certificate(timestamp) => Some(timestamp),
+            _ => None,
+        }
+    }
+
     pub fn replace_evidence(&mut self, timestamp: Timestamp) {
         self.evidence = TimeEvidence::Certificate(timestamp);
     }

@@ -1,6 +1,7 @@
 //! The passes that compare the log with the index: the periodic scrub, the verification after a sign of
 //! loss, and the recheck of damaged ranges.
 
+use crate::error::{is_corrupt_index, is_transient};
 use crate::index::Index;
 use crate::log::segment::SEGMENT_HEADER_BYTES;
 use crate::log::{RecordSummary, SegmentId};
@@ -15,13 +16,30 @@ impl Store {
     /// Checks about `max_bytes` more of the log, resuming where the last call ended. Returns whether
     /// a pass ended. A pass covers what the log held when it began, and continues across restarts.
     pub fn scrub_segments(&self, max_bytes: u64) -> Result<bool, StoreError> {
-        let tables = self.peek_index(|index| index.tables.base.clone());
-        let index_result = (tables.scrub_files(max_bytes.div_ceil(LOG_BYTES_PER_INDEX_BYTE)))
-            .inspect_err(|error| self.handle_index_error(error));
+        let index_result = self.scrub_index(max_bytes.div_ceil(LOG_BYTES_PER_INDEX_BYTE));
         let advance = |index: &mut Index, run: &Run, end| {
             index.progress.scrub_position = (run.segment_id, end);
         };
         Ok(index_result.and(self.check_runs(max_bytes, find_scrub_run, advance))?)
+    }
+
+    /// A read error counts as a possible loss while it lasts. It starts no rebuild, since that is a lock
+    /// loss, and the error may be an outage of many validators' disks.
+    fn scrub_index(&self, max_bytes: u64) -> io::Result<()> {
+        let tables = self.peek_index(|index| index.tables.base.clone());
+        let result =
+            (tables.scrub_files(max_bytes)).inspect_err(|error| self.handle_index_error(error));
+        self.lock_index(|index| match &result {
+            Ok(()) => index.checks.has_unreadable_table = false,
+            Err(error) if is_transient(error) || is_corrupt_index(error) => {}
+            Err(error) => {
+                if !std::mem::replace(&mut index.checks.has_unreadable_table, true) {
+                    tracing::warn!(%error, "read error in the index; not ready while it lasts");
+                    index.count_damage();
+                }
+            }
+        });
+        result
     }
 
     /// Checks about `max_bytes` more of the segments that may differ from the index: all after a lock

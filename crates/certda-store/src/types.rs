@@ -57,7 +57,8 @@ pub struct StoreStatistics {
     /// Damaged records and segments, and read errors, since `open`. A rise means the inventory may have gaps.
     pub damage_count: u64,
     /// The index may list records that the log lacks, until `verify_segments` and the sweep in
-    /// `maintain_storage` have ended. What they find raises `damage_count`.
+    /// `maintain_storage` have ended. What they find raises `damage_count`. Also set while the scrub
+    /// cannot read the index.
     pub has_unchecked_entries: bool,
     /// Whether no damage was found and no lock loss was cleared since `mark_restored`, across restarts.
     pub is_restored: bool,

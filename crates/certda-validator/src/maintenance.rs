@@ -49,7 +49,9 @@ impl Validator {
                 {
                     store.record_quorum_time(agreed_time.min(now));
                 }
-                store.maintain_storage(now, elapsed)
+                let evidence_result =
+                    agreed_time.map_or(Ok(()), |time| store.restore_time_evidence(time.min(now)));
+                store.maintain_storage(now, elapsed).and(evidence_result)
             };
             let error = self.run_on_store(class, maintain).await.err();
             match &error {

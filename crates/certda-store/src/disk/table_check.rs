@@ -3,64 +3,56 @@
 
 use lsm_tree::{AbstractTree, AnyTree};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use xxhash_rust::xxh3::Xxh3Default;
 
 #[derive(Default)]
 pub(super) struct TableCheck {
-    /// The tables that the pass has yet to open. It ends although merges add others.
+    /// The tables that the pass has yet to finish. It ends although merges add others.
     table_ids: Vec<u64>,
-    current: Option<OpenTable>,
-}
-
-struct OpenTable {
-    table_id: u64,
-    file: File,
+    /// The length and hash of what has been read of the last of `table_ids`.
+    offset: u64,
     hasher: Xxh3Default,
-    expected_checksum: u128,
 }
 
 impl TableCheck {
-    /// Reads up to `max_bytes` more, and stops at the end of a pass.
+    /// Reads up to `max_bytes` more, and stops at the end of a pass. The next call repeats a read that failed.
     pub fn check_tables(&mut self, tree: &AnyTree, mut max_bytes: u64) -> io::Result<()> {
-        if self.current.is_none() && self.table_ids.is_empty() {
+        if self.table_ids.is_empty() {
             self.table_ids = (tree.current_version().iter_tables())
                 .map(|table| table.id())
                 .collect();
         }
-        while let Some(mut table) = self.take_table(tree)? {
+        while let Some(&table_id) = self.table_ids.last() {
+            let version = tree.current_version();
+            // A merge may have replaced the table.
+            let Some(table) = version.iter_tables().find(|table| table.id() == table_id) else {
+                self.finish_table();
+                continue;
+            };
+            let mut file = File::open(&*table.path)?;
+            file.seek(SeekFrom::Start(self.offset))?;
             let mut bytes = Vec::new();
-            max_bytes -= (&table.file).take(max_bytes).read_to_end(&mut bytes)? as u64;
-            table.hasher.update(&bytes);
+            let length = file.take(max_bytes).read_to_end(&mut bytes)? as u64;
+            self.hasher.update(&bytes);
+            self.offset += length;
+            max_bytes -= length;
             if max_bytes == 0 {
-                self.current = Some(table);
                 break;
             }
-            if table.hasher.digest128() != table.expected_checksum {
+            if self.finish_table() != table.checksum().into_u128() {
                 return Err(io::Error::other(format!(
-                    "table {} fails its checksum",
-                    table.table_id
+                    "table {table_id} fails its checksum"
                 )));
             }
         }
         Ok(())
     }
 
-    /// Skips the tables that a merge has replaced.
-    fn take_table(&mut self, tree: &AnyTree) -> io::Result<Option<OpenTable>> {
-        while self.current.is_none()
-            && let Some(table_id) = self.table_ids.pop()
-        {
-            let version = tree.current_version();
-            if let Some(table) = version.iter_tables().find(|table| table.id() == table_id) {
-                self.current = Some(OpenTable {
-                    table_id,
-                    file: File::open(&*table.path)?,
-                    hasher: Xxh3Default::new(),
-                    expected_checksum: table.checksum().into_u128(),
-                });
-            }
-        }
-        Ok(self.current.take())
+    /// Returns the checksum of the bytes read.
+    fn finish_table(&mut self) -> u128 {
+        self.table_ids.pop();
+        self.offset = 0;
+        std::mem::take(&mut self.hasher).digest128()
     }
 }

@@ -18,6 +18,9 @@ pub(crate) struct PendingChecks {
     /// Whether enough has been checked since the last checkpoint to justify another.
     #[borsh(skip)]
     pub needs_checkpoint: bool,
+    /// Whether the scrub's last read of the index's files failed.
+    #[borsh(skip)]
+    pub has_unreadable_table: bool,
 }
 
 impl Index {
@@ -40,7 +43,9 @@ impl Index {
 
     /// See `StoreStatistics::has_unchecked_entries`.
     pub fn has_unchecked_entries(&self) -> bool {
-        self.progress.damage_pass_count > 0 || !self.checks.unverified_ranges.is_empty()
+        self.progress.damage_pass_count > 0
+            || self.checks.has_unreadable_table
+            || !self.checks.unverified_ranges.is_empty()
     }
 
     /// Schedules the verification of every segment from `first_id` on, from its start.

@@ -41,6 +41,25 @@ impl Index {
         Ok(target)
     }
 
+    /// See `Store::restore_time_evidence`.
+    pub fn restore_time_evidence(&mut self, agreed_time: Timestamp) -> io::Result<()> {
+        let start = (self.retention.and(self.progress.clock.get_evidence()))
+            .map(|evidence| evidence + Duration::from_millis(1));
+        let Some(start) = start.filter(|start| *start < agreed_time) else {
+            return Ok(());
+        };
+        let [start, end] = [start, agreed_time].map(keys::encode_certificate_bound);
+        if let Some((key, _)) = self.tables.scan_range(&start, &end, 1)?.pop() {
+            self.update_summaries()?;
+            let next_timestamp = keys::decode_certificate_key(&key)?.timestamp;
+            let timestamp = self
+                .find_latest_leaf_start(agreed_time)?
+                .max(next_timestamp);
+            self.progress.clock.observe_certificate(timestamp);
+        }
+        Ok(())
+    }
+
     /// Moves the horizon towards `target` by about a page of certificates, which leave the
     /// inventory. Returns whether it has arrived.
     pub fn advance_horizon(&mut self, target: Timestamp) -> io::Result<bool> {

@@ -4,6 +4,7 @@ use crate::fixture::*;
 use certda_core::*;
 use certda_store::{MemoryDisk, Store};
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 const BLOCK_BYTES: usize = 9000;
 
@@ -265,6 +266,13 @@ fn a_segment_that_returns_is_reinstated() {
     assert_missing(&store, &chain);
 }
 
+fn find_largest_table(path: &Path) -> PathBuf {
+    let tables = std::fs::read_dir(path.join("index/tables")).unwrap();
+    (tables.map(|entry| entry.unwrap().path()))
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap()
+}
+
 #[test]
 fn the_scrub_finds_a_flipped_bit_in_an_index_table() {
     let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
@@ -273,14 +281,36 @@ fn the_scrub_finds_a_flipped_bit_in_an_index_table() {
     store.flush().unwrap();
     let scrub_repeatedly = || (0..100).try_for_each(|_| store.scrub_segments(8000).map(drop));
     assert_eq!(scrub_repeatedly(), Ok(()));
-    let tables = std::fs::read_dir(path.join("index/tables")).unwrap();
-    let table_path = (tables.map(|entry| entry.unwrap().path()))
-        .max_by_key(|path| path.metadata().unwrap().len())
-        .unwrap();
+    let table_path = find_largest_table(&path);
     let mut bytes = std::fs::read(&table_path).unwrap();
     bytes[2000] ^= 1;
     std::fs::write(table_path, bytes).unwrap();
     assert!(scrub_repeatedly().is_err());
     let problem = store.get_statistics().write_error.unwrap().to_string();
     assert!(problem.contains("fails its checksum"), "{problem}");
+}
+
+#[test]
+fn entries_are_unchecked_while_an_index_table_is_unreadable() {
+    let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let store = fixture.open_intact();
+    let chain = create_chain(&fixture.network, 1, 50, 100);
+    commit_blocks(&store, &chain);
+    store.mark_restored(|| true).unwrap();
+    let (table_path, moved_path) = (find_largest_table(&path), path.with_file_name("table"));
+    // A directory can be opened, and fails every read.
+    std::fs::rename(&table_path, &moved_path).unwrap();
+    std::fs::create_dir(&table_path).unwrap();
+    for _ in 0..3 {
+        assert!(store.scrub_segments(u64::MAX).is_err());
+        let statistics = store.get_statistics();
+        assert!(statistics.has_unchecked_entries && !statistics.is_restored);
+        assert_eq!((statistics.damage_count, statistics.write_error), (1, None));
+    }
+    std::fs::remove_dir(&table_path).unwrap();
+    std::fs::rename(&moved_path, &table_path).unwrap();
+    assert_eq!(store.scrub_segments(u64::MAX), Ok(true));
+    assert!(!store.get_statistics().has_unchecked_entries);
+    drop(store);
+    assert_whole(&fixture.open_intact(), &chain);
 }

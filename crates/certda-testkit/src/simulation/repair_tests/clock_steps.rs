@@ -3,6 +3,8 @@
 use super::*;
 use crate::simulation::faults::count_used_bytes;
 use certda_client::{Auditor, AvailabilityOptions};
+use certda_core::Record;
+use certda_store::{MemoryDisk, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -208,4 +210,101 @@ async fn an_upload_under_a_fast_clock_expires_with_the_other_fragments() {
     sleep(SHORT_RETENTION).await;
     assert_eq!(list_holders(&world, blob_id).await, []);
     finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_validator_expires_its_data_after_its_clock_was_briefly_behind() {
+    let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
+    let blob_id = certify_blob(&create_app(&world)).await;
+    for error_ms in [0, -DAY_MS, 0] {
+        sleep(Duration::from_secs(3)).await;
+        world.set_clock_error(TARGET.to_usize(), error_ms);
+    }
+    sleep(SHORT_RETENTION - Duration::from_secs(11)).await;
+    assert_stored(&world, &[blob_id]).await;
+    sleep(SHORT_RETENTION).await;
+    assert_eq!(list_holders(&world, blob_id).await, []);
+    finish_test(&world);
+}
+
+/// Certifies a state while all clocks are ahead by `offset`, and submits no certificate. Returns the
+/// holders of its blob once the clocks are corrected and `TARGET` is `ready` on a new disk.
+async fn list_holders_after_disk_replacement(offset: Duration) -> Vec<ValidatorIndex> {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    step_all_clocks(&world, offset).await;
+    let chain = app.create_chain(None, 1, 1.0);
+    assert!(app.propose_chain(&chain, None, &all).await[0].is_some());
+    step_all_clocks(&world, Duration::ZERO).await;
+    let blob_id = chain[0].header.blob_id;
+    assert_stored(&world, &[blob_id]).await;
+    wipe_target(&world);
+    wait_until_ready(&world).await;
+    let holders = list_holders(&world, blob_id).await;
+    world.cluster.lock().stop_all();
+    holders
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a vote with a future timestamp is not completed")]
+async fn known_issue_an_unpublished_certificate_from_clocks_that_were_ahead_is_repaired() {
+    let all = to_indexes(&[0, 1, 2, 3]);
+    assert_eq!(
+        list_holders_after_disk_replacement(Duration::ZERO).await,
+        all
+    );
+    assert_eq!(
+        list_holders_after_disk_replacement(DAY).await,
+        all,
+        "known issue: a vote with a future timestamp is not completed"
+    );
+}
+
+/// Earlier releases voted under a future horizon, and each validator deleted the blob at another time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a reinstated certificate with one holder blocks ready")]
+async fn known_issue_a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready() {
+    let world = start_custom_network(4, &[], Some(HOUR)).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    let get_disk = |index| world.cluster.lock().get_node(index).disk.clone();
+    let open_store = |disk: MemoryDisk| {
+        let opened = Store::open(Arc::new(disk), world.network.clone(), TARGET);
+        opened.unwrap().store
+    };
+    let snapshots = Vec::from_iter(all.iter().map(|index| get_disk(*index).take_snapshot()));
+    let draft = app.create_draft(None, true);
+    let certificate = app.propose_blob(&draft, &all).await.unwrap();
+    let (blob_id, timestamp) = (draft.header.blob_id, certificate.timestamp);
+    let stored = open_store(get_disk(TARGET).duplicate()).read_fragment(blob_id);
+    let (fragment, _) = stored.unwrap().unwrap();
+    for (&index, snapshot) in all.iter().zip(&snapshots) {
+        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
+        get_disk(index).roll_back(snapshot);
+    }
+    let store = open_store(get_disk(TARGET));
+    store.record_quorum_time(timestamp + DAY);
+    store
+        .maintain_storage(timestamp + DAY, Duration::ZERO)
+        .unwrap();
+    let records = [
+        Record::Fragment {
+            fragment,
+            timestamp,
+        },
+        Record::Certificate(certificate),
+    ];
+    store.append(&records).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(list_holders(&world, blob_id).await, [TARGET]);
+    (world.cluster.lock().get_node(all[1])).stop_for(Duration::ZERO);
+    sleep(Duration::from_secs(200)).await;
+    let status = world.cluster.lock().get_node(all[1]).get_status().unwrap();
+    world.cluster.lock().stop_all();
+    assert_eq!(
+        (status.state, status.repair_backlog),
+        (ValidatorState::Ready, 0),
+        "known issue: a reinstated certificate with one holder blocks ready"
+    );
 }
