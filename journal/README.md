@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code
 at its own time. [docs/](../docs) describes the present.
 
+[bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, the fix or the failed attempts, and its test.
+
 ## Design and protocol
 
 | File | Subject |
@@ -12,6 +14,8 @@ at its own time. [docs/](../docs) describes the present.
 | [chained-votes.md](chained-votes.md) | Chained votes (S14) |
 | [completion.md](completion.md) | Completing what an app left unfinished (S11, S15) |
 | [replacement.md](replacement.md) | Replacing a header that cannot be finished (S16) |
+| [replacement-review.md](replacement-review.md) | Two forks of the rejected rule that lets a holder vote for a replacement |
+| [agreed-time.md](agreed-time.md) | The time by which validators judge expiry |
 | [current-heads.md](current-heads.md) | Current heads (S17) |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
 | [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
@@ -98,6 +102,7 @@ at its own time. [docs/](../docs) describes the present.
 | [promise-check-results.md](promise-check-results.md) | Results of the promise check on wire version 1 |
 | [promise-check-completion.md](promise-check-completion.md) | The promise check for chained votes and completion |
 | [promise-check-one-machine.md](promise-check-one-machine.md) | The promise check on one machine |
+| [promise-check-pending-states.md](promise-check-pending-states.md) | Which pending states the promise check accepts |
 | [load-generator.md](load-generator.md) | The load generator |
 | [newcomer-check.md](newcomer-check.md) | Following the docs as a new user |
 | [independent-reviews.md](independent-reviews.md) | Independent reviews |

@@ -101,3 +101,20 @@ Finding 5 (reproduced). The rewritten test of unfinished frames held 234 MiB, an
 | `demo_certifies_through_a_failure_*`, the fixture tests, the store's capacity test | As strict or stricter | Another directory, a library in place of `cp`, added assertions |
 | The eviction test of the write-ahead log | New | It passes without checking where neither temporary directory is on a device |
 | Mutation patches | Unchanged | All apply |
+
+## Changes beside the fixes of lost data and wrong answers
+
+Models that had written none of these changes read them. They ran no mutations.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `census_is_incomplete_*`, `following_replay_outlasts_*`, `export_survives_repeated_kills_*`, `saturated_answer_*`, `a_header_whose_blob_is_lost_*` | They expect the corrected results | Stricter or as strict |
+| `describe_replay` | It no longer checked the expired certificate's sequence | **Weaker**; restored |
+| `a_backlog_shares_log_syncs` | 10 syncs without sequences, and still 6 with them | **Weaker**, by the cost of recognizing a retry |
+| `the_same_content_after_a_restart_*` | Deleted: it asserted a dropped block | Replaced by `retries.rs` |
+| `a_liar_cannot_complete_signed_blobs_past_the_quota` | Its last 10 s avoided the workload that had exceeded its limit | **Weaker** |
+| The simulation's `unauthorized_completion` | Any request about a proof authorized its blob | **Weaker** |
+| `a_liar_cannot_renew_*` | Each proposal has its own bound | Stricter for blobs, slightly looser for headers |
+| `selective_completions_with_certificates_*` | The limit fell from 180 to 140, and its liars answer a new poll | A tighter bound, without stalling liars |
+| `after_a_wipe_an_undecided_blob_*` | It asserted the denial of an undecided blob | Justified |
+| The promise check | [Narrower exceptions](promise-check-pending-states.md); rival attacks start at 45 s | Stricter, apart from that timing |
