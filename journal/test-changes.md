@@ -118,3 +118,6 @@ Models that had written none of these changes read them. They ran no mutations.
 | `selective_completions_with_certificates_*` | The limit fell from 180 to 140, and its liars answer a new poll | A tighter bound, without stalling liars |
 | `after_a_wipe_an_undecided_blob_*` | It asserted the denial of an undecided blob | Justified |
 | The promise check | [Narrower exceptions](promise-check-pending-states.md); rival attacks start at 45 s | Stricter, apart from that timing |
+| `current_format` | It pins the tags of version 2 only | **Weaker** until version 3 has a fixture |
+| `power_loss_keeps_*`, and four tests of `ready` after a restart | They accept a disowned torn lock, and the wait at every start | Relaxed for the intended behavior |
+| The gateway's `apps.rs` and `lifecycle.rs` | 401 after a token is deleted; 503 for a failed log write | As strict |

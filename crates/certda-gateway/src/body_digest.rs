@@ -51,8 +51,10 @@ pub struct DeclaredDigest {
 
 impl DeclaredDigest {
     fn is_equal_to(&self, digest: &[u8]) -> bool {
+        // The `Digest` field has a CRC in hex without its leading zeros.
+        let padded_text = format!("{:0>1$}", self.text, 2 * digest.len());
         self.text == BASE64_STANDARD.encode(digest)
-            || self.text.eq_ignore_ascii_case(&hex::encode(digest))
+            || (!self.text.is_empty() && padded_text.eq_ignore_ascii_case(&hex::encode(digest)))
     }
 }
 
@@ -99,10 +101,14 @@ fn split_members<'a>(field_name: &'a str, value: &'a str) -> Option<Vec<(&'a str
         let split_member = |member: &'a str| member.split(';').next()?.split_once('=');
         return Some(value.split(',').filter_map(split_member).collect());
     }
+    if field_name == "upload-checksum" {
+        return Some(value.split_once(' ').into_iter().collect());
+    }
     // As in `x-amz-checksum-crc32` and `content-md5`, the end of the name is the algorithm.
     let (_, algorithm) =
         (field_name.rsplit_once("checksum-")).or(field_name.rsplit_once("content-"))?;
     let has_digest = (find_algorithm(algorithm).is_some()
+        || field_name == "x-ms-content-crc64"
         || field_name.starts_with("x-amz-checksum-"))
         && !CHECKSUM_OPTION_FIELDS.contains(&field_name)
         && !ABSENT_DIGEST_VALUES.contains(&value);

@@ -32,12 +32,12 @@ const PARTIAL_UPLOAD_HEADERS: [&str; 14] = [
 ];
 
 /// With any other value of these headers, the body is a part or a transformation of the blob.
-const WHOLE_BODY_VALUES: [(&str, &str); 5] = [
-    ("content-encoding", "identity"),
-    ("content-transfer-encoding", "binary"),
-    ("transfer-encoding", "chunked"),
-    ("upload-complete", "?1"),
-    ("upload-incomplete", "?0"),
+const WHOLE_BODY_VALUES: [(&str, &[&str]); 5] = [
+    ("content-encoding", &["identity"]),
+    ("content-transfer-encoding", &["binary", "8bit", "7bit"]),
+    ("transfer-encoding", &["chunked"]),
+    ("upload-complete", &["?1"]),
+    ("upload-incomplete", &["?0"]),
 ];
 
 /// A certified state cannot be withdrawn, so a body that may not be the whole blob is refused.
@@ -49,7 +49,9 @@ fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
     };
     for (name, value) in request.headers() {
         let text = String::from_utf8_lossy(value.as_bytes()).to_ascii_lowercase();
-        let is_other_value = |(other, expected): &(&str, &str)| name == other && text != *expected;
+        let is_other_value = |(other, expected): &(&str, &[&str])| {
+            name == other && !expected.contains(&text.as_str())
+        };
         if PARTIAL_UPLOAD_HEADERS.contains(&name.as_str())
             || WHOLE_BODY_VALUES.iter().any(is_other_value)
             || (name == header::CONTENT_TYPE && text.starts_with("multipart/"))

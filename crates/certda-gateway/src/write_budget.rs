@@ -88,8 +88,11 @@ impl WriteBudget {
         }
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.total.small.is_half_full() || self.total.large.is_half_full()
+    /// Whether the cached blobs of the app with `share` may delay a write.
+    pub fn needs_eviction(&self, share: &AppShare) -> bool {
+        self.total.small.is_half_full()
+            || self.total.large.is_half_full()
+            || share.classes.large.is_half_full()
     }
 
     pub fn create_app_share(&self) -> AppShare {
@@ -149,6 +152,20 @@ impl WriteBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A chunked body reserves the app's whole large share, of which a cached blob holds a little.
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_waits_for_its_share_causes_an_eviction() {
+        let capacities = BudgetCapacities::new(352 << 20, 64 << 20);
+        let budget = WriteBudget::new(&capacities, 64 << 20, Duration::from_secs(90));
+        let share = budget.create_app_share();
+        let reserve = |size| budget.reserve_body(Some(&share), WriteKind::Blob, size);
+        let _cached_blob = reserve(2 << 20).await.unwrap();
+        assert!(!budget.needs_eviction(&share));
+        let mut chunked_body = Box::pin(reserve(64 << 20));
+        assert!(chunked_body.as_mut().now_or_never().is_none());
+        assert!(budget.needs_eviction(&share));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn waiting_blobs_delay_no_state() {

@@ -175,9 +175,11 @@ pub fn finish_state_write(
 pub async fn serve_cache_evictions(context: Arc<GatewayContext>) {
     loop {
         tokio::time::sleep(CACHE_EVICTION_INTERVAL).await;
-        if context.write_budget.is_half_full() {
-            for writer in context.apps.list_writers() {
-                writer.evict_cached_blobs(MIN_CACHED_BLOB_AGE);
+        for app_id in context.apps.list_app_ids() {
+            if let Some(app) = context.apps.get_app(app_id)
+                && context.write_budget.needs_eviction(&app.share)
+            {
+                app.writer.evict_cached_blobs(MIN_CACHED_BLOB_AGE);
             }
         }
     }

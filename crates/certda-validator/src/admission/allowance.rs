@@ -8,7 +8,8 @@ pub(super) struct Allowance {
     /// Negative in debt.
     balance: f64,
     updated_at: Instant,
-    /// Credited at the first rate.
+    created_at: Instant,
+    /// Credited for the time before `created_at`.
     initial_period: Duration,
     /// Bounds the time for which units accumulate.
     max_period: Duration,
@@ -20,17 +21,20 @@ impl Allowance {
             units_per_second: 0.0,
             balance: 0.0,
             updated_at: Instant::now(),
-            initial_period: initial_period.min(max_period),
+            created_at: Instant::now(),
+            initial_period,
             max_period,
         }
     }
 
     /// Keeps the balance, so that what an earlier rate admitted causes no debt at a lower one.
+    /// A higher rate is backdated, because this validator may learn of it long after the others.
     pub fn set_rate(&mut self, units_per_second: u64) {
         self.charge_units(0, Instant::now());
+        let increase = (units_per_second as f64 - self.units_per_second).max(0.0);
+        let period = (self.initial_period + self.created_at.elapsed()).min(self.max_period);
+        self.balance += increase * period.as_secs_f64();
         self.units_per_second = units_per_second as f64;
-        self.balance += self.count_units(self.initial_period);
-        self.initial_period = Duration::ZERO;
     }
 
     pub fn charge_units(&mut self, units: u64, now: Instant) {
@@ -57,6 +61,17 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_higher_rate_also_covers_the_time_before_it_was_known() {
+        let mut allowance = Allowance::new(Duration::from_secs(2), Duration::from_secs(1000));
+        allowance.set_rate(1);
+        tokio::time::advance(Duration::from_secs(98)).await;
+        allowance.set_rate(10);
+        allowance.charge_units(1010, Instant::now());
+        allowance.set_rate(10);
+        assert_eq!(allowance.get_delay(Instant::now()), Duration::from_secs(1));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn units_accumulate_for_the_maximum_period_and_outlast_a_lower_rate() {

@@ -48,6 +48,7 @@ async fn a_body_that_may_not_be_the_whole_blob_is_400_on_every_write_route() {
         .header("content-type", "application/x-www-form-urlencoded")
         .header("content-encoding", "Identity")
         .header("content-transfer-encoding", "binary")
+        .header("content-transfer-encoding", "8bit")
         .header("upload-complete", "?1");
     expect_json(whole).await;
 }
@@ -208,4 +209,20 @@ async fn any_page_may_read_and_none_may_write() {
     expect_status(create_preflight("PUT"), 405).await;
     let response = expect_status(create_request(Method::POST, "/put"), 403).await;
     assert_eq!(response.headers().get("access-control-allow-origin"), None);
+}
+
+#[tokio::test]
+async fn an_unpadded_crc_matches_and_a_checksum_that_cannot_be_checked_is_refused() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    let put_empty_blob = |name, value| gateway.put("/v1/apps/{app}/blobs", "").header(name, value);
+    expect_json(put_empty_blob("digest", "crc32c=0")).await;
+    for (name, value) in [
+        ("digest", "crc32c="),
+        ("digest", "crc32c=1"),
+        ("x-ms-content-crc64", "AQ=="),
+        ("upload-checksum", "sha1 AQ=="),
+    ] {
+        expect_error(put_empty_blob(name, value), 400, "invalid_request").await;
+    }
 }
