@@ -26,8 +26,11 @@ with the square root of the time.
 A liar could add votes past that limit, and past the quota, with false claims. A voter now counts the claim of a validator that once failed to deliver only
 if it delivers. This showed when the new retries shifted the timing of `a_liar_cannot_complete_signed_blobs_past_the_quota`, which allows 366 blobs.
 Over eight seeds of its network, a validator stored more in five, up to 368. With the check it is one, with 367.
-That rest is required: a blob on `k` correct validators is completed on the others seconds after they have used that part of the quota. So the test was wrong to count at
-a moment with such charges outstanding. It keeps its seed and its limit, and in its last 10 s the liar sends each validator blobs of its own.
+The test keeps its seed, its limit and its workload. A lighter workload in its last 10 s was tried and reverted: the original passes since
+[the poll for replayed proposals](replayed-proposals-cause-debt.md) precedes the checks of the debt. The other seeds were not measured again.
+
+The test no longer catches the mutation `completion-despite-debt`, nor does the test of selective completions catch `uncertified-blobs-in-debt`.
+So `repair_tests/debt_checks.rs` asserts the refusal of each of the two checks directly.
 
 | Option | Why not |
 |---|---|

@@ -5,6 +5,7 @@ mod chains;
 mod clock_steps;
 mod completion_load;
 mod completion_timestamps;
+mod debt_checks;
 mod expired_ranges;
 mod failover_app;
 mod failovers;

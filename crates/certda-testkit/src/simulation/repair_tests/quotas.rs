@@ -15,9 +15,11 @@ pub(super) const QUOTA: Quota = Quota {
 const ATTACK_DURATION_S: u64 = 300;
 const MEASURED_DURATION_S: u64 = 60;
 /// The burst of the quota, and the debt up to which a completion needs no claims.
-const ALLOWANCE_S: u64 = 4 + 60;
+pub(super) const ALLOWANCE_S: u64 = 4 + 60;
 
-async fn start_with_accomplices(behavior: ValidatorBehavior) -> (Arc<World>, ScriptedApp) {
+pub(super) async fn start_with_accomplices(
+    behavior: ValidatorBehavior,
+) -> (Arc<World>, ScriptedApp) {
     let world = start_custom_network(7, &[(5, behavior), (6, behavior)], None).await;
     let admitted = world.admit_app_with_quota("greedy", QUOTA);
     let app = ScriptedApp::new(&world, world.add_host(), admitted);
@@ -102,26 +104,19 @@ async fn an_app_with_accomplices_gets_no_more_than_its_quota_completed() {
     finish_test(&world);
 }
 
-/// A blob that `k` correct validators admitted must reach the others, which are charged seconds later.
-/// So the attack ends with a blob for each voter alone, and no such charge is outstanding at its end.
 #[tokio::test(start_paused = true)]
 async fn a_liar_cannot_complete_signed_blobs_past_the_quota() {
-    const COMPLETION_DELAY_S: u64 = 10;
     let (world, app) = start_with_accomplices(ValidatorBehavior::FalseInventories).await;
     let liar = connect_liar(&world);
     let mut blob_ids = Vec::new();
-    let voters = world.scenario.list_honest();
-    for step in 0..4 * ATTACK_DURATION_S {
-        let is_final = step >= 4 * (ATTACK_DURATION_S - COMPLETION_DELAY_S);
-        for group in voters.chunks(if is_final { 1 } else { voters.len() }) {
-            let draft = app.create_draft(None, true);
-            let timestamp = world.read_true_time() - Duration::from_secs(5);
-            let body = app.sign_blob(&draft, timestamp);
-            for voter in group {
-                liar.notify(*voter, &create_completion(&app, &body, &draft, *voter));
-            }
-            blob_ids.push(draft.header.blob_id);
+    for _ in 0..4 * ATTACK_DURATION_S {
+        let draft = app.create_draft(None, true);
+        let timestamp = world.read_true_time() - Duration::from_secs(5);
+        let body = app.sign_blob(&draft, timestamp);
+        for voter in world.scenario.list_honest() {
+            liar.notify(voter, &create_completion(&app, &body, &draft, voter));
         }
+        blob_ids.push(draft.header.blob_id);
         sleep(Duration::from_millis(250)).await;
     }
     check_stored_count(&world, &blob_ids).await;
