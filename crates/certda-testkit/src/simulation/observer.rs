@@ -2,6 +2,7 @@
 
 use super::ledger::ObservedVote;
 use super::process::{Host, Process};
+use super::proposals::ProofRequest;
 use super::world::{START_TIME, World};
 use certda_core::{
     ProposalBody, Refusal, Request, Response, SignerBitmap, Subject, Timestamp, ValidatorIndex,
@@ -10,6 +11,20 @@ use std::sync::Arc;
 
 /// Verbose replays show this much of each message.
 const MAX_LOGGED_CHARACTERS: usize = 600;
+
+/// `sign_after_sync` can return these refusals after the vote's record is appended.
+fn may_have_logged_vote(response: &Response) -> bool {
+    matches!(
+        response,
+        Response::Vote(_)
+            | Response::Refused(
+                Refusal::StorageFailed { .. }
+                    | Refusal::DiskFull
+                    | Refusal::ShuttingDown
+                    | Refusal::CatchingUp
+            )
+    )
+}
 
 impl World {
     /// Called when a request leaves `sender`.
@@ -26,16 +41,6 @@ impl World {
                     self.report_violation("honest_app_equivocated", detail);
                 }
             }
-            // No app signs the blob of a proof, so these bound the timestamp of its completion.
-            Request::ProposeInvalidEncoding {
-                proof_blob_id,
-                timestamp,
-                ..
-            } => self.proposals.lock().add_blob(*proof_blob_id, *timestamp),
-            Request::RenewProof {
-                completion,
-                proof_blob_id,
-            } => (self.proposals.lock()).add_blob(*proof_blob_id, completion.timestamp),
             // A validator sends each of these to itself too, so this counts rounds.
             Request::Complete(completion) if is_own_request => match completion.receipts {
                 None => self.count_event("completion/round"),
@@ -73,6 +78,7 @@ impl World {
             follows_detected_loss: self.cluster.lock().follows_detected_loss(server),
         };
         let (mut vote, mut requested_denial, mut receipt_signers) = (None, None, None);
+        let (mut proof_request, mut renewal) = (None, None);
         match request {
             Request::Propose(proposal) => {
                 vote = Some(create_vote(&proposal.body, proposal.body.timestamp()));
@@ -83,7 +89,34 @@ impl World {
                     (completion.receipts.as_ref()).map(|receipts| receipts.signers.clone());
             }
             Request::Deny { denial, timestamp } => requested_denial = Some((*denial, *timestamp)),
+            Request::ProposeInvalidEncoding {
+                header,
+                proof_blob_id,
+                timestamp,
+            } => {
+                proof_request = Some(ProofRequest {
+                    invalid_blob_id: self.network.codec().compute_blob_id(header),
+                    proof_blob_id: *proof_blob_id,
+                    timestamp: *timestamp,
+                });
+            }
+            Request::RenewProof {
+                completion,
+                proof_blob_id,
+            } => {
+                let (body, timestamp) = (&completion.proposal.body, completion.timestamp);
+                renewal = Some(create_vote(body, timestamp));
+                proof_request = Some(ProofRequest {
+                    invalid_blob_id: body.subject().blob_id(),
+                    proof_blob_id: *proof_blob_id,
+                    timestamp,
+                });
+            }
             _ => {}
+        }
+        let proof_request = proof_request.filter(|_| is_honest);
+        if let Some(request) = proof_request {
+            self.proposals.lock().add_proof_request(request);
         }
         let (world, is_completion) = (self.clone(), matches!(request, Request::Complete(_)));
         move |response| {
@@ -91,8 +124,14 @@ impl World {
                 let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
                 tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
             }
+            if let Some(request) = proof_request.filter(|_| !may_have_logged_vote(response)) {
+                world.proposals.lock().remove_proof_request(request);
+            }
             match response {
                 Response::Vote(_) if is_honest => {
+                    if let Some(renewal) = renewal {
+                        world.check_proof_renewal(&renewal);
+                    }
                     if let Some(vote) = vote {
                         world.observe_vote(vote, is_completion, receipt_signers.as_ref());
                     }
@@ -137,19 +176,8 @@ impl World {
         receipt_signers: Option<&SignerBitmap>,
     ) {
         tracing::debug!(?vote.subject, %vote.timestamp, is_completion, "vote");
-        let (parameters, now) = (self.network.parameters(), self.read_true_time());
-        let latest = now + 2 * parameters.clock_allowance;
-        // A blob is completed at its app's timestamp.
-        let earliest = match vote.subject {
-            Subject::Blob { .. } if is_completion => Timestamp(0),
-            _ => vote.arrived_at - parameters.vote_window,
-        };
-        if !(earliest..=latest).contains(&vote.timestamp) {
-            self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));
-        }
-        if is_completion && !self.is_authorized(&vote) {
-            self.report_violation("unauthorized_completion", format!("{vote:?}"));
-        }
+        self.check_vote(&vote, is_completion);
+        let now = self.read_true_time();
         let has_intact_disk = !self.cluster.lock().has_ever_lost_data(vote.validator);
         let mut ledger = self.ledger.lock();
         if has_intact_disk && ledger.is_fenced(&vote) {
@@ -160,9 +188,41 @@ impl World {
         }
     }
 
-    /// The app signed the subject, at most one retention before the vote's timestamp.
+    /// Checks the vote's timestamp, and for a completion its authorization.
+    fn check_vote(&self, vote: &ObservedVote, is_completion: bool) {
+        let (parameters, now) = (self.network.parameters(), self.read_true_time());
+        let latest = now + 2 * parameters.clock_allowance;
+        // A blob is completed at its app's timestamp.
+        let earliest = match vote.subject {
+            Subject::Blob { .. } if is_completion => Timestamp(0),
+            _ => vote.arrived_at - parameters.vote_window,
+        };
+        if !(earliest..=latest).contains(&vote.timestamp) {
+            self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));
+        }
+        if is_completion && !self.is_authorized(vote) {
+            self.report_violation("unauthorized_completion", format!("{vote:?}"));
+        }
+    }
+
+    /// A proof is renewed only for a state that may be completed at the same timestamp. The
+    /// validator has not signed `state_vote` itself, so the ledger does not count it.
+    fn check_proof_renewal(&self, state_vote: &ObservedVote) {
+        if state_vote.subject.state_header().is_none() {
+            let detail = format!("a proof was renewed without a state: {state_vote:?}");
+            self.report_violation("unauthorized_completion", detail);
+        }
+        self.check_vote(state_vote, true);
+    }
+
+    /// The app signed the subject, at most one retention before the vote's timestamp. No app signs
+    /// the blob of a proof, so an honest validator's vote for the proof authorizes that.
     fn is_authorized(&self, vote: &ObservedVote) -> bool {
-        let signed_at = (self.proposals.lock()).find_latest_timestamp(vote.subject.blob_id());
+        let signed_at = {
+            let (proposals, blob_id) = (self.proposals.lock(), vote.subject.blob_id());
+            (proposals.find_latest_timestamp(blob_id))
+                .max(proposals.find_latest_proof_timestamp(blob_id))
+        };
         let retention = self.network.parameters().retention;
         let is_signed = match vote.subject.state_header() {
             Some(header) => self.ledger.lock().has_header(header),

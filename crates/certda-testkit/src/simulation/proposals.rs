@@ -10,6 +10,14 @@ struct SentHeader {
     is_on_replaced_branch: bool,
 }
 
+/// A request for a vote on the proof of an invalid encoding.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ProofRequest {
+    pub invalid_blob_id: BlobId,
+    pub proof_blob_id: BlobId,
+    pub timestamp: Timestamp,
+}
+
 #[derive(Default)]
 pub(super) struct Proposals {
     /// The headers of each honest app, by sequence, in the order in which they were first sent.
@@ -18,6 +26,9 @@ pub(super) struct Proposals {
     checked: BTreeSet<(StateHeader, Timestamp, bool)>,
     /// The latest timestamp of a proposal that names each blob.
     blob_timestamps: BTreeMap<BlobId, Timestamp>,
+    /// The requests that honest validators received and did not refuse, by the proof's blob. An
+    /// unanswered one counts, because a validator can crash after it logs its vote.
+    proof_requests: BTreeMap<BlobId, Vec<ProofRequest>>,
 }
 
 impl Proposals {
@@ -30,12 +41,32 @@ impl Proposals {
     }
 
     pub fn add_signature(&mut self, body: &ProposalBody) {
-        self.add_blob(body.subject().blob_id(), body.timestamp());
+        let latest = self.blob_timestamps.entry(body.subject().blob_id());
+        let latest = latest.or_default();
+        *latest = body.timestamp().max(*latest);
     }
 
-    pub fn add_blob(&mut self, blob_id: BlobId, timestamp: Timestamp) {
-        let latest = self.blob_timestamps.entry(blob_id).or_default();
-        *latest = timestamp.max(*latest);
+    pub fn add_proof_request(&mut self, request: ProofRequest) {
+        let requests = self.proof_requests.entry(request.proof_blob_id);
+        requests.or_default().push(request);
+    }
+
+    /// Removes one validator's copy of `request`.
+    pub fn remove_proof_request(&mut self, request: ProofRequest) {
+        if let Some(requests) = self.proof_requests.get_mut(&request.proof_blob_id)
+            && let Some(index) = requests.iter().rposition(|other| *other == request)
+        {
+            requests.remove(index);
+        }
+    }
+
+    /// The latest timestamp at which an honest validator may have voted for the proof, if an app
+    /// proposed the invalid blob.
+    pub fn find_latest_proof_timestamp(&self, proof_blob_id: BlobId) -> Option<Timestamp> {
+        (self.proof_requests.get(&proof_blob_id)?.iter())
+            .filter(|request| self.blob_timestamps.contains_key(&request.invalid_blob_id))
+            .map(|request| request.timestamp)
+            .max()
     }
 
     pub fn find_latest_timestamp(&self, blob_id: BlobId) -> Option<Timestamp> {

@@ -1,6 +1,7 @@
 //! Repair and completion in fixed scenarios. All durations are simulated, so they do not depend on the machine.
 
 mod abandoned_uploads;
+mod authorization_check;
 mod chains;
 mod clock_steps;
 mod completion_load;
@@ -9,6 +10,7 @@ mod debt_checks;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
+mod forged_completions;
 mod late_completions;
 mod lost_fragments;
 mod outage_charges;

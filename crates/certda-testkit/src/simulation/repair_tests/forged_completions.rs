@@ -1,0 +1,49 @@
+//! A liar asks for a receipt that would extend a certified blob's retention without its app.
+
+use super::quotas::{connect_liar, create_completion};
+use super::*;
+use certda_core::{Authorization, ProposalBody, Refusal};
+use certda_net::CallError;
+
+/// Returns `TARGET`'s refusal of the app's proposal with a later timestamp, and with the original
+/// signature if `is_signed`.
+async fn request_forged_receipt(is_signed: bool) -> Refusal {
+    let world = start_custom_network(4, &[(3, ValidatorBehavior::Honest)], RETENTION).await;
+    let (app, validators) = (create_app(&world), to_indexes(&[0, 1, 2, 3]));
+    let draft = app.create_draft(None, true);
+    let mut body = app.sign_blob(&draft, world.read_true_time());
+    let certificate = app.propose_body(&body, &draft, &validators).await.unwrap();
+    app.submit_certificate(&certificate, &validators).await;
+    sleep(Duration::from_secs(100)).await;
+    if let ProposalBody::Blob(blob) = &mut body {
+        blob.timestamp = world.read_true_time() - Duration::from_secs(5);
+        if !is_signed {
+            blob.authorization = Authorization::Unsigned;
+        }
+    }
+    let request = create_completion(&app, &body, &draft, TARGET);
+    let response = connect_liar(&world).call(TARGET, &request).await;
+    finish_test(&world);
+    match response {
+        Err(CallError::Refused(refusal)) => refusal,
+        response => panic!("expected a refusal, found {response:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_with_a_forged_timestamp_is_refused() {
+    let refusal = request_forged_receipt(true).await;
+    assert!(
+        matches!(refusal, Refusal::InvalidAppSignature { .. }),
+        "expected InvalidAppSignature, found {refusal:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unsigned_completion_of_a_signed_blob_is_refused() {
+    let refusal = request_forged_receipt(false).await;
+    assert!(
+        matches!(&refusal, Refusal::InvalidFragment { cause } if cause.starts_with("too few unsigned votes")),
+        "expected a refusal for missing unsigned votes, found {refusal:?}"
+    );
+}
