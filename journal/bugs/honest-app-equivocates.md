@@ -13,21 +13,22 @@ an ordinary rival header. `audit replay` exits with 5 for ever.
 |---|---|
 | A record fails its checksum, or a slot that was written has no record | Bit flips and truncation. A torn write looks the same |
 | The files' inodes or creation times differ from those in the latest record | A restored or copied directory, a missing file |
+| The log is empty, and the `new-app` file that was created with the key is gone | A directory or log that is lost during the first state. That case failed `killed_apps_neither_equivocate_nor_block_their_sequence` once, on a busy machine |
 | A file's modification time differs from its change time | A restore in place that preserves times, and also `chmod` and `chown` |
 
-**Cost.** After each of these, and so after moving a directory to another host, 64 states take two round trips each and are [not pipelined](replacements-are-not-pipelined.md).
+**Cost.** After each of these, and so after moving a directory to another host, 64 states take three round trips each and are [not pipelined](replacements-are-not-pipelined.md).
 
-**What remains.** Three cases leave no evidence: a directory that is lost during the app's first state, a snapshot rollback, and an appended
+**What remains.** Two cases leave no evidence: a snapshot rollback (a restored `new-app` file is one), and an appended
 record whose magic is destroyed.
 
 | Attempt | Result |
 |---|---|
-| Every start signs its first 64 states as replacements | Fixes all three. But a replacement needs the denials of its own sequence and cannot be pipelined, so every start loses the write in one round trip, and the documented window. About 40 of the writer's 101 tests failed, among them those of 100 blocks a second and of reaching the quota |
-| Only sequence 0 is always a replacement | Fixes the first case if the first block differs. An app that repeats its first block, and then differs, still meets the lost successor. Every new app's first posts lose their pipelining: 15 more tests failed |
+| Every start signs its first 64 states as replacements | Fixes every case. But a replacement needs the denials of its own sequence and cannot be pipelined, so every start loses the write in one round trip, and the documented window. About 40 of the writer's 101 tests failed, among them those of 100 blocks a second and of reaching the quota |
+| Only sequence 0 is always a replacement | Fixes a loss during the first state if the first block differs. An app that repeats its first block, and then differs, still meets the lost successor. Every new app's first posts lose their pipelining: 15 more tests failed |
 | Collect the 64 denials at the start | Not built. A denial of a later sequence fences the earlier ones, and each `certda post` would cost every validator 64 votes |
 | Sign first states as replacements with empty denials | Rejected. A dishonest app could then equivocate without a finding |
 
 A full fix needs a round number that each start takes once, with only headers of one round counting as a proof. That changes the protocol.
 
 **Tests.** `a_flipped_bit_in_the_latest_record_causes_no_equivocation`, `a_restored_or_incomplete_app_directory_causes_no_equivocation`,
-and three `known_issue_` tests in `certda-client/tests/writes/stale_logs.rs`.
+`a_log_that_is_lost_during_the_first_state_causes_no_equivocation`, and two `known_issue_` tests in `certda-client/tests/writes/stale_logs.rs`.

@@ -82,13 +82,21 @@ pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
         .map_err(|error| FileError::new(path, error))
 }
 
-/// Generates a seed and writes it durably with mode 0600. Never overwrites a file.
+/// An empty file in the directory of an app that has signed no header. Without it, an empty log is a lost one.
+pub const NEW_APP_FILE: &str = "new-app";
+
+/// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's key
+/// gets a [`NEW_APP_FILE`] beside it.
 pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let seed = get_system_environment().generate_seed();
     let secret_seed = hex::encode(seed);
     let text = format_versioned_file(path, KeyFile { role, secret_seed })?;
     write_temporary_file(path, text.as_bytes(), SECRET_FILE_MODE)
         .and_then(|file| Ok(file.persist_noclobber(path)?))
+        .and_then(|file| match role {
+            KeyRole::App => File::create(path.with_file_name(NEW_APP_FILE)),
+            _ => Ok(file),
+        })
         .and_then(|_| sync_parent_directory(path))
         .map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => {

@@ -115,6 +115,7 @@ impl Cluster {
         let seed = hex::encode(self.key.seed());
         let key_text = format!("version = 1\nrole = 'app'\nsecret_seed = '{seed}'");
         std::fs::write(path.join(APP_KEY_FILE), key_text).unwrap();
+        std::fs::write(path.join(certda_client::NEW_APP_FILE), "").unwrap();
         write_grant_file(&path.join(APP_GRANT_FILE), &self.grant).unwrap();
     }
 

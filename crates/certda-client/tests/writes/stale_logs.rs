@@ -124,15 +124,23 @@ async fn a_renamed_app_directory_keeps_its_log_and_needs_no_denials() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: equivocation after a loss during the first state")]
-async fn known_issue_a_log_that_is_lost_during_the_first_state_causes_an_equivocation() {
-    let cluster = Cluster::new();
-    crash_during_posts(&cluster, cluster.start_writer().await, 0..1, 0..1).await;
-    post_rival_block(&cluster, cluster.open_writer(&MemoryLog::default()), 0).await;
-    assert!(
-        !cluster.has_fork_attempt(),
-        "known issue: equivocation after a loss during the first state"
+async fn a_log_that_is_lost_during_the_first_state_causes_no_equivocation() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    cluster.write_app_directory(directory.path());
+    let open_writer = || Writer::open(cluster.create_client(), directory.path());
+    let writer = open_writer().await.unwrap();
+    writer.synchronize().await.unwrap();
+    crash_during_posts(&cluster, writer, 0..1, 0..1).await;
+    assert_eq!(
+        cluster.get_validator(0).list_state_proposals()[0].denials,
+        None
     );
+    for name in LOG_FILES {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    post_rival_block(&cluster, open_writer().await.unwrap(), 0).await;
+    assert_eq!(cluster.list_signed_headers().len(), 2);
+    cluster.assert_no_fork_attempt();
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,9 @@
 //! The log's two files in the app directory, and the lock on that directory.
 
 use super::{LogSlot, LogStorage};
-use crate::{FileError, WriteError};
-use rustix::fs::{Mode, OFlags, openat};
+use crate::{FileError, NEW_APP_FILE, WriteError};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, statat, unlinkat};
+use rustix::io::Errno;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -25,6 +26,8 @@ pub(in crate::writer) struct FileLog {
     directory: File,
     /// Opened on first use: a writer that posts only blobs has no log.
     files: [Option<File>; 2],
+    /// Whether `NEW_APP_FILE` existed at the start, and has not been removed durably.
+    is_new_app: bool,
 }
 
 impl FileLog {
@@ -41,6 +44,7 @@ impl FileLog {
             }
         }
         Ok(Self {
+            is_new_app: statat(&directory, NEW_APP_FILE, AtFlags::empty()).is_ok(),
             path,
             directory,
             files: [None, None],
@@ -76,6 +80,13 @@ impl LogStorage for FileLog {
     }
 
     fn write_slot(&mut self, slot: LogSlot, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        if self.is_new_app {
+            match unlinkat(&self.directory, NEW_APP_FILE, AtFlags::empty()) {
+                Ok(()) | Err(Errno::NOENT) => self.directory.sync_all()?,
+                Err(error) => return Err(error.into()),
+            }
+            self.is_new_app = false;
+        }
         self.access_file(slot, |file| {
             for part in parts {
                 file.write_all_at(part, offset)?;
@@ -95,6 +106,10 @@ impl LogStorage for FileLog {
             hasher.update(&created_at.as_nanos().to_le_bytes());
         }
         Ok(Some(hasher.finalize().into()))
+    }
+
+    fn is_new_app(&mut self) -> io::Result<bool> {
+        Ok(self.is_new_app)
     }
 
     /// A write sets both times alike. A tool that restores a file sets its modification time back.

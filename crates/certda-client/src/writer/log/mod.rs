@@ -56,6 +56,11 @@ pub trait LogStorage: Send + 'static {
     fn is_overwritten(&mut self) -> io::Result<bool> {
         Ok(false)
     }
+
+    /// Whether an empty log means that the app has signed no header, and not that its log is lost.
+    fn is_new_app(&mut self) -> io::Result<bool> {
+        Ok(true)
+    }
 }
 
 /// Owned by the writer's handles alone, so that dropping the last one unlocks the directory.
@@ -202,6 +207,8 @@ impl Slots {
             may_lack_headers |= (has_empty_slot && latest.generation > 0)
                 || (latest.storage_identity).is_some_and(|own| Some(own) != self.storage_identity)
                 || self.storage.is_overwritten()?;
+        } else {
+            may_lack_headers |= !self.storage.is_new_app()?;
         }
         let (mut state, mut entries) = (LogState::default(), BTreeMap::new());
         for (record, end) in records {
