@@ -112,8 +112,8 @@ Models that had written none of these changes read them. They ran no mutations.
 | `describe_replay` | It no longer checked the expired certificate's sequence | **Weaker**; restored |
 | `a_backlog_shares_log_syncs` | 10 syncs without sequences, and still 6 with them | **Weaker**, by the cost of recognizing a retry |
 | `the_same_content_after_a_restart_*` | Deleted: it asserted a dropped block | Replaced by `retries.rs` |
-| `a_liar_cannot_complete_signed_blobs_past_the_quota` | Its last 10 s avoided the workload that had exceeded its limit | **Weaker** |
-| The simulation's `unauthorized_completion` | Any request about a proof authorized its blob | **Weaker** |
+| `a_liar_cannot_complete_signed_blobs_past_the_quota` | Its last 10 s avoided the workload that had exceeded its limit | **Weaker**; restored |
+| The simulation's `unauthorized_completion` | Any request about a proof authorized its blob | **Weaker**; [narrowed](bugs/refused-proofs-authorized-completions.md) |
 | `a_liar_cannot_renew_*` | Each proposal has its own bound | Stricter for blobs, slightly looser for headers |
 | `selective_completions_with_certificates_*` | The limit fell from 180 to 140, and its liars answer a new poll | A tighter bound, without stalling liars |
 | `after_a_wipe_an_undecided_blob_*` | It asserted the denial of an undecided blob | Justified |

@@ -247,7 +247,8 @@ mod tests {
             read_key_file(&path, KeyRole::Admin).unwrap_err().cause,
             "expected a key with role admin, found role app"
         );
-        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+        assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+        assert!(directory.path().join(NEW_APP_FILE).exists());
     }
 
     #[test]
