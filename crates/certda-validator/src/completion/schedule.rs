@@ -85,6 +85,14 @@ struct Entry {
 }
 
 impl Entry {
+    fn reset_backoff(&mut self, max_due_at: Instant) {
+        if self.first_failed_at.take().is_some()
+            && let Phase::Waiting { due_at } = &mut self.phase
+        {
+            *due_at = max_due_at.min(*due_at);
+        }
+    }
+
     /// Returns the backoff.
     fn record_failure(&mut self, goal: &Goal, now: Instant) -> Duration {
         let max_delay = match goal {
@@ -170,7 +178,7 @@ impl Schedule {
             let is_undecided = earlier.as_ref().is_some_and(|entry| entry.is_undecided);
             let first_voted_after =
                 (earlier.as_ref()).map_or(self.scanned_at, |entry| entry.first_voted_after);
-            let entry = earlier.filter(is_current).unwrap_or(Entry {
+            let mut entry = earlier.filter(is_current).unwrap_or(Entry {
                 vote,
                 voted_at: vote.timestamp,
                 seen_at: now,
@@ -184,6 +192,10 @@ impl Schedule {
                 is_given_up: false,
                 is_undecided,
             });
+            // The locks that refused a pending header do not refuse a final one.
+            if vote.is_ancestor && !entry.vote.is_ancestor {
+                entry.reset_backoff(now + self.compute_turn_delay(&goal, entry.rank));
+            }
             let voted_at =
                 (entry.voted_at.max(vote.timestamp)).max(repeated_at.unwrap_or_default());
             (
@@ -447,3 +459,6 @@ impl Schedule {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests;
