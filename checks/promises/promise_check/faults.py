@@ -16,6 +16,9 @@ DISK_LOSS_KINDS = frozenset(
 BYZANTINE_KIND = "byzantine"
 RESTART_KINDS = DISK_LOSS_KINDS | {"crash", "power_loss"}
 UNBOUNDED_MS = 2**62
+# How long after its start a validator with an injected disk loss can be part of an outage: 40 s
+# of abstention and a margin. A slower recovery is the product's own fault, and excuses nothing.
+EXCUSED_RECOVERY_MS = 60_000
 
 
 @dataclass(frozen=True)
@@ -56,25 +59,27 @@ def find_state_time(statuses: list[Call], index: int, after_ms: int, letters: st
 
 
 def list_faulty_intervals(
-    faults: list[Fault], statuses: list[Call], letters: str
+    faults: list[Fault], statuses: list[Call], letters: str, max_recovery_ms: int = UNBOUNDED_MS
 ) -> Iterator[tuple[int, Interval]]:
     """Yields each validator of each fault, and the interval in which it counts as faulty.
 
-    A validator that lost its disk counts until it reports one of the states `letters`, and a
-    Byzantine one for ever.
+    A validator that lost its disk counts until it reports one of the states `letters`, after an
+    injected loss for at most `max_recovery_ms`. A Byzantine one counts for ever.
     """
     for fault in faults:
         for index in fault.validators:
             end_ms = UNBOUNDED_MS if fault.kind == BYZANTINE_KIND else fault.end_ms
             if fault.kind in DISK_LOSS_KINDS:
                 end_ms = find_state_time(statuses, index, end_ms, letters)
+                if fault.kind != LOST_MACHINE_KIND:
+                    end_ms = min(end_ms, fault.end_ms + max_recovery_ms)
             yield index, Interval(fault.start_ms, end_ms)
 
 
 def count_faulty(faults: list[Fault], statuses: list[Call], letters: str) -> list[tuple[int, int]]:
     """Returns each time at which a validator's condition changed, and the faulty count then."""
     changes = []
-    for index, interval in list_faulty_intervals(faults, statuses, letters):
+    for index, interval in list_faulty_intervals(faults, statuses, letters, EXCUSED_RECOVERY_MS):
         changes += [(interval.start_ms, 1, index), (interval.end_ms, -1, index)]
     fault_counts: Counter[int] = Counter()
     timeline = []

@@ -40,18 +40,31 @@ def group_writes(history: History) -> dict[str, list[Call]]:
     return writes
 
 
+def get_drain_limit_ms(outages: list[Interval], time_ms: int) -> int:
+    """Returns when the backlog of the outages before `time_ms` has drained at twice the load."""
+    limit_ms = 0
+    for outage in sorted(outages, key=lambda outage: outage.start_ms):
+        if outage.start_ms <= time_ms:
+            limit_ms = max(limit_ms, outage.start_ms) + 2 * (outage.end_ms - outage.start_ms)
+    return limit_ms
+
+
 def measure_writes(history: History) -> Iterator[tuple[Call, int, bool]]:
     """Yields each write, its latency, and whether an outage delayed it.
 
     Latency counts from the scheduled time. For a write in an outage, or in the backlog after one,
-    it counts from the end of the outage or of the preceding write, whichever is later.
+    it counts from the end of the outage or of the preceding write, whichever is later. A backlog
+    ends at the latest at its `get_drain_limit_ms`.
     """
     for writes in group_writes(history).values():
         outages = get_app_outages(history, writes[0].client)
         previous_end_ms, is_delayed = 0, False
         for write in writes:
             is_delayed = is_delayed and previous_end_ms > write.scheduled_ms
-            start_ms = previous_end_ms if is_delayed else write.scheduled_ms
+            start_ms = write.scheduled_ms
+            if is_delayed:
+                drain_limit_ms = get_drain_limit_ms(outages, write.end_ms)
+                start_ms = max(start_ms, min(previous_end_ms, drain_limit_ms))
             for outage in outages:
                 if outage.overlaps_range(write.scheduled_ms, write.end_ms):
                     start_ms, is_delayed = max(start_ms, outage.end_ms), True

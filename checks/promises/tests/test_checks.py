@@ -314,3 +314,21 @@ def test_every_check_has_a_violating_case() -> None:
 def test_clients_on_one_clock_permit_no_stale_head() -> None:
     calls = [*CALLS.values(), replace(STALE_HEAD, client="other")]
     assert len(list(safety.check_heads(History(NETWORK, calls, [], clock_error_ms=0)))) == 1
+
+
+@pytest.mark.parametrize(("write_duration_ms", "is_accepted"), [(500, True), (1000, False)])
+def test_a_backlog_must_drain(write_duration_ms: int, is_accepted: bool) -> None:
+    writes, end_ms = {}, OUTAGE[0].end_ms
+    for index in range(100):
+        scheduled_ms = WRITE.start_ms + 1000 * index
+        end_ms = max(end_ms, scheduled_ms) + write_duration_ms
+        writes[f"write_{index + 2}"] = replace(WRITE, scheduled_ms=scheduled_ms, end_ms=end_ms)
+    assert (count_violations(liveness.check_progress, writes, OUTAGE) == 0) == is_accepted
+
+
+@pytest.mark.parametrize(("age_ms", "violation_count"), [(59_000, 0), (61_000, 1)])
+def test_a_slow_recovery_excuses_no_failure(age_ms: int, violation_count: int) -> None:
+    faults = build_fault("wiped_disk", [0], 0, WRITE.start_ms - age_ms)
+    faults += build_fault("pause", [1], 0, EXPIRY_MS)
+    changes = {"new": FAILED_WRITE}
+    assert count_violations(liveness.check_progress, changes, faults) == violation_count
