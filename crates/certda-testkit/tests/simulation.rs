@@ -1,10 +1,11 @@
 //! The simulation's quick set. `certda-testkit simulate` runs any number of seeds.
 
-use certda_testkit::simulation::{run_seed, run_seeds};
+use certda_testkit::simulation::{FIRST_LONG_OUTAGE_SEED, run_seed, run_seeds};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 const QUICK_SEED_COUNT: u64 = 150;
+const LONG_OUTAGE_SEED_COUNT: u64 = 30;
 const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 /// Returns how often each event occurred.
@@ -60,7 +61,13 @@ fn quick_seeds_pass_and_exercise_the_faults() {
     }
 }
 
-/// A change to the simulation's random draws gives these seeds other scenarios.
+#[test]
+fn seeds_with_long_outages_pass() {
+    assert_seeds_pass(FIRST_LONG_OUTAGE_SEED..FIRST_LONG_OUTAGE_SEED + LONG_OUTAGE_SEED_COUNT);
+}
+
+/// Any change of timing gives these seeds other faults, so each bug also has a scripted test.
+/// `docs/simulation.md` lists them.
 #[test]
 fn seeds_that_once_failed_pass() {
     // A wiped validator reported `Ready` while a holder of a hidden blob was unreachable.
@@ -76,6 +83,10 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([57563].into_iter());
     // Receipts completed a blob after one of its voters had recovered from a wipe.
     assert_seeds_pass([20541].into_iter());
+    // A vote without its fragment kept a validator from `Ready`.
+    assert_seeds_pass([9964, 47493, 54356, 55841, 72330, 77942, 81081, 83829].into_iter());
+    // A liar denied a lost header, and did not vote for its replacement.
+    assert_seeds_pass([28502].into_iter());
 }
 
 #[test]

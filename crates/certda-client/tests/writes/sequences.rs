@@ -55,6 +55,27 @@ async fn a_backlog_beyond_the_timeout_keeps_its_throughput() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
+    for delay_ms in (300..1500).step_by(50) {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(ALL, |validator| {
+            validator.round_trip = Duration::from_millis(250)
+        });
+        cluster.get_validator(0).round_trip = Duration::from_millis(delay_ms);
+        let started_at = tokio::time::Instant::now();
+        for block_number in 0..10 {
+            post_block(&writer, block_number).await.unwrap();
+        }
+        let duration = started_at.elapsed();
+        assert!(
+            duration <= Duration::from_secs(5),
+            "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_explicit_sequence_is_idempotent_and_exclusive() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;

@@ -1,4 +1,5 @@
-//! The faults of validators, disks, clocks and links. Each ends by itself within [`MAX_FAULT_DURATION`].
+//! The faults of validators, disks, clocks and links. Each ends by itself within the
+//! scenario's `max_outage`.
 
 use super::cluster::Loss;
 use super::world::World;
@@ -72,7 +73,7 @@ pub(super) async fn inject_random_faults(world: Arc<World>) {
             return;
         }
         take_backup(&world, random.choose_item(&validators));
-        let max_ms = random.choose_item(&[100, 2000, to_milliseconds(MAX_FAULT_DURATION)]);
+        let max_ms = random.choose_item(&[100, 2000, to_milliseconds(scenario.max_outage)]);
         let (fault, target) = (
             random.choose_item(&scenario.faults),
             random.choose_item(&validators),

@@ -39,6 +39,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use world::World;
 
+pub use scenario::FIRST_LONG_OUTAGE_SEED;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
     pub check: &'static str,
@@ -133,7 +135,7 @@ async fn run_phases(world: &Arc<World>) {
     join_all(apps.iter_mut().map(HonestApp::post_during_faults)).await;
     actors.join_all().await;
     if !scenario.is_over_budget {
-        sleep_until(world.started_at + scenario.fault_duration + faults::MAX_FAULT_DURATION).await;
+        sleep_until(world.started_at + scenario.fault_duration + scenario.max_outage).await;
         tracing::info!("healing");
         healing::check_healing(world, &apps).await;
     }

@@ -3,7 +3,7 @@
 //! Each seed enables a random subset of the faults and adversaries. A run with all of them would
 //! rarely repeat any one often enough to reach a deep state.
 
-use super::faults::Fault;
+use super::faults::{Fault, MAX_FAULT_DURATION};
 use super::random::Random;
 use crate::apps::AppBehavior;
 use crate::validators::ValidatorBehavior;
@@ -18,6 +18,11 @@ const CATCH_UP_LIARS: [ValidatorBehavior; 3] = [
     ValidatorBehavior::SignEverything,
 ];
 
+/// This seed and all higher ones have [long outages](Scenario::lengthen_outages).
+pub const FIRST_LONG_OUTAGE_SEED: u64 = 1_000_000;
+/// Longer than the 60 s that a recovering validator waits for holders, and than every retention.
+const MAX_LONG_OUTAGE: Duration = Duration::from_secs(120);
+
 #[derive(Debug)]
 pub(super) struct Scenario {
     pub thresholds: Thresholds,
@@ -30,6 +35,8 @@ pub(super) struct Scenario {
     /// and P4 are not promised, so the run has no healing phase.
     pub is_over_budget: bool,
     pub fault_duration: Duration,
+    /// The longest duration of one fault.
+    pub max_outage: Duration,
     pub faults: Vec<Fault>,
     pub mean_fault_gap_ms: u64,
     pub max_latency_ms: u64,
@@ -94,6 +101,7 @@ impl Scenario {
             max_loss_count: max_faulty - byzantine_count + usize::from(is_over_budget),
             is_over_budget,
             fault_duration,
+            max_outage: MAX_FAULT_DURATION,
             faults,
             mean_fault_gap_ms: random.choose_item(&[400, 1200, 3000]),
             max_latency_ms: random.choose_item(&[2, 15, 80]),
@@ -114,6 +122,14 @@ impl Scenario {
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
             directory_loss_probability: random.choose_item(&[0.0, 0.1, 0.5]),
         }
+    }
+
+    /// Spreads about as many faults over a longer time, so that they do not all overlap.
+    pub fn lengthen_outages(&mut self) {
+        self.max_outage = MAX_LONG_OUTAGE;
+        self.fault_duration *= 6;
+        self.mean_fault_gap_ms *= 6;
+        self.mean_post_gap *= 3;
     }
 
     pub fn is_honest(&self, validator: ValidatorIndex) -> bool {

@@ -6,7 +6,7 @@ use super::ledger::Ledger;
 use super::process::{Host, Process};
 use super::proposals::Proposals;
 use super::random::Random;
-use super::scenario::Scenario;
+use super::scenario::{FIRST_LONG_OUTAGE_SEED, Scenario};
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
 use certda_client::Client;
@@ -62,7 +62,11 @@ struct Conditions {
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
-        Self::from_scenario(Scenario::draw(&random), random)
+        let mut scenario = Scenario::draw(&random);
+        if seed >= FIRST_LONG_OUTAGE_SEED {
+            scenario.lengthen_outages();
+        }
+        Self::from_scenario(scenario, random)
     }
 
     pub fn from_scenario(scenario: Scenario, random: Random) -> Arc<Self> {
