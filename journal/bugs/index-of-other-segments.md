@@ -7,11 +7,9 @@
 
 **Cause.** Only the mark and the segments name their owner, and the start compared salts only from the checkpoint's segment on, and kept the index's.
 
-**Fix.** The start rebuilds the index if a segment's salt differs from the indexed one, if neither the mark nor a segment shows whose it is, or, without a retention, if it
-does not list a copied segment. Each case was a lock loss before, or is a restore. Storing the owner in the checkpoint would not cover indexes of earlier versions.
-
-With a retention, an unlisted copy is still deleted: a copy of a running directory has such files, and a rebuild would lose the heads and locks of expired segments.
-`known_issue_with_a_retention_segments_that_are_restored_beside_a_newer_index_are_read` shows it.
+**Fix.** The start rebuilds the index if a segment's salt differs from the indexed one, or if neither the mark nor a segment shows whose it is.
+Each case was a lock loss before, or is a restore. Storing the owner in the checkpoint would not cover indexes of earlier versions.
+Segments that the index does not list are [added to it](unlisted-segments-deleted.md).
 
 **Cost.** A start reads one block of each segment.
 

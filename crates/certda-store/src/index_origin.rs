@@ -4,7 +4,7 @@ use crate::disk::Disk;
 use crate::error::{allow_missing, report_corrupt_index};
 use crate::index::Index;
 use crate::log::segment::{
-    SEGMENT_HEADER_BYTES, decode_salt, format_segment_name, is_own_salt, parse_file_name,
+    SEGMENT_HEADER_BYTES, decode_salt, format_segment_name, parse_file_name,
 };
 use crate::mark::{Mark, Owner};
 use std::io;
@@ -15,7 +15,6 @@ pub(crate) fn check_index_origin(
     disk: &dyn Disk,
     owner: Owner,
     mark: &Mark,
-    has_retention: bool,
 ) -> io::Result<()> {
     let mut has_known_owner = mark.was_stored();
     for name in disk.list_files()? {
@@ -32,20 +31,11 @@ pub(crate) fn check_index_origin(
         let Some(salt) = decode_salt(&header, owner, segment_id)? else {
             continue;
         };
-        let is_foreign = match index.segments.get(&segment_id) {
-            Some(segment) => {
-                has_known_owner = true;
-                segment.salt != salt
-            }
-            // The replay would delete such a copy as expired.
-            None => {
-                segment_id < index.loaded_segment_id
-                    && !has_retention
-                    && !mark.has_lost_birth_times
-                    && !is_own_salt(&*file, segment_id, salt)?
-            }
+        let Some(segment) = index.segments.get(&segment_id) else {
+            continue;
         };
-        if is_foreign {
+        has_known_owner = true;
+        if segment.salt != salt {
             return Err(report_corrupt_index(format_args!(
                 "it was not written for the restored {name}"
             )));

@@ -16,6 +16,7 @@ use crate::log::{CommittedRecord, FrameCounts, Location, RecordSummary, SegmentI
 use crate::mark::{Mark, Owner};
 use crate::migration::{convert_record, convert_uncertified_list};
 use crate::retention::Retention;
+use crate::unlisted_segments::index_unlisted_segment;
 use certda_core::{BlobHeader, Codec, Network, Record, Timestamp};
 use std::{collections::BTreeSet, io, mem};
 
@@ -52,7 +53,7 @@ pub(crate) fn recover_index(
             .open_index()
             .and_then(|base| Index::load(base, retention));
         index.and_then(|mut index| {
-            check_index_origin(&index, disk, owner, mark, retention.is_some())?;
+            check_index_origin(&index, disk, owner, mark)?;
             convert_uncertified_list(&mut index, disk, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);
@@ -142,6 +143,7 @@ impl Replay<'_> {
                 self.disk.remove_file(&format_tombstone_name(segment_id))?;
             }
         }
+        let mut unlisted_ids = Vec::new();
         for name in names {
             match parse_file_name(&name, format_segment_name) {
                 Some(segment_id) if segment_id >= first_id => {
@@ -149,9 +151,8 @@ impl Replay<'_> {
                         self.replay_segment(segment_id, &*file)?;
                     }
                 }
-                // Expired, but the process stopped before it removed the file.
                 Some(segment_id) if !self.index.segments.contains_key(&segment_id) => {
-                    self.disk.remove_file(&name)?;
+                    unlisted_ids.push(segment_id);
                 }
                 _ => {}
             }
@@ -164,6 +165,10 @@ impl Replay<'_> {
             (self.group_votes.iter()).try_for_each(|vote| self.index.withdraw_torn_vote(vote))?;
         }
         self.index.progress.cursor.counts = self.counts;
+        for segment_id in unlisted_ids {
+            let (index, codec) = (&mut self.index, &self.codec);
+            index_unlisted_segment(index, self.disk, codec, self.owner, self.mark, segment_id)?;
+        }
         Ok(self.index)
     }
 

@@ -42,6 +42,12 @@ impl Retention {
         horizon > now - self.period
     }
 
+    /// Deletable timestamps share the latest deletable slot, which bounds the number of slots.
+    pub fn select_slot(&self, timestamp: Timestamp, horizon: Timestamp) -> Timestamp {
+        let latest_deletable = horizon - self.promise_slack - Duration::from_millis(1);
+        (self.round_up_to_slot(timestamp)).max(self.round_down_to_slot(latest_deletable))
+    }
+
     /// The end of the time slot that holds `timestamp`.
     pub fn round_up_to_slot(&self, timestamp: Timestamp) -> Timestamp {
         let slot_ms = self.compute_slot_ms();

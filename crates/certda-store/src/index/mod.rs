@@ -164,12 +164,19 @@ impl Index {
 
     /// Idempotent, so a call that failed can be repeated.
     pub fn fold_record(&mut self, record: &CommittedRecord) -> io::Result<()> {
-        let location = record.location;
-        // Expired timestamps share the horizon's slot, which bounds the number of slots.
-        let slot =
-            (self.retention.zip(record.summary.get_timestamp())).map(|(retention, timestamp)| {
-                retention.round_up_to_slot(timestamp.max(self.progress.horizon))
-            });
+        self.index_record(&record.summary, record.location)?;
+        self.progress.cursor = LogCursor {
+            segment_id: record.location.segment_id,
+            offset: record.location.compute_end(),
+            counts: record.counts,
+        };
+        Ok(())
+    }
+
+    /// [`Self::fold_record`] for a record that is not the last of the log.
+    pub fn index_record(&mut self, summary: &RecordSummary, location: Location) -> io::Result<()> {
+        let slot = (self.retention.zip(summary.get_timestamp()))
+            .map(|(retention, timestamp)| retention.select_slot(timestamp, self.progress.horizon));
         self.update_segment(location.segment_id, |segment| {
             if let Some(slot) = slot.filter(|_| segment.length < location.compute_end()) {
                 let bytes = segment.bytes_by_slot.entry(slot).or_default();
@@ -177,17 +184,12 @@ impl Index {
             }
             segment.length = segment.length.max(location.compute_end());
         });
-        self.add_record(&record.summary, location)?;
+        self.add_record(summary, location)?;
         // Commits go to a lost file until the next segment starts.
         if !self.is_intact(location) {
             self.count_damage();
             self.schedule_sweep();
         }
-        self.progress.cursor = LogCursor {
-            segment_id: location.segment_id,
-            offset: location.compute_end(),
-            counts: record.counts,
-        };
         Ok(())
     }
 

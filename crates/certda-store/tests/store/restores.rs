@@ -264,15 +264,48 @@ fn segments_that_are_restored_beside_another_index_are_read() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unlisted copy of a segment is deleted as expired")]
-fn known_issue_with_a_retention_segments_that_are_restored_beside_a_newer_index_are_read() {
+fn with_a_retention_segments_that_are_restored_beside_a_newer_index_are_read() {
     let retention = Some(Duration::from_secs(86_400));
     // After one start, the index still lists the id of the copied segment.
     assert!(can_read_copied_segments(retention, 1));
-    assert!(
-        can_read_copied_segments(retention, 3),
-        "known issue: an unlisted copy of a segment is deleted as expired"
-    );
+    assert!(can_read_copied_segments(retention, 3));
+}
+
+#[test]
+fn a_segment_that_is_restored_after_the_recovery_is_kept_until_it_expires() {
+    for command in ["cp", "mv"] {
+        for retention in [None, Some(Duration::from_secs(60))] {
+            let directory = Directory::with_retention(retention);
+            drop(directory.open_intact(WITH_STATX, 0));
+            directory.run_shell("mv data backup");
+            let store = directory.open_store(WITH_STATX).store;
+            store.clear_lock_loss(START).unwrap();
+            drop(store);
+            // The flush drops the empty segment that has the id of the restored one.
+            directory.open_intact(WITH_STATX, 1).flush().unwrap();
+            directory.run_shell(&format!("{command} backup/segment-* data"));
+            let read_fragments = |store: &Store| {
+                Vec::from_iter(
+                    (directory.chain.iter()).filter_map(|block| read_fragment(store, block)),
+                )
+            };
+            let expected =
+                Vec::from_iter(directory.chain.iter().map(|block| block.fragment.clone()));
+            for _ in 0..2 {
+                let opened = directory.open_store(WITH_STATX);
+                assert_eq!(read_fragments(&opened.store), expected, "{command}");
+                assert_eq!(list_keys(&opened.store).len(), 2);
+                assert_eq!(opened.lock_loss, None);
+                let head = &directory.chain[1].header;
+                assert_eq!(opened.apps[&head.app_id].head_header(), Some(head));
+            }
+            let store = directory.open_store(WITH_STATX).store;
+            maintain_at(&store, 59);
+            assert_eq!(read_fragments(&store), expected);
+            maintain_at(&store, 200);
+            assert_eq!(read_fragments(&store).is_empty(), retention.is_some());
+        }
+    }
 }
 
 #[test]
