@@ -143,6 +143,11 @@ impl Ledger {
         }
     }
 
+    pub fn has_blob_vote(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
+        (self.voters.keys())
+            .any(|(subject, voted_at)| (subject.blob_id(), *voted_at) == (blob_id, timestamp))
+    }
+
     pub fn add_header(&mut self, header: StateHeader) {
         self.headers.insert(header.compute_hash(), header);
     }

@@ -197,7 +197,12 @@ impl World {
             Subject::Blob { .. } if is_completion => Timestamp(0),
             _ => vote.arrived_at - parameters.vote_window,
         };
-        if !(earliest..=latest).contains(&vote.timestamp) {
+        // That is in the future if the clocks were ahead during an honest vote.
+        let is_repetition = || {
+            matches!(vote.subject, Subject::Blob { blob_id, .. }
+                if is_completion && self.ledger.lock().has_blob_vote(blob_id, vote.timestamp))
+        };
+        if !(earliest..=latest).contains(&vote.timestamp) && !is_repetition() {
             self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));
         }
         if is_completion && !self.is_authorized(vote) {

@@ -3,7 +3,7 @@
 use super::goals::list_descendants;
 use super::schedule::{Outcome, Task};
 use super::voter::Position;
-use super::{compute_transfer_timeout, select_state_timestamp};
+use super::{compute_transfer_timeout, is_ahead, select_state_timestamp};
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MAX_COMPLETION_BATCH_LENGTH, MIN_COMPLETION_AGE, MIN_RETRIEVAL_RATE,
     MIN_STATE_VOTE_INTERVAL, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
@@ -15,6 +15,7 @@ use certda_core::{
     VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
+use certda_store::BlobStatus;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
@@ -56,7 +57,11 @@ impl Validator {
         if let Some(outcome) = self.resolve_locally(task).await? {
             return Ok(outcome);
         }
-        let is_invalid = (self.read_blob_status(blob_id).await?.invalid_encoding).is_some();
+        let status = self.read_blob_status(blob_id).await?;
+        if self.must_await_timestamp(task, &status).await {
+            return Ok(Outcome::Inconclusive);
+        }
+        let is_invalid = status.invalid_encoding.is_some();
         let trusted = self.completion.suspects.list_trusted(holders);
         let mut result = Err(Shortfall::Fragments);
         let first_timestamp = self.environment.now();
@@ -121,6 +126,19 @@ impl Validator {
         Ok(Outcome::Resolved)
     }
 
+    /// Whether the timestamp of `task` is ahead, and no round can reach its goal at present.
+    async fn must_await_timestamp(&self, task: &Task, status: &BlobStatus) -> bool {
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let signed_at = task.body.timestamp();
+        // A proof's certificate has a present timestamp, so it is renewed after half of its retention.
+        let has_recent_proof = (status.invalid_encoding.zip(parameters.retention))
+            .is_some_and(|(proof, retention)| now < proof.timestamp + retention / 2);
+        is_ahead(parameters, signed_at, now)
+            && ((has_recent_proof && task.goal.is_blob())
+                // An adopted lock can have any timestamp.
+                || !self.is_promised_from(task.goal.blob_id(), signed_at).await)
+    }
+
     /// Voters refuse another timestamp for a header within `MIN_STATE_VOTE_INTERVAL`. So a second
     /// round keeps that of the first, or waits if too little of its vote window remains.
     async fn select_second_timestamp(
@@ -179,11 +197,11 @@ impl Validator {
 
     /// The outcome of `task`, if it needs no other validator.
     pub(super) async fn resolve_locally(&self, task: &Task) -> Result<Option<Outcome>, Refusal> {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let parameters = self.network.parameters();
         if self.is_deletable(task.body.timestamp()) {
             return Ok(Some(Outcome::Resolved));
         }
-        let outcome = match &task.body {
+        Ok(match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
                 super::is_covered(parameters, &status, blob.timestamp).then_some(Outcome::Resolved)
@@ -193,10 +211,7 @@ impl Validator {
                 Position::Unknown => Some(Outcome::Inconclusive),
                 Position::Pending(_) | Position::Ancestor(_) => None,
             },
-        };
-        // An adopted lock can have any timestamp. No correct validator votes before it.
-        let is_ahead = task.body.timestamp() > now + parameters.clock_allowance;
-        Ok(outcome.or(is_ahead.then_some(Outcome::Inconclusive)))
+        })
     }
 
     pub(crate) fn broadcast_certificate(&self, certificate: Certificate) {
@@ -238,7 +253,7 @@ impl Validator {
     }
 
     /// Sends each validator outside `holders` its fragment of `blob`. A blob whose vote window could
-    /// close meanwhile first needs a quorum's receipts.
+    /// close meanwhile, or is ahead, first needs a quorum's receipts.
     async fn collect_votes(
         &self,
         body: &ProposalBody,
@@ -283,7 +298,11 @@ impl Validator {
             ProposalBody::Blob(proposal) => {
                 let timeout = compute_timeout(blob);
                 let ended_at = now + parameters.clock_allowance + timeout;
-                if proposal.timestamp + parameters.vote_window < ended_at {
+                let is_ahead = is_ahead(parameters, proposal.timestamp, now);
+                if is_ahead {
+                    completion.timestamp = now;
+                }
+                if is_ahead || proposal.timestamp + parameters.vote_window < ended_at {
                     let receipt = Receipt::from(proposal);
                     let receipts = match self.run_round(receipt, &completion, blob, &holders).await
                     {

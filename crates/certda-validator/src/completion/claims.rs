@@ -79,6 +79,21 @@ impl Validator {
         is_proven(&holders)
     }
 
+    /// Whether `k` validators, and so a correct one, have promised the blob from `timestamp` or later.
+    pub(super) async fn is_promised_from(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
+        let blob_ids = List(vec![blob_id]);
+        (self.has_correct_claimant(&Request::GetPromises { blob_ids }, timestamp)).await
+    }
+
+    /// Whether `k` validators answer `request`, which names one blob, with `min_timestamp` or later.
+    async fn has_correct_claimant(&self, request: &Request, min_timestamp: Timestamp) -> bool {
+        let required_count = self.network.thresholds().data_fragment_count();
+        let is_proven = |claimants: &[ValidatorIndex]| claimants.len() >= required_count;
+        let claims =
+            (self.collect_claims(request, &[min_timestamp], is_proven, Duration::ZERO)).await;
+        is_proven(&claims.holders.concat())
+    }
+
     /// Whether this validator or `k` others, and so a correct one, has an unsigned vote as late as `proposal`.
     /// A promise would not do: a liar could then choose the timestamp of a blob that its app did sign.
     pub(super) async fn has_unsigned_voter(&self, proposal: &BlobProposal) -> bool {
@@ -86,12 +101,9 @@ impl Validator {
         if self.find_unsigned_vote(app_id, blob_id) >= Some(proposal.timestamp) {
             return true;
         }
-        let required_count = self.network.thresholds().data_fragment_count();
-        let is_proven = |voters: &[ValidatorIndex]| voters.len() >= required_count;
         let request = Request::GetUnsignedVote { app_id, blob_id };
-        let claims =
-            (self.collect_claims(&request, &[proposal.timestamp], is_proven, Duration::ZERO)).await;
-        is_proven(&claims.holders.concat())
+        self.has_correct_claimant(&request, proposal.timestamp)
+            .await
     }
 
     pub(crate) fn find_unsigned_vote(&self, app_id: AppId, blob_id: BlobId) -> Option<Timestamp> {

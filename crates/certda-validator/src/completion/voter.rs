@@ -3,9 +3,8 @@
 //! The completer is not trusted. The app's signature shows that the app made the proposal, and
 //! bounds the timestamp, so that no liar can extend a retention for ever.
 
-use super::{Completer, is_covered, is_kept_from, select_state_timestamp};
+use super::{Completer, is_ahead, is_covered, is_kept_from, select_state_timestamp};
 use crate::admission::AppAccount;
-use crate::promises::Promise;
 use crate::tuning::{
     BYTES_PER_COST_UNIT, MAX_OVERDUE_COUNT, MAX_RETRY_DELAY, MAX_UNCHECKED_DEBT,
     MIN_COMPLETION_AGE, PAIRING_COST, POLL_COST,
@@ -13,9 +12,9 @@ use crate::tuning::{
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
-    AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Fragment, Proposal,
-    ProposalBody, Receipt, Receipts, Record, Refusal, Response, StateHeader, Subject, Timestamp,
-    ValidatorIndex, Verified, check_vote_window, to_milliseconds,
+    AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Proposal, ProposalBody,
+    Receipt, Receipts, Record, Refusal, Response, StateHeader, Timestamp, ValidatorIndex, Verified,
+    check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
@@ -34,6 +33,11 @@ pub(super) enum Position {
     Unknown,
 }
 
+fn refuse_unclaimed(blob_id: BlobId, signed_at: Timestamp) -> Refusal {
+    let cause = format!("too few validators claim blob {blob_id} from {signed_at}");
+    Refusal::InvalidFragment { cause }
+}
+
 impl Validator {
     /// With `renewed_proof`, votes for the proof in that blob instead of the completion's subject.
     pub(crate) async fn handle_completion(
@@ -49,8 +53,8 @@ impl Validator {
         let (subject, signed_at) = (body.subject(), body.timestamp());
         let is_blob = subject.state_header().is_none();
         let receipts = completion.receipts.filter(|_| is_blob);
-        let (has_receipts, is_receipt) = (receipts.is_some(), is_blob && timestamp > signed_at);
-        let kept_from = if is_blob { signed_at } else { timestamp };
+        let (has_receipts, is_receipt) = (receipts.is_some(), is_blob && timestamp != signed_at);
+        let kept_from = signed_at.max(if is_blob { signed_at } else { timestamp });
         // An upload that outlasted the vote window is kept, so that its retry needs no fragment.
         let arrived_at = self.environment.now();
         let is_late_upload = is_receipt
@@ -63,7 +67,7 @@ impl Validator {
         };
         let pairing_count = u64::from(body.has_denials()) + u64::from(has_receipts);
         completer.reserve_cost(1 + PAIRING_COST * pairing_count)?;
-        self.check_completion_timestamp(&body, timestamp, has_receipts)?;
+        self.check_completion_timestamp(&body, timestamp, has_receipts, arrived_at)?;
         if completion.grant.app_id != subject.app_id() {
             let app_id = subject.app_id();
             return Err(Refusal::InvalidGrant { app_id });
@@ -89,6 +93,8 @@ impl Validator {
         };
         if let Some(receipts) = receipts {
             self.verify_receipts(receipts, receipt).await?;
+        } else if is_ahead(self.network.parameters(), signed_at, arrived_at) {
+            (self.check_future_promises(completer, subject.blob_id(), signed_at)).await?;
         }
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
@@ -127,8 +133,10 @@ impl Validator {
             let (blob_id, size) = (subject.blob_id(), fragment.header.size);
             (self.admit_blob_in_debt(completer, &account, blob_id, size)).await?;
         }
-        let promise = self.prepare_completion_promise(&subject, kept_from, fragment, &status);
-        let promise = promise.await?;
+        // No fragment of an invalid encoding can be rebuilt, so one of its certified proof stands for it (S12).
+        let promised = (self.select_promised_subject(&subject, timestamp, &status)).await?;
+        let fragment = fragment.filter(|_| status.promised.is_none() && promised == subject);
+        let promise = self.create_promise(&promised, kept_from, fragment).await?;
         // The limit does not apply to a proof, nor to a header that is final already.
         let is_own_blob =
             self.network.codec().compute_blob_id(&promise.header) == subject.blob_id();
@@ -153,7 +161,7 @@ impl Validator {
                 self.apply_voting_rule(state, records, &body, timestamp, refusal)?;
                 is_new_vote = records.len() > earlier_count;
             }
-            if timestamp > signed_at && !is_ancestor {
+            if timestamp != signed_at && !is_ancestor {
                 self.completion.record_repeated_vote(blob_id, timestamp);
             }
             // The lock has the app's timestamp, and a hidden certificate with this vote lasts longer.
@@ -206,11 +214,12 @@ impl Validator {
         body: &ProposalBody,
         timestamp: Timestamp,
         has_receipts: bool,
+        now: Timestamp,
     ) -> Result<(), Refusal> {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let signed_at = body.timestamp();
+        let (parameters, signed_at) = (self.network.parameters(), body.timestamp());
+        let is_ahead = is_ahead(parameters, signed_at, now);
         let is_allowed = match body {
-            ProposalBody::Blob(_) => signed_at <= timestamp,
+            ProposalBody::Blob(_) => signed_at <= timestamp || is_ahead,
             ProposalBody::State(_) => {
                 timestamp == select_state_timestamp(parameters, signed_at, timestamp)
             }
@@ -219,12 +228,28 @@ impl Validator {
             true => signed_at == timestamp,
             false => is_allowed && check_vote_window(parameters, timestamp, now).is_ok(),
         };
-        let is_overdue = signed_at + MIN_COMPLETION_AGE <= now;
+        let is_overdue = signed_at + MIN_COMPLETION_AGE <= now || is_ahead;
         (is_valid && is_overdue && !parameters.is_expired(signed_at, now.max(timestamp)))
             .then_some(())
             .ok_or(Refusal::OutsideVoteWindow {
                 validator_time: now,
             })
+    }
+
+    /// An app can sign any timestamp, so a correct validator must have accepted a future one.
+    async fn check_future_promises(
+        &self,
+        completer: &Completer,
+        blob_id: BlobId,
+        signed_at: Timestamp,
+    ) -> Result<(), Refusal> {
+        if self.read_blob_status(blob_id).await?.promised >= Some(signed_at) {
+            return Ok(());
+        }
+        completer.charge_cost(POLL_COST);
+        (self.is_promised_from(blob_id, signed_at).await)
+            .then_some(())
+            .ok_or_else(|| refuse_unclaimed(blob_id, signed_at))
     }
 
     async fn verify_receipts(&self, receipts: Receipts, expected: Receipt) -> Result<(), Refusal> {
@@ -289,8 +314,7 @@ impl Validator {
         if needs_claims && !is_kept_from(self.network.parameters(), status.promised, signed_at) {
             completer.charge_cost(POLL_COST);
             if !self.is_widely_claimed(blob_id, signed_at).await {
-                let cause = format!("too few validators claim blob {blob_id} from {signed_at}");
-                return Err(Refusal::InvalidFragment { cause });
+                return Err(refuse_unclaimed(blob_id, signed_at));
             }
         }
         Ok(body)
@@ -323,19 +347,6 @@ impl Validator {
         let until = Instant::now() + duration.min(MAX_RETRY_DELAY);
         debt_blobs.insert(account.app_id, (blob_id, until));
         Ok(())
-    }
-
-    /// No fragment of an invalid encoding can be rebuilt, so one of its certified proof stands for it (S12).
-    async fn prepare_completion_promise(
-        &self,
-        subject: &Subject,
-        timestamp: Timestamp,
-        fragment: Option<Fragment>,
-        status: &BlobStatus,
-    ) -> Result<Promise, Refusal> {
-        let promised = (self.select_promised_subject(subject, timestamp, status)).await?;
-        let fragment = fragment.filter(|_| status.promised.is_none() && promised == *subject);
-        self.create_promise(&promised, timestamp, fragment).await
     }
 
     pub(super) async fn locate_header(&self, header: &StateHeader) -> Result<Position, Refusal> {

@@ -248,7 +248,8 @@ impl Validator {
             matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
                 && Some(certificate.timestamp) >= obligation
         };
-        let timestamp = self.environment.now();
+        let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
+        let timestamp = future_timestamp.unwrap_or(self.environment.now());
         let request = &Request::ProposeInvalidEncoding {
             header,
             proof_blob_id: subject.stored_blob_id(),

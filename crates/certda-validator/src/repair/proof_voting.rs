@@ -3,7 +3,7 @@
 //! A proof is as large as its blob, so it is not part of the proposal. The voter downloads it from
 //! the proposer, however long that takes, and then votes at any timestamp in the vote window.
 
-use crate::completion::is_kept_from;
+use crate::completion::{is_ahead, is_kept_from};
 use crate::promises::Promise;
 use crate::validator::Validator;
 use certda_core::{
@@ -128,9 +128,12 @@ impl Validator {
             timestamp,
             authorization: Authorization::Unsigned,
         };
+        let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
         let position = {
             let mut apps = self.log.lock_apps();
-            check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
+            if future_timestamp != Some(timestamp) {
+                check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
+            }
             let earlier = (apps.get_state(vote.app_id).unresolved.blobs).get(&vote.blob_id);
             let voted_at = earlier.map(|earlier| earlier.timestamp);
             let mut records = vec![promise.record];
@@ -142,6 +145,16 @@ impl Validator {
         };
         let signed = self.sign_after_sync(position, &subject, timestamp).await?;
         Ok(Response::Vote(signed.vote))
+    }
+
+    /// The timestamp of the blob's certificate, if that is ahead. An earlier proof would not cover it.
+    pub(super) async fn find_future_certificate(
+        &self,
+        blob_id: BlobId,
+    ) -> Result<Option<Timestamp>, Refusal> {
+        let certified = self.read_blob_status(blob_id).await?.certified;
+        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        Ok(certified.filter(|timestamp| is_ahead(parameters, *timestamp, now)))
     }
 
     /// The completion of a vote needs the app's grant, and the app may never have connected here.

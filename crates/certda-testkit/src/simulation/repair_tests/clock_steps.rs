@@ -7,7 +7,7 @@ use certda_core::Record;
 use certda_store::{MemoryDisk, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
-const DAY: Duration = Duration::from_secs(86_400);
+pub(super) const DAY: Duration = Duration::from_secs(86_400);
 const DAY_MS: i64 = 86_400_000;
 const SHORT_RETENTION: Duration = Duration::from_secs(60);
 /// Long enough for every validator to sample all clocks.
@@ -57,7 +57,7 @@ async fn replace_disk(world: &Arc<World>, index: ValidatorIndex, blob_ids: &[Blo
     assert_stored(world, blob_ids).await;
 }
 
-async fn step_all_clocks(world: &World, offset: Duration) {
+pub(super) async fn step_all_clocks(world: &World, offset: Duration) {
     world.set_common_clock_offset(offset);
     sleep(SAMPLING_DURATION).await;
 }
@@ -246,18 +246,13 @@ async fn list_holders_after_disk_replacement(offset: Duration) -> Vec<ValidatorI
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a vote with a future timestamp is not completed")]
-async fn known_issue_an_unpublished_certificate_from_clocks_that_were_ahead_is_repaired() {
+async fn an_unpublished_certificate_from_clocks_that_were_ahead_is_repaired() {
     let all = to_indexes(&[0, 1, 2, 3]);
     assert_eq!(
         list_holders_after_disk_replacement(Duration::ZERO).await,
         all
     );
-    assert_eq!(
-        list_holders_after_disk_replacement(DAY).await,
-        all,
-        "known issue: a vote with a future timestamp is not completed"
-    );
+    assert_eq!(list_holders_after_disk_replacement(DAY).await, all);
 }
 
 /// Earlier releases voted under a future horizon, and each validator deleted the blob at another time.

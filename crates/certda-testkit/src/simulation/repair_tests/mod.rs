@@ -11,6 +11,7 @@ mod expired_ranges;
 mod failover_app;
 mod failovers;
 mod forged_completions;
+mod future_votes;
 mod late_completions;
 mod lost_fragments;
 mod outage_charges;

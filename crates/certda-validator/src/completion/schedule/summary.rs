@@ -1,6 +1,7 @@
 //! What the rest of the validator needs to know about the schedule.
 
 use super::{Entry, Goal, Phase, Schedule};
+use crate::completion::is_ahead;
 use crate::tuning::{
     HOLDER_TIMEOUT, MAX_OVERDUE_COUNT, MAX_UNDECIDED_COUNT, UNDECIDED_VOTE_PENALTY,
 };
@@ -73,6 +74,10 @@ impl Schedule {
         let (mut overdue_count, mut undecided_count) = (0, 0_usize);
         let mut latest_undecided = Timestamp::default();
         for (goal, entry) in entries {
+            // No further such vote can be added, and these would count until the clock reaches them.
+            if is_ahead(self.network.parameters(), entry.vote.timestamp, wall_time) {
+                continue;
+            }
             if matches!(goal, Goal::Blob(_)) && entry.is_undecided {
                 undecided_count += 1;
                 latest_undecided = latest_undecided.max(entry.vote.timestamp);

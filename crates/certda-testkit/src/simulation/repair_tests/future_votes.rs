@@ -1,0 +1,91 @@
+//! Proposals whose timestamps are ahead of all clocks. `n = 4`, so `k = 2`.
+
+use super::clock_steps::{DAY, step_all_clocks};
+use super::late_completions::send_completion;
+use super::quotas::connect_liar;
+use super::*;
+
+async fn replace_all_disks(world: &Arc<World>, drafts: &[Draft]) {
+    for index in world.scenario.list_honest() {
+        replace_disk(world, index).await;
+        for draft in drafts {
+            let holders = list_holders(world, draft.header.blob_id).await;
+            assert_eq!(holders, world.scenario.list_honest());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hidden_states_and_blobs_from_clocks_that_were_ahead_outlast_all_disks() {
+    for retention in [None, RETENTION] {
+        let world = start_custom_network(4, &[], retention).await;
+        let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
+        step_all_clocks(&world, DAY).await;
+        let drafts = app.create_chain(None, 4, 1.0);
+        let certificates = app.propose_chain(&drafts[..3], None, &signers).await;
+        assert!(certificates.iter().all(Option::is_some));
+        app.propose_blob(&drafts[3], &signers).await.unwrap();
+        world.set_common_clock_offset(Duration::ZERO);
+        replace_all_disks(&world, &drafts).await;
+        let head = create_reader(&world).get_head(app.grant.app_id).await;
+        let head = head.unwrap();
+        assert_eq!(head.subject.state_header(), Some(&drafts[2].header));
+        // The hidden certificates outlast any with a present timestamp.
+        sleep(2 * RETENTION.unwrap()).await;
+        replace_all_disks(&world, &drafts).await;
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invalid_blob_from_clocks_that_were_ahead_gets_a_proof() {
+    // With four holders, the blob itself is completed first.
+    for (retention, holder_count) in [(None, 3), (None, 4), (Some(DAY), 3), (Some(DAY), 4)] {
+        let world = start_custom_network(4, &[], retention).await;
+        let app = create_app(&world);
+        step_all_clocks(&world, DAY).await;
+        let draft = app.create_draft(None, false);
+        let holders = &world.scenario.list_honest()[..holder_count];
+        app.propose_blob(&draft, holders).await.unwrap();
+        world.set_common_clock_offset(Duration::ZERO);
+        replace_all_disks(&world, &[]).await;
+        let result = create_reader(&world).get_blob(draft.header.blob_id).await;
+        assert!(matches!(result, Err(ReadError::InvalidEncoding { .. })));
+        finish_test(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_uploads_from_clocks_that_were_ahead_do_not_block_their_app() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    step_all_clocks(&world, DAY).await;
+    for draft in app.create_chain(None, 150, 1.0) {
+        app.propose_blob(&draft, &[TARGET]).await;
+    }
+    step_all_clocks(&world, Duration::ZERO).await;
+    let draft = app.create_draft(None, true);
+    assert!(app.propose_blob(&draft, &all[..3]).await.is_some());
+    finish_test(&world);
+}
+
+/// All validators hold the blob, but from the present time.
+#[tokio::test(start_paused = true)]
+async fn a_liar_cannot_complete_a_future_proposal_that_no_correct_validator_accepted() {
+    for retention in [None, RETENTION] {
+        let liars = [(3, ValidatorBehavior::FalseInventories)];
+        let world = start_custom_network(4, &liars, retention).await;
+        let (app, liar) = (create_app(&world), connect_liar(&world));
+        let (draft, voters) = (app.create_draft(None, true), world.scenario.list_honest());
+        app.propose_blob(&draft, &voters).await.unwrap();
+        let signed_at = world.read_true_time() + DAY;
+        let header = app.sign_header(&draft, signed_at, None);
+        for body in [app.sign_blob(&draft, signed_at), header] {
+            for timestamp in [world.read_true_time(), signed_at] {
+                let has_voted = send_completion(&liar, &app, (&body, &draft), timestamp, TARGET);
+                assert!(!has_voted.await, "{body:?} has a vote at {timestamp}");
+            }
+        }
+        finish_test(&world);
+    }
+}
