@@ -1,5 +1,6 @@
 //! From fragments to a blob's bytes, or to the proof that it is an invalid encoding (S1, S12).
 
+use super::fetch::PartialFetch;
 use super::retry::{Attempt, retry_read};
 use super::{FetchOutcome, ReadError, Reader};
 use bytes::Bytes;
@@ -9,8 +10,12 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 
-/// The fewer than `k` fragments that a read keeps from one attempt to the next.
-type PartialFragments = Mutex<Vec<VerifiedFragment>>;
+/// What a read keeps from one attempt to the next.
+#[derive(Default)]
+struct PartialFragments {
+    blob: Mutex<Option<PartialFetch>>,
+    proof: Mutex<Option<PartialFetch>>,
+}
 
 impl Reader {
     /// A blob id carries no timestamp, so a blob that expiry has dropped is `NotFound`.
@@ -63,7 +68,9 @@ impl Reader {
     ) -> Result<Bytes, ReadError> {
         let (blob_id, timestamp) = (certificate.subject.blob_id(), certificate.timestamp);
         let result = match certificate.subject {
-            Subject::InvalidEncoding { .. } => Err(self.read_proof(certificate, attempt).await),
+            Subject::InvalidEncoding { .. } => {
+                Err(self.read_proof(certificate, partial, attempt).await)
+            }
             _ => self.read_blob(blob_id, partial, attempt).await,
         };
         let cause = match result {
@@ -86,16 +93,13 @@ impl Reader {
         partial: &PartialFragments,
         attempt: Attempt,
     ) -> Result<Bytes, ReadError> {
-        let fragments = std::mem::take(&mut *partial.lock());
-        let (outcome, fragments) = self.fetch_blob(blob_id, fragments, attempt).await;
-        *partial.lock() = fragments;
-        match outcome {
+        match self.fetch_blob(blob_id, &partial.blob, attempt).await {
             FetchOutcome::Fragments(fragments) => {
                 self.run_compute_job(move |network| decode_blob(network, blob_id, fragments))
                     .await
             }
             FetchOutcome::InvalidEncoding(certificate) => {
-                Err(self.read_proof(&certificate, attempt).await)
+                Err(self.read_proof(&certificate, partial, attempt).await)
             }
             FetchOutcome::NotFound => Err(ReadError::NotFound),
             FetchOutcome::Unavailable { fragment_count } => Err(ReadError::Unavailable {
@@ -108,10 +112,18 @@ impl Reader {
     }
 
     /// Follows a `Subject::InvalidEncoding` certificate to its proof, and verifies that.
-    async fn read_proof(&self, certificate: &Verified<Certificate>, attempt: Attempt) -> ReadError {
+    async fn read_proof(
+        &self,
+        certificate: &Verified<Certificate>,
+        partial: &PartialFragments,
+        attempt: Attempt,
+    ) -> ReadError {
         let blob_id = certificate.subject.blob_id();
         let proof_blob_id = certificate.subject.stored_blob_id();
-        let proof = match self.fetch_blob(proof_blob_id, Vec::new(), attempt).await.0 {
+        let proof = match self
+            .fetch_blob(proof_blob_id, &partial.proof, attempt)
+            .await
+        {
             FetchOutcome::Fragments(fragments) => {
                 self.run_compute_job(move |network| {
                     let bytes = decode_blob(network, proof_blob_id, fragments).ok()?;

@@ -89,6 +89,13 @@ impl BlobFetch {
         }
     }
 
+    /// Continues to await the request that an earlier attempt sent to `validator`.
+    pub fn restore_late_request(&mut self, validator: ValidatorIndex) {
+        self.candidates.retain(|&candidate| candidate != validator);
+        self.in_flight_count += 1;
+        self.late_count += 1;
+    }
+
     fn add_fragment(&mut self, fragment: VerifiedFragment) {
         self.size = usize::try_from(fragment.fragment().header.size).ok();
         self.fragments.push(fragment);

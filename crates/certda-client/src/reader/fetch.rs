@@ -14,9 +14,10 @@ use certda_core::{
     VerifiedFragment,
 };
 use certda_net::CallError;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -59,28 +60,46 @@ impl Reader {
         blobs.map(|blob| blob.into_outcome().0).collect()
     }
 
-    /// One attempt at one blob. It starts from `earlier_fragments`, and returns those for the next
-    /// attempt, so that overloaded validators need not serve `k` fragments within one.
+    /// One attempt at one blob. It continues from `partial` and updates it, so that overloaded or
+    /// slow validators need not serve `k` fragments within one attempt.
     pub(super) async fn fetch_blob(
         &self,
         blob_id: BlobId,
-        earlier_fragments: Vec<VerifiedFragment>,
+        partial: &Mutex<Option<PartialFetch>>,
         attempt: Attempt,
-    ) -> (FetchOutcome, Vec<VerifiedFragment>) {
+    ) -> FetchOutcome {
         let blob_ids = [blob_id];
         let mut fetch = Fetch::new(self, &blob_ids, 0, &[], attempt);
         fetch.add_blobs();
-        if let Some(blob) = fetch.blobs.first_mut() {
-            blob.restore_fragments(&self.client.network, earlier_fragments);
+        match partial.lock().take().filter(|own| own.blob_id == blob_id) {
+            Some(earlier) => fetch.resume_blob(earlier.fragments, earlier.pending_responses),
+            None => fetch.resume_blob(Vec::new(), BTreeMap::new()),
         }
-        fetch.run().await.pop().map_or(
-            (FetchOutcome::Unavailable { fragment_count: 0 }, Vec::new()),
-            BlobFetch::into_outcome,
-        )
+        let Some(blob) = fetch.run().await.pop() else {
+            return FetchOutcome::Unavailable { fragment_count: 0 };
+        };
+        let (outcome, fragments) = blob.into_outcome();
+        if let FetchOutcome::Unavailable { .. } = outcome {
+            *partial.lock() = Some(PartialFetch {
+                blob_id,
+                fragments,
+                pending_responses: fetch.pending_responses,
+            });
+        }
+        outcome
     }
 }
 
 type CallResult = (usize, Result<Response, CallError>);
+type PendingResponse = Shared<BoxFuture<'static, Result<Response, CallError>>>;
+
+/// What the read of one blob keeps from one attempt to the next.
+pub(super) struct PartialFetch {
+    blob_id: BlobId,
+    /// Fewer than `k`.
+    fragments: Vec<VerifiedFragment>,
+    pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
+}
 
 struct Fetch<'a> {
     reader: &'a Reader,
@@ -95,6 +114,8 @@ struct Fetch<'a> {
     calls: BTreeMap<usize, Call>,
     next_call_id: usize,
     responses: FuturesUnordered<BoxFuture<'static, CallResult>>,
+    /// Includes those of abandoned calls.
+    pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
     started_at: Instant,
     historical_hedge_delay: Duration,
     /// Of this fetch's responses with a valid fragment, ascending.
@@ -121,13 +142,51 @@ impl<'a> Fetch<'a> {
             calls: BTreeMap::new(),
             next_call_id: 0,
             responses: FuturesUnordered::new(),
+            pending_responses: BTreeMap::new(),
             started_at: Instant::now(),
             historical_hedge_delay: ranking.compute_hedge_delay().unwrap_or(MIN_HEDGE_DELAY),
             latencies: Vec::new(),
         }
     }
 
-    async fn run(mut self) -> Vec<BlobFetch> {
+    /// Takes over the pending responses of the only blob as late calls.
+    ///
+    /// A request may have been lost, but repeating one whose response is arriving would double the
+    /// load of a slow link. So it is repeated only if an empty request is answered first.
+    fn resume_blob(
+        &mut self,
+        fragments: Vec<VerifiedFragment>,
+        pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
+    ) {
+        let Some(blob) = self.blobs.first_mut() else {
+            return;
+        };
+        blob.restore_fragments(&self.reader.client.network, fragments);
+        for (&validator, response) in &pending_responses {
+            self.blobs[0].restore_late_request(validator);
+            let (transport, blob_id) = (self.reader.client.transport.clone(), self.blob_ids[0]);
+            let repetition = async move {
+                let send_request = |blob_ids| {
+                    let blob_ids = List(blob_ids);
+                    transport.call(validator, &Request::GetFragments { blob_ids })
+                };
+                let _ = send_request(Vec::new()).await;
+                send_request(vec![blob_id]).await
+            };
+            let responses = futures::future::select(response.clone(), repetition.boxed());
+            let call = Call {
+                validator,
+                blob_indexes: vec![0],
+                sent_at: self.started_at,
+                is_late: true,
+                is_follow_up: true,
+            };
+            self.add_call(call, responses.map(|first| first.factor_first().0));
+        }
+        self.pending_responses = pending_responses;
+    }
+
+    async fn run(&mut self) -> Vec<BlobFetch> {
         while !self.blobs.iter().all(BlobFetch::is_finished) {
             self.send_requests();
             let arrivals = self.receive_responses().await;
@@ -153,7 +212,7 @@ impl<'a> Fetch<'a> {
             self.add_blobs();
         }
         self.record_results();
-        self.blobs
+        std::mem::take(&mut self.blobs)
     }
 
     fn find_largest_size(&self) -> Option<usize> {
@@ -226,6 +285,16 @@ impl<'a> Fetch<'a> {
             blob_ids: List(blob_ids.collect()),
         };
         let response = self.reader.client.transport.call(call.validator, &request);
+        let response = response.shared();
+        (self.pending_responses).insert(call.validator, response.clone());
+        self.add_call(call, response);
+    }
+
+    fn add_call(
+        &mut self,
+        call: Call,
+        response: impl Future<Output = Result<Response, CallError>> + Send + 'static,
+    ) {
         let call_id = self.next_call_id;
         self.next_call_id += 1;
         self.responses
@@ -262,6 +331,7 @@ impl<'a> Fetch<'a> {
         let mut arrivals = Vec::new();
         while let Some(Some((call_id, result))) = next {
             if let Some(call) = self.calls.remove(&call_id) {
+                self.pending_responses.remove(&call.validator);
                 arrivals.extend(self.parse_response(call, result));
             }
             next = self.responses.next().now_or_never();

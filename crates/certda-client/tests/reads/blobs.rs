@@ -356,19 +356,16 @@ async fn a_fast_reader_clock_hides_no_proof() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the read abandons fragments")]
-async fn known_issue_a_read_abandons_fragments_on_slow_links() {
+async fn a_read_awaits_fragments_on_slow_links_and_requests_each_once() {
     let network = ScriptedNetwork::new(4);
     let (blob_id, expected) = network.store_blob(APP_ID, 100);
     let client = network.create_reader().client().clone();
     let reader = certda_client::Reader::new(client.with_timeout(Duration::from_secs(30)));
     assert_eq!(reader.get_blob(blob_id).await.unwrap(), expected);
+    network.take_fragment_count();
     let round_trip = Duration::from_secs(22);
     network.set_behavior(0..4, Behavior::Distant { round_trip });
-    let result = reader.get_blob(blob_id).await;
-    assert_eq!(
-        result.ok(),
-        Some(expected),
-        "known issue: the read abandons fragments"
-    );
+    assert_eq!(reader.get_blob(blob_id).await.unwrap(), expected);
+    tokio::time::sleep(round_trip).await;
+    assert!(network.take_fragment_count() <= 4);
 }
