@@ -1,6 +1,7 @@
 //! Serves verified bytes, with conditional and range requests.
 
 use crate::error::Reason;
+use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum_extra::TypedHeader;
@@ -10,20 +11,45 @@ use certda_core::BlobId;
 use http_range_header::{EndPosition, StartPosition, parse_range_header};
 use std::ops::Range;
 
+pub trait DownloadContent {
+    fn get_size(&self) -> usize;
+
+    fn into_body(self, range: Range<usize>) -> Body;
+}
+
+impl DownloadContent for Bytes {
+    fn get_size(&self) -> usize {
+        self.len()
+    }
+
+    fn into_body(self, range: Range<usize>) -> Body {
+        self.slice(range).into()
+    }
+}
+
+pub fn create_download_response(content: impl DownloadContent) -> Response {
+    let range = 0..content.get_size();
+    create_attachment_response(content.into_body(range))
+}
+
 /// Apps choose the bytes, so a browser must download them and never interpret them.
-pub fn create_download_response(bytes: Bytes) -> Response {
+fn create_attachment_response(body: Body) -> Response {
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream"),
         (header::CONTENT_DISPOSITION, "attachment"),
     ];
-    (headers, bytes).into_response()
+    (headers, body).into_response()
 }
 
-pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) -> Response {
+pub fn create_blob_response(
+    request: &HeaderMap,
+    blob_id: BlobId,
+    content: impl DownloadContent,
+) -> Response {
     let entity_tag: ETag = format!("\"{blob_id}\"")
         .parse()
         .expect("quoted hex is a valid entity tag");
-    let size = bytes.len();
+    let size = content.get_size();
     let is_cached = request
         .typed_get::<IfNoneMatch>()
         .is_some_and(|condition| !condition.precondition_passes(&entity_tag));
@@ -33,7 +59,7 @@ pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) 
     );
     let response = match select_range(request, &entity_tag, size) {
         _ if is_cached => StatusCode::NOT_MODIFIED.into_response(),
-        None => create_download_response(bytes),
+        None => create_download_response(content),
         Some(range) if range.is_empty() => {
             let message = format!("the range selects none of the blob's {size} bytes");
             let content_range = TypedHeader(ContentRange::unsatisfied_bytes(size as u64));
@@ -43,7 +69,7 @@ pub fn create_blob_response(request: &HeaderMap, blob_id: BlobId, bytes: Bytes) 
         Some(range) => {
             let content_range = format!("bytes {}-{}/{size}", range.start, range.end - 1);
             let headers = [(header::CONTENT_RANGE, content_range)];
-            let download = create_download_response(bytes.slice(range));
+            let download = create_attachment_response(content.into_body(range));
             (StatusCode::PARTIAL_CONTENT, headers, download).into_response()
         }
     };

@@ -41,11 +41,14 @@ impl ByteBudget {
 
     /// Waits up to `timeout` for `size` bytes, in arrival order.
     pub async fn reserve(&self, size: u64, timeout: Duration) -> Result<Reservation, ApiError> {
+        let result = tokio::time::timeout(timeout, self.wait_for_bytes(size)).await;
+        result.map_err(|_| self.create_refusal(size))
+    }
+
+    /// Like [`Self::reserve`], without a timeout.
+    pub async fn wait_for_bytes(&self, size: u64) -> Reservation {
         let acquisition = self.units.clone().acquire_many_owned(count_units(size));
-        match tokio::time::timeout(timeout, acquisition).await {
-            Ok(Ok(permit)) => Ok(Reservation(permit)),
-            _ => Err(self.create_refusal(size)),
-        }
+        Reservation(acquisition.await.expect("the semaphore is never closed"))
     }
 
     /// Like [`Self::reserve`], without a wait.
@@ -91,24 +94,37 @@ impl Reservation {
         Self(permit.expect("a permit can be split at its own count"))
     }
 
-    /// Takes the size of `bytes`, and lasts until the last slice of the result is dropped,
-    /// which for a response is when the socket has taken it.
+    /// Moves the smallest possible reservation to the result.
+    pub fn split_unit(&mut self) -> Self {
+        let permit = self.0.split(self.0.num_permits().min(1));
+        Self(permit.expect("a permit can be split within its own count"))
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.0.num_permits() as u64 * UNIT_BYTES
+    }
+
+    /// Takes the size of `bytes`, and lasts until the last slice of the result is dropped.
     pub fn attach_to(mut self, bytes: Bytes) -> Bytes {
-        // Only a proof's file can be a little larger than the reservation.
         self.try_resize(bytes.len() as u64);
-        Bytes::from_owner(ReservedBytes {
-            bytes,
-            _reservation: self,
-        })
+        attach_guard(bytes, self)
     }
 }
 
-struct ReservedBytes {
-    bytes: Bytes,
-    _reservation: Reservation,
+/// Keeps `guard` until the last slice of the result is dropped.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(GuardedBytes {
+        bytes,
+        _guard: guard,
+    })
 }
 
-impl AsRef<[u8]> for ReservedBytes {
+struct GuardedBytes<T> {
+    bytes: Bytes,
+    _guard: T,
+}
+
+impl<T> AsRef<[u8]> for GuardedBytes<T> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

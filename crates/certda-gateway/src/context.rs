@@ -2,6 +2,7 @@
 
 use crate::access::WriteAccess;
 use crate::budget::{ByteBudget, Reservation};
+use crate::download::Download;
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApps;
 use crate::lookup_shares::LookupShares;
@@ -15,7 +16,7 @@ use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader};
 use certda_core::{AppId, BlobId, Certificate, CertificateError, Verified};
-use certda_net::{JobClass, create_bounded_pool};
+use certda_net::{ConnectionOwner, JobClass, create_bounded_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -228,14 +229,12 @@ impl GatewayContext {
     /// Runs a read whose bytes count against the read budget until they have been sent.
     pub async fn run_blob_read<F: Future<Output = Result<Bytes, ReadError>>>(
         &self,
+        source: ConnectionOwner,
         blob_id: BlobId,
         read: impl Fn(Reader) -> F,
-    ) -> Result<Bytes, ApiError> {
-        let start = Instant::now();
-        let (result, reservation) = self
-            .read_budget
-            .run_read(&self.reader, blob_id, read)
-            .await?;
+    ) -> Result<Download, ApiError> {
+        let (start, budget) = (Instant::now(), self.read_budget.clone());
+        let (result, reservation) = budget.run_read(&self.reader, source, blob_id, read).await?;
         let bytes = result.map_err(|error| match error {
             ReadError::Unavailable { cause }
                 if self.overload_monitor.was_overloaded_since(start) =>
@@ -248,6 +247,11 @@ impl GatewayContext {
         })?;
         self.metrics.read_latency.record_since(start);
         self.metrics.retrieved_bytes.inc_by(bytes.len() as u64);
-        Ok(reservation.attach_to(bytes))
+        Ok(Download {
+            origin: Some((self.reader.clone(), source, blob_id)),
+            bytes,
+            reservation,
+            budget,
+        })
     }
 }

@@ -1,26 +1,43 @@
-//! The memory for blob reads. Large blobs have a share of it, so that slow downloads, or reads of a
-//! blob with too few fragments, leave room for small blobs.
+//! The memory for blob reads. Large blobs have a share of it, so that they leave room for small ones.
+//!
+//! Client addresses take turns. A waiting read preempts the holders that wait for something else:
+//! slow downloads, and reads of blobs with too few fragments.
 
 use crate::budget::{ByteBudget, Reservation};
-use crate::error::ApiError;
+use crate::error::{ApiError, Reason};
 use crate::held_apps::RecentBlobSizes;
 use crate::memory::{BudgetCapacities, LOOKUP_BYTES};
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use bytes::Bytes;
 use certda_client::Reader;
 use certda_core::BlobId;
+use certda_net::ConnectionOwner;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::timeout;
 
 /// How long a read waits for its budget before it is refused.
 pub const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a large read waits in its address's turn before it preempts. This limits the repeated
+/// reads that one address causes.
+const LARGE_PREEMPTION_DELAY: Duration = Duration::from_secs(1);
+const PREEMPTION_INTERVAL: Duration = Duration::from_millis(100);
+
+type AddressQueue = tokio::sync::Mutex<()>;
 
 pub struct ReadBudget {
     total: ByteBudget,
     large_share: ByteBudget,
+    /// The reads that are not preempted after a failed attempt, so that some finish on a slow link.
+    retry_share: ByteBudget,
+    /// By client address, and by whether the blob is large.
+    address_queues: Mutex<BTreeMap<(ConnectionOwner, bool), Weak<AddressQueue>>>,
+    /// The size of each holder that can be preempted, oldest first. Dropping the sender does that.
+    preemptible_holders: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
     /// What a read of unknown size reserves.
     min_size: u64,
     max_blob_bytes: u64,
@@ -39,6 +56,9 @@ impl ReadBudget {
         Self {
             total: ByteBudget::new("read", capacities.read_bytes),
             large_share: ByteBudget::new("large read", capacities.large_read_bytes),
+            retry_share: ByteBudget::new("retried read", capacities.large_read_bytes / 2),
+            address_queues: Mutex::default(),
+            preemptible_holders: Mutex::default(),
             min_size: LOOKUP_BYTES.min(max_blob_bytes),
             max_blob_bytes,
             large_sizes: RecentBlobSizes::default(),
@@ -56,12 +76,13 @@ impl ReadBudget {
     pub async fn run_read<F: Future>(
         self: &Arc<Self>,
         reader: &Reader,
+        source: ConnectionOwner,
         blob_id: BlobId,
         read: impl Fn(Reader) -> F,
     ) -> Result<(F::Output, ReadReservation), ApiError> {
         let mut min_size = self.select_size(blob_id, 0).max(self.min_size);
         loop {
-            let reservation = Arc::new(Mutex::new(self.reserve(min_size).await?));
+            let reservation = Arc::new(Mutex::new(self.reserve(source, min_size).await?));
             let (budget, shared_reservation) = (self.clone(), reservation.clone());
             let (refusal_sender, mut refusals) = mpsc::channel(1);
             let reader = reader.with_reservation(move |size| {
@@ -72,18 +93,52 @@ impl ReadBudget {
                 }
                 is_reserved
             });
+            let failed_attempt = Arc::new(Notify::new());
+            let reader = reader.with_failure_signal(failed_attempt.clone());
+            let preemption = async {
+                failed_attempt.notified().await;
+                let size = reservation.lock().total.get_size();
+                match self.retry_share.try_reserve(size) {
+                    Ok(_share) => std::future::pending().await,
+                    Err(refusal) => {
+                        self.wait_for_preemption(size).await;
+                        refusal
+                    }
+                }
+            };
             tokio::select! {
                 biased;
                 // Above `min_size`, and the size of the blob, of its proof or the limit, so the loop ends.
                 Some(size) = refusals.recv() => min_size = size,
                 result = read(reader) => return Ok((result, reservation.lock().take_bytes())),
+                refusal = preemption => return Err(refusal),
             }
         }
     }
 
+    /// Reads a blob of `size` bytes again. Its response has begun, so it waits without a timeout.
+    pub async fn repeat_read(
+        &self,
+        reader: &Reader,
+        source: ConnectionOwner,
+        blob_id: BlobId,
+        size: u64,
+    ) -> Option<(Bytes, ReadReservation)> {
+        let reservation = self.wait_for_memory(source, size.max(self.min_size)).await;
+        let reservation = Arc::new(Mutex::new(reservation));
+        let reader = reader.with_permit(reservation.clone());
+        let bytes = reader.get_blob(blob_id).await.ok()?;
+        Some((bytes, reservation.lock().take_bytes()))
+    }
+
     /// Retrieves one fragment of `blob_id`, and returns an upper bound of its size.
-    pub async fn fetch_size(&self, reader: &Reader, blob_id: BlobId) -> Option<u64> {
-        let reservation = self.reserve(self.min_size).await.ok()?;
+    pub async fn fetch_size(
+        &self,
+        reader: &Reader,
+        source: ConnectionOwner,
+        blob_id: BlobId,
+    ) -> Option<u64> {
+        let reservation = self.reserve(source, self.min_size).await.ok()?;
         let (sender, mut sizes) = mpsc::channel(1);
         let reader = reader
             .with_permit(reservation)
@@ -112,15 +167,82 @@ impl ReadBudget {
         reported_size
     }
 
-    async fn reserve(&self, size: u64) -> Result<ReadReservation, ApiError> {
-        let start = Instant::now();
-        let large_share = match size > MAX_SMALL_BODY_BYTES {
-            true => Some(self.large_share.reserve(size, READ_QUEUE_TIMEOUT).await?),
+    async fn reserve(
+        &self,
+        source: ConnectionOwner,
+        size: u64,
+    ) -> Result<ReadReservation, ApiError> {
+        let result = timeout(READ_QUEUE_TIMEOUT, self.wait_for_memory(source, size)).await;
+        result.map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "the read budget had no {size} free bytes for {READ_QUEUE_TIMEOUT:?}; retry later"
+            ))
+        })
+    }
+
+    async fn wait_for_memory(&self, source: ConnectionOwner, size: u64) -> ReadReservation {
+        let is_large = size > MAX_SMALL_BODY_BYTES;
+        let _turn = self.get_address_queue(source, is_large).lock_owned().await;
+        let large_share = match is_large {
+            true => {
+                Some((self.acquire_bytes(&self.large_share, size, MAX_SMALL_BODY_BYTES + 1)).await)
+            }
             false => None,
         };
-        let timeout = READ_QUEUE_TIMEOUT.saturating_sub(start.elapsed());
-        let total = self.total.reserve(size, timeout).await?;
-        Ok(ReadReservation { total, large_share })
+        let total = self.acquire_bytes(&self.total, size, 0).await;
+        ReadReservation { total, large_share }
+    }
+
+    fn get_address_queue(&self, source: ConnectionOwner, is_large: bool) -> Arc<AddressQueue> {
+        let mut queues = self.address_queues.lock();
+        if let Some(queue) = queues.get(&(source, is_large)).and_then(Weak::upgrade) {
+            return queue;
+        }
+        let queue = Arc::default();
+        queues.retain(|_, other| other.strong_count() > 0);
+        queues.insert((source, is_large), Arc::downgrade(&queue));
+        queue
+    }
+
+    /// Waits for `size` bytes of `budget`, which the holders of at least `min_holder_size` occupy.
+    async fn acquire_bytes(
+        &self,
+        budget: &ByteBudget,
+        size: u64,
+        min_holder_size: u64,
+    ) -> Reservation {
+        let mut acquisition = pin!(budget.wait_for_bytes(size));
+        let mut delay = match size > MAX_SMALL_BODY_BYTES {
+            true => LARGE_PREEMPTION_DELAY,
+            false => Duration::ZERO,
+        };
+        loop {
+            if let Ok(reservation) = timeout(delay, &mut acquisition).await {
+                return reservation;
+            }
+            let mut freed_bytes = 0;
+            self.preemptible_holders
+                .lock()
+                .retain(|(holder_size, sender)| {
+                    let is_preempted = freed_bytes < size
+                        && *holder_size >= min_holder_size
+                        && !sender.is_closed();
+                    freed_bytes += if is_preempted { *holder_size } else { 0 };
+                    !is_preempted
+                });
+            delay = PREEMPTION_INTERVAL;
+        }
+    }
+
+    /// Returns when a waiting read needs the caller's reservation of `size` bytes.
+    pub async fn wait_for_preemption(&self, size: u64) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut holders = self.preemptible_holders.lock();
+            holders.retain(|(_, other)| !other.is_closed());
+            holders.push((size, sender));
+        }
+        let _ = receiver.await;
     }
 
     fn try_resize(&self, reservation: &mut ReadReservation, size: u64) -> bool {
@@ -146,9 +268,32 @@ impl ReadReservation {
         }
     }
 
-    /// See [`Reservation::attach_to`].
-    pub fn attach_to(self, bytes: Bytes) -> Bytes {
-        let reservations = self.large_share.into_iter().chain([self.total]);
-        reservations.fold(bytes, |bytes, reservation| reservation.attach_to(bytes))
+    /// See [`Reservation::split_unit`].
+    pub fn split_unit(&mut self) -> Reservation {
+        self.total.split_unit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::{Instant, sleep};
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_waits_for_one_of_the_queued_reads_of_another() {
+        const SIZE: u64 = 64 << 20;
+        let budget = Arc::new(ReadBudget::new(&BudgetCapacities::new(SIZE, SIZE), SIZE));
+        let create_source = |host| ConnectionOwner::from_source([127, 0, 0, host].into());
+        for _ in 0..100 {
+            let budget = budget.clone();
+            tokio::spawn(async move {
+                let _reservation = budget.reserve(create_source(1), SIZE).await;
+                sleep(Duration::from_secs(2)).await;
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        let start = Instant::now();
+        assert!(budget.reserve(create_source(2), SIZE).await.is_ok());
+        assert_eq!(start.elapsed(), Duration::from_secs(3));
     }
 }

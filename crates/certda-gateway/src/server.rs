@@ -11,7 +11,11 @@ use axum::Router;
 use axum::serve::Listener;
 use certda_client::{Client, Writer};
 use certda_core::AppId;
+use certda_net::ConnectionOwner;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::net::SocketAddr;
@@ -98,10 +102,11 @@ impl Gateway {
                 Some(_) = connections.join_next() => {
                     context.metrics.open_connections.dec();
                 }
-                (socket, _) = Listener::accept(&mut self.listener), if has_room => {
+                (socket, address) = Listener::accept(&mut self.listener), if has_room => {
                     context.metrics.open_connections.inc();
                     let (router, token) = (router.clone(), shutdown_token.clone());
-                    connections.spawn(serve_connection(socket, router, client_timeout, token));
+                    let source = ConnectionOwner::from_source(address.ip());
+                    connections.spawn(serve_connection(socket, source, router, client_timeout, token));
                 }
             }
         }
@@ -153,10 +158,16 @@ fn compute_connection_limit(context: &GatewayContext) -> usize {
 
 async fn serve_connection(
     mut socket: TcpStream,
+    source: ConnectionOwner,
     router: Router,
     client_timeout: Duration,
     shutdown_token: CancellationToken,
 ) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(source);
+        router.call(request)
+    });
     let result = {
         let stream = TokioIo::new(DeadlineStream::new(&mut socket, client_timeout));
         let mut connection = pin!(
@@ -164,7 +175,7 @@ async fn serve_connection(
                 .timer(TokioTimer::new())
                 .header_read_timeout(client_timeout)
                 .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-                .serve_connection(stream, TowerToHyperService::new(router))
+                .serve_connection(stream, service)
         );
         match shutdown_token.run_until_cancelled(&mut connection).await {
             Some(result) => result,

@@ -40,8 +40,10 @@ impl TransferDeadline {
 pub struct DeadlineStream<'a> {
     socket: &'a mut TcpStream,
     timeout: Duration,
-    /// Runs from the first write that blocks until the next flush.
+    /// Runs from the first write that blocks until the next request.
     deadline: Option<(TransferDeadline, Pin<Box<Sleep>>)>,
+    /// From a flush until the next write, the client waits for the gateway, and `deadline` is paused.
+    flushed_at: Option<Instant>,
 }
 
 impl<'a> DeadlineStream<'a> {
@@ -50,6 +52,7 @@ impl<'a> DeadlineStream<'a> {
             socket,
             timeout,
             deadline: None,
+            flushed_at: None,
         }
     }
 
@@ -70,7 +73,11 @@ impl AsyncRead for DeadlineStream<'_> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let result = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
+        if self.flushed_at.is_some() {
+            self.deadline = None;
+        }
+        Poll::Ready(result)
     }
 }
 
@@ -88,6 +95,11 @@ impl AsyncWrite for DeadlineStream<'_> {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if let (Some(flushed_at), Some((deadline, _))) =
+            (self.flushed_at.take(), &mut self.deadline)
+        {
+            deadline.expiry += flushed_at.elapsed();
+        }
         let Poll::Ready(byte_count) =
             Pin::new(&mut self.socket).poll_write_vectored(context, buffers)?
         else {
@@ -105,7 +117,7 @@ impl AsyncWrite for DeadlineStream<'_> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.deadline = None;
+        self.flushed_at.get_or_insert_with(Instant::now);
         Pin::new(&mut self.socket).poll_flush(context)
     }
 

@@ -13,6 +13,7 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use certda_client::WriteError;
 use certda_core::{AppId, BlobId, Certificate, Verified};
+use certda_net::ConnectionOwner;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -106,12 +107,13 @@ impl GatewayContext {
         app: &HeldApp,
         blob_id: BlobId,
     ) -> Result<Vec<Reservation>, ApiError> {
+        let source = ConnectionOwner::App(app.writer.app_id());
         let size = match app.blob_sizes.find_size(blob_id) {
             Some(size) => size,
             None => tokio::select! {
                 biased;
                 result = self.reserve_blob(app, self.get_max_blob_bytes()) => return result,
-                Some(size @ ..=MAX_SMALL_BODY_BYTES) = self.read_budget.fetch_size(&self.reader, blob_id) => size,
+                Some(size @ ..=MAX_SMALL_BODY_BYTES) = self.read_budget.fetch_size(&self.reader, source, blob_id) => size,
             },
         };
         self.reserve_blob(app, size).await

@@ -80,6 +80,9 @@ impl Reader {
         };
         let (outcome, fragments) = blob.into_outcome();
         if let FetchOutcome::Unavailable { .. } = outcome {
+            if let Some(signal) = &self.failure_signal {
+                signal.notify_one();
+            }
             *partial.lock() = Some(PartialFetch {
                 blob_id,
                 fragments,

@@ -50,6 +50,7 @@ use claims::ClaimVerifier;
 use parking_lot::Mutex;
 use ranking::Ranking;
 use std::sync::Arc;
+use tokio::sync::Notify;
 use validator_clock::ClockSample;
 
 /// Why a read returned no data.
@@ -98,6 +99,7 @@ pub struct Reader {
     clock_sample: Arc<Mutex<Option<ClockSample>>>,
     resize_reservation: Option<Arc<dyn Fn(u64) -> bool + Send + Sync>>,
     permit: Option<Arc<dyn Send + Sync>>,
+    failure_signal: Option<Arc<Notify>>,
     job_class: JobClass,
 }
 
@@ -113,6 +115,7 @@ impl Reader {
             clock_sample: Arc::default(),
             resize_reservation: None,
             permit: None,
+            failure_signal: None,
             job_class: JobClass::Compute,
         }
     }
@@ -132,6 +135,14 @@ impl Reader {
     pub fn with_permit(&self, permit: impl Send + Sync + 'static) -> Self {
         Self {
             permit: Some(Arc::new(permit)),
+            ..self.clone()
+        }
+    }
+
+    /// A clone for one blob read, which notifies `signal` after each attempt with too few fragments.
+    pub fn with_failure_signal(&self, signal: Arc<Notify>) -> Self {
+        Self {
+            failure_signal: Some(signal),
             ..self.clone()
         }
     }

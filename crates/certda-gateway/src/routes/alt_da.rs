@@ -14,10 +14,12 @@ use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use axum_extra::extract::WithRejection;
+use bytes::Bytes;
 use certda_client::Reader;
 use certda_core::{Certificate, decode, encode_into, parse_hex};
+use certda_net::ConnectionOwner;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -99,7 +101,7 @@ pub async fn put_payload(
     let certificate = post_blob(&context, app_id, request).await?;
     let mut commitment = query.build_prefix(&context);
     encode_into(&*certificate, &mut commitment);
-    Ok(create_download_response(commitment.into()))
+    Ok(create_download_response(Bytes::from(commitment)))
 }
 
 /// Retrieves an Alt-DA payload
@@ -116,6 +118,7 @@ pub async fn put_payload(
 )]
 pub async fn get_payload(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(commitment), _): ApiPath<String>,
     WithRejection(Query(query), _): ApiQuery<CommitmentQuery>,
 ) -> Result<Response, ApiError> {
@@ -141,10 +144,10 @@ pub async fn get_payload(
     };
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     match context
-        .run_blob_read(certificate.subject.blob_id(), read)
+        .run_blob_read(source, certificate.subject.blob_id(), read)
         .await
     {
-        Ok(bytes) => Ok(create_download_response(bytes)),
+        Ok(download) => Ok(create_download_response(download)),
         Err(error) => match error.reason {
             Reason::InvalidEncoding => {
                 create_drop_response(&context, DROP_INVALID_ENCODING, error.message).await

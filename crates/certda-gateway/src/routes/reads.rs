@@ -6,14 +6,16 @@ use super::schemas::{
 };
 use super::{ApiPath, ApiQuery, SharedContext};
 use crate::blob_response::{create_blob_response, create_download_response};
+use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use axum_extra::extract::WithRejection;
 use certda_client::{ReadError, Reader};
 use certda_core::{Artifact, BlobId};
+use certda_net::ConnectionOwner;
 use serde::Deserialize;
 use std::time::Duration;
 use utoipa::{IntoParams, IntoResponses};
@@ -94,12 +96,13 @@ impl WaitQuery {
 )]
 pub async fn get_blob(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let read = async |reader: Reader| reader.get_blob(blob_id).await;
-    let bytes = context.run_blob_read(blob_id, read).await?;
-    Ok(create_blob_response(&headers, blob_id, bytes))
+    let download = context.run_blob_read(source, blob_id, read).await?;
+    Ok(create_blob_response(&headers, blob_id, download))
 }
 
 /// Retrieves the block of a state
@@ -114,6 +117,7 @@ pub async fn get_blob(
 )]
 pub async fn get_block(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
     headers: HeaderMap,
@@ -124,8 +128,8 @@ pub async fn get_block(
         .await?;
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     let blob_id = certificate.subject.blob_id();
-    let bytes = context.run_blob_read(blob_id, read).await?;
-    let response = create_blob_response(&headers, blob_id, bytes);
+    let download = context.run_blob_read(source, blob_id, read).await?;
+    let response = create_blob_response(&headers, blob_id, download);
     let certificate_hex = encode_certificate_hex(&context, &certificate);
     Ok(([("certda-certificate", certificate_hex)], response).into_response())
 }
@@ -141,19 +145,24 @@ pub async fn get_block(
 )]
 pub async fn get_invalid_encoding_proof(
     State(context): SharedContext,
+    Extension(source): Extension<ConnectionOwner>,
     WithRejection(Path(BlobPath { blob_id }), _): ApiPath<BlobPath>,
 ) -> Result<Response, ApiError> {
     let read = async |reader: Reader| reader.get_blob(blob_id).await;
     let (result, reservation) = (context.read_budget)
-        .run_read(&context.reader, blob_id, read)
+        .run_read(&context.reader, source, blob_id, read)
         .await?;
     match result {
         Err(ReadError::InvalidEncoding { proof, .. }) => {
             let artifact = Artifact::InvalidEncodingProof(proof.into_inner());
             let bytes = artifact.to_bytes(context.client.network.id());
-            Ok(create_download_response(
-                reservation.attach_to(bytes.into()),
-            ))
+            Ok(create_download_response(Download {
+                bytes: bytes.into(),
+                reservation,
+                budget: context.read_budget.clone(),
+                // Another read may use other fragments.
+                origin: None,
+            }))
         }
         Err(error) => Err(error.into()),
         Ok(_) => Err(Reason::NotFound.with_message(format!(

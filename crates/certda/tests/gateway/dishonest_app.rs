@@ -17,6 +17,23 @@ fn connect_first_app(network: &TestNetwork) -> (Client, Ed25519SecretKey) {
     (client, key)
 }
 
+/// Sends a blob of `size` bytes to the first validator only.
+pub async fn upload_one_fragment(network: &TestNetwork, size: usize) -> BlobId {
+    let (client, key) = connect_first_app(network);
+    let codec = client.network.codec();
+    let blob = codec
+        .encode_blob(key.app_id(), vec![1; size].into())
+        .unwrap();
+    let (blob_id, timestamp) = (blob.blob_id(), client.environment.now());
+    let proposal = BlobProposal::sign(&key, client.network.id(), blob_id, timestamp);
+    let request = Request::Propose(Proposal {
+        body: ProposalBody::Blob(proposal),
+        fragment: Some(blob.get_fragment(ValidatorIndex(0))),
+    });
+    (client.transport.call(ValidatorIndex(0), &request).await).unwrap();
+    blob_id
+}
+
 async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
     let (client, key) = connect_first_app(network);
     let app_id = key.app_id();

@@ -20,7 +20,9 @@ async fn stall_downloads() -> (TestNetwork, TestGateway, Vec<TcpStream>) {
     let path = post_blob(&gateway, LARGE_BYTES).await;
     let mut downloads = Vec::new();
     for _ in 0..2 {
-        let mut download = gateway.begin_request("GET", &path, "Accept: */*").await;
+        let mut download = gateway
+            .begin_request("GET", &path, "Connection: close")
+            .await;
         download.read_u8().await.unwrap();
         downloads.push(download);
     }
@@ -51,23 +53,37 @@ async fn a_repeated_read_of_a_large_blob_reserves_its_size_before_it_requests_fr
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: one client's downloads refuse other large reads")]
-async fn known_issue_slow_downloads_of_one_client_refuse_other_large_reads() {
-    let (_network, gateway, _downloads) = stall_downloads().await;
+async fn slow_downloads_of_one_client_refuse_no_other_large_read_and_still_finish() {
+    let (_network, gateway, downloads) = stall_downloads().await;
     let path = post_blob(&gateway, LARGE_BYTES - 1).await;
     let other_client = reqwest::Client::builder().no_proxy();
     let other_client = other_client
         .local_address(Some([127, 0, 0, 2].into()))
         .build()
         .unwrap();
-    let response = other_client
-        .get(gateway.url.clone() + &path)
-        .send()
-        .await
-        .unwrap();
-    assert_ne!(
-        response.status(),
-        429,
-        "known issue: one client's downloads refuse other large reads"
-    );
+    let bytes = expect_bytes(other_client.get(gateway.url.clone() + &path)).await;
+    assert!(bytes == generate_bytes(LARGE_BYTES - 1));
+
+    let expected = [b"\r\n\r\n".to_vec(), generate_bytes(LARGE_BYTES)].concat();
+    for mut download in downloads {
+        let mut response = Vec::new();
+        download.read_to_end(&mut response).await.unwrap();
+        assert!(response.ends_with(&expected));
+    }
+}
+
+#[tokio::test]
+async fn reads_of_a_blob_with_too_few_fragments_refuse_no_other_large_read() {
+    const SIZE: usize = 3 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let options = "--app-dir apps/app-1 --max-buffered 4MiB --timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    let blob_id = crate::dishonest_app::upload_one_fragment(&network, SIZE).await;
+    // Without this validator, no quorum denies that blob.
+    network.run_localnet("kill 3");
+    let path = post_blob(&gateway, SIZE).await;
+    let _read =
+        (gateway.begin_request("GET", &format!("/v1/blobs/{blob_id}"), "Accept: */*")).await;
+    gateway.wait_for_metric("buffered_read_bytes", SIZE).await;
+    assert!(expect_bytes(gateway.get(&path)).await == generate_bytes(SIZE));
 }
