@@ -15,6 +15,10 @@ GOODPUT_WARM_UP_MS = 5_000
 # The gateway's timeout, within which it answers every write that it has queued.
 OVERLOAD_DRAIN_LIMIT_MS = 30_000
 PROMPT_MEDIAN_LIMIT_MS = 1_000
+# A write waits at least this long for a missing earlier sequence.
+MIN_GAP_WAIT_MS = 2_000
+# From the gateway's decision on a gap to the client's receipt of it.
+GAP_DELIVERY_MS = 250
 
 
 def check_publication(history: History) -> Iterator[Violation]:
@@ -41,7 +45,14 @@ def check_publication(history: History) -> Iterator[Violation]:
 
 
 def check_sequence_gaps(history: History) -> Iterator[Violation]:
-    """A pipelined write gets `sequence_gap` only if an earlier one is failing or has failed."""
+    """A pipelined write gets `sequence_gap` only if an earlier one is failing or has failed.
+
+    In two calls, the gap is also true while an earlier state still waits for its blob's
+    certificate, since the gateway has then received no request with that sequence.
+    """
+    blob_posts = defaultdict(list)
+    for call in history.get_calls("post_blob"):
+        blob_posts[call.app_id].append(call)
     failures = defaultdict(list)
     calls = history.get_calls("post_block", "post_state", "overload_state")
     for call in history.get_calls("post_blob") + calls:
@@ -49,7 +60,13 @@ def check_sequence_gaps(history: History) -> Iterator[Violation]:
             failures[call.app_id].append(call)
     write_end_ms = {(call.app_id, call.sequence): call.end_ms for call in calls if call.artifact}
     for call in calls:
-        if call.outcome == "sequence_gap" and not any(
+        if call.outcome != "sequence_gap" or any(
+            blob.sequence < call.sequence and blob.end_ms >= call.end_ms - GAP_DELIVERY_MS
+            for blob in blob_posts[call.app_id]
+            if call.end_ms - call.start_ms >= MIN_GAP_WAIT_MS
+        ):
+            continue
+        if not any(
             failure.sequence < call.sequence
             and failure.start_ms <= call.end_ms
             and write_end_ms.get((call.app_id, failure.sequence), call.start_ms) >= call.start_ms

@@ -137,3 +137,16 @@ def test_reports_violation(check: Check, calls: list[Call], faults: list[Fault])
 @pytest.mark.parametrize(("check", "calls", "faults"), PERMITTED_CASES)
 def test_accepts_record(check: Check, calls: list[Call], faults: list[Fault]) -> None:
     assert list(check(History(NETWORK, calls, faults))) == []
+
+
+@pytest.mark.parametrize(
+    ("blob_sequence", "blob_lead_ms", "wait_ms", "violation_count"),
+    [(0, 0, 2000, 0), (0, 251, 2000, 1), (0, 0, 1999, 1), (2, 0, 2000, 1)],
+)
+def test_a_gap_is_true_while_an_earlier_blob_uploads(
+    blob_sequence: int, blob_lead_ms: int, wait_ms: int, violation_count: int
+) -> None:
+    end_ms = GAP.end_ms - blob_lead_ms
+    blob = Call("post_blob", app_id=APP_ID, sequence=blob_sequence, end_ms=end_ms)
+    history = History(NETWORK, [blob, replace(GAP, start_ms=GAP.end_ms - wait_ms)], [])
+    assert len(list(app_faults.check_sequence_gaps(history))) == violation_count
