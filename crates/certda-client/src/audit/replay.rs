@@ -63,7 +63,7 @@ pub enum ReplayItem {
         /// The last expired sequence.
         last_sequence: u64,
         /// The expired certificate of `last_sequence`, or of a later one if the state after
-        /// `last_sequence` is retained longer than its successors.
+        /// `last_sequence` is still stored.
         certificate: Verified<Certificate>,
     },
     /// The app signed two headers with one predecessor. Reported once, whatever the range.

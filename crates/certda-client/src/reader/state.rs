@@ -289,17 +289,21 @@ impl Absence {
 
     /// A state can have a later timestamp than its successor: its app can date it so, and a
     /// completion does (S15). So an expired later state counts only if a quorum of answers, current
-    /// or not, lack the requested one, and the range ends before the first retained state.
+    /// or not, lack the requested one, and the range ends before the first state that is retained
+    /// or still stored. An answer shows only its first stored state, which may precede retained ones.
     fn find_expired_range(&mut self, network: &Network, now: Timestamp) -> Option<StateRange> {
         if self.kept_states.len() < network.thresholds().quorum() {
             return None;
         }
-        let (expired, retained) = (self.kept_states.iter())
+        let (expired, mut retained): (_, Vec<_>) = (self.kept_states.iter())
             .flat_map(|(validator, states)| {
                 states.iter().flatten().map(|state| (*validator, state))
             })
             .filter(|(_, state)| get_sequence(self.app_id, state) >= Some(self.sequence))
             .partition(|(_, state)| network.parameters().is_expired(state.timestamp, now));
+        for (validator, [.., first_stored]) in &self.kept_states {
+            retained.extend(first_stored.iter().map(|state| (*validator, state)));
+        }
         let verifier = &mut self.evidence.verifier;
         let certificate = verifier.find_highest_state(self.app_id, expired)?;
         let expired_sequence = get_sequence(self.app_id, &certificate)?;

@@ -522,6 +522,27 @@ async fn expired_range_ends_before_a_state_that_is_dated_after_its_successor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stored_expired_state_does_not_hide_a_retained_successor() {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let states = [(); 5].map(|()| network.append_block(app_id, 10).0);
+    sleep(RETENTION * 2).await;
+    network.submit_state(*states[3].subject.state_header().unwrap());
+    network.update_all(|validator| {
+        (states[..2].iter()).for_each(|state| validator.drop_block(state));
+        validator.last_expired = Some(states[1].clone().into_inner());
+    });
+    for fault in FAULTS {
+        network.set_behavior(0..1, fault);
+        assert_eq!(
+            describe_replay(&network, app_id, ReplayOptions::default()).await,
+            "expired:0-1(by:4) block:2 block:3 block:4",
+            "{fault:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn waits_for_a_state_end_on_distant_validators() {
     for round_trip in [300, 1500].map(Duration::from_millis) {
         let network = ScriptedNetwork::new(4);
