@@ -154,3 +154,21 @@ fn from_oldest_accepts_no_block_that_was_retained_at_the_start() {
         assert_eq!(run_lines(&workspace, replay, 4)[0]["missed_count"], 1);
     }
 }
+
+/// At most 16 apps are read at once, so a 17th shows that chains are interleaved.
+#[test]
+fn with_a_retention_no_app_waits_for_the_whole_chains_of_others() {
+    let workspace = Workspace::with_localnet("--apps 32 --retention 1h");
+    workspace.run_json("bench --apps-dir net/apps --apps 32 --size 1KiB --rate 10 --duration 2s");
+    let lines = run_lines(
+        &workspace,
+        "audit replay --all --list --output-dir export",
+        0,
+    );
+    let blocks = Vec::from_iter(lines.iter().filter(|line| line["kind"] == "block"));
+    let first_slices = blocks.iter().take_while(|block| block["sequence"] != 16);
+    let started_count = first_slices.filter(|block| block["sequence"] == 0).count();
+    assert!(started_count > 16, "{started_count} apps had started");
+    assert_eq!(blocks.len(), 32 * 20);
+    workspace.run_json("audit verify-export export");
+}

@@ -151,3 +151,26 @@ fn a_follower_does_not_pass_before_the_locks_at_its_start_are_resolved() {
     assert_exit_code(&follower.wait_with_output().unwrap(), 3);
     assert_exit_code(&workspace.run_command("audit verify-export export"), 3);
 }
+
+#[test]
+fn a_replay_that_is_stopped_before_a_pending_state_leaves_its_export_unverified() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    assert!(!post_without_submission(&workspace, 1));
+    workspace.run_json("localnet pause --dir net 3");
+    let cases = [("", 1), ("--to 1", 1), ("--follow --to 1", 3)];
+    for (index, (flags, exit_code)) in cases.into_iter().enumerate() {
+        let mut command = workspace.build_command(&format!(
+            "audit replay --all --list --timeout 10min --output-dir export-{index} {flags}"
+        ));
+        let mut replay = command.spawn().unwrap();
+        let mut lines = BufReader::new(replay.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("kind=block")));
+        kill_process(Pid::from_child(&replay), Signal::TERM).unwrap();
+        assert_exit_code(&replay.wait_with_output().unwrap(), exit_code);
+        let verification = workspace.run_command(&format!("audit verify-export export-{index}"));
+        assert_exit_code(&verification, 3);
+    }
+    workspace.run_json("localnet resume --dir net 3");
+    workspace.run_json("audit replay --all --output-dir export-0");
+    workspace.run_json("audit verify-export export-0");
+}

@@ -24,6 +24,12 @@ pub struct AppCoverage {
     pub is_before_first_block: bool,
     /// Whether a follower is retrying a read that has timed out.
     pub is_unavailable: bool,
+    /// Whether a replay without `--follow` has yet to reach its end, which locks or `--to` can put
+    /// beyond the states that were certified at the start.
+    pub is_running: bool,
+    /// Whether the replay failed at a state that exists or may exist.
+    pub has_failed: bool,
+    pub has_equivocation: bool,
     /// The sequence up to which the progress bar's length counts the app's blocks.
     pub counted_end_sequence: u64,
 }
@@ -39,7 +45,7 @@ impl AppCoverage {
     }
 
     pub fn is_complete(&self) -> bool {
-        !self.is_unavailable
+        !(self.is_unavailable || self.is_running || self.has_failed)
             && self.next_sequence >= self.request.end_sequence.max(self.locked_end_sequence)
     }
 }

@@ -1,6 +1,7 @@
 //! `certda audit`.
 
 mod app_checker;
+mod app_queue;
 mod app_selection;
 mod availability;
 mod coverage;

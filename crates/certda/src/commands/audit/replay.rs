@@ -1,5 +1,6 @@
 //! `certda audit replay`.
 
+use super::app_queue::AppQueue;
 use super::app_selection::{SelectedApp, select_apps, wait_for_state_count, watch_apps};
 use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
@@ -23,7 +24,7 @@ use futures::{FutureExt, StreamExt};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -57,7 +58,7 @@ struct ReplaySummary {
 /// What happens next in any of the running replays.
 enum Event {
     Item(AppId, Box<Result<ReplayItem, ReplayError>>),
-    AppFinished,
+    SliceFinished(AppId),
     StatesCounted(AppId, u64),
     AppsListed(Vec<SelectedApp>),
 }
@@ -72,7 +73,7 @@ struct Replay {
     events: SelectAll<BoxStream<'static, Event>>,
     /// Apart from `events`, so that they do not prolong the replay.
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
-    waiting_apps: VecDeque<(AppId, ReplayOptions)>,
+    queue: AppQueue,
     apps: BTreeMap<AppId, AppCoverage>,
     progress_bar: ProgressBar,
     started_at: Instant,
@@ -101,7 +102,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         export: export.transpose()?,
         events: SelectAll::new(),
         state_counts: FuturesUnordered::new(),
-        waiting_apps: VecDeque::new(),
+        queue: AppQueue::default(),
         apps: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
         started_at: Instant::now(),
@@ -227,6 +228,9 @@ impl Replay {
                 0
             },
             is_unavailable: false,
+            is_running: !options.follow && options.from < limit,
+            has_failed: false,
+            has_equivocation: false,
             counted_end_sequence: options.from,
         };
         if coverage.next_sequence < coverage.locked_end_sequence {
@@ -238,9 +242,12 @@ impl Replay {
         }
         self.apps.insert(app_id, coverage);
         self.extend_progress(app_id, request.end_sequence);
-        self.waiting_apps.push_back((app_id, options));
+        let has_retention = self.network.parameters().retention.is_some();
+        let is_sliced = has_retention && self.arguments.all && !options.follow;
+        let sliced_end_sequence = if is_sliced { request.end_sequence } else { 0 };
+        self.queue.add_app(app_id, options, sliced_end_sequence);
         if self.arguments.follow || self.events.len() < MAX_CONCURRENT_APPS {
-            self.start_next_app();
+            self.start_next_slice();
         }
         Ok(())
     }
@@ -315,11 +322,11 @@ impl Replay {
         false
     }
 
-    fn start_next_app(&mut self) {
-        if let Some((app_id, options)) = self.waiting_apps.pop_front() {
+    fn start_next_slice(&mut self) {
+        if let Some((app_id, options)) = self.queue.take_slice() {
             let items = self.auditor.replay_app(app_id, options);
             let events = items.map(move |item| Event::Item(app_id, Box::new(item)));
-            let events = events.chain(stream::iter([Event::AppFinished]));
+            let events = events.chain(stream::iter([Event::SliceFinished(app_id)]));
             self.events.push(events.boxed());
         }
     }
@@ -349,13 +356,21 @@ impl Replay {
                         app.locked_end_sequence = app.locked_end_sequence.min(state_count);
                     }
                 }
-                Some(Event::AppFinished) => self.start_next_app(),
+                Some(Event::SliceFinished(app_id)) => {
+                    if let Some(app) = self.apps.get_mut(&app_id) {
+                        app.is_running = self.queue.queue_next_slice(app_id);
+                    }
+                    self.start_next_slice();
+                }
                 Some(Event::AppsListed(apps)) => self.add_apps(apps, None)?,
                 None => return Ok(()),
             }
         }
         let is_before_to = |app: &AppCoverage| Some(app.next_sequence) <= self.arguments.to;
-        if !self.arguments.follow || self.apps.values().any(is_before_to) {
+        // A follower with unverified states reports those instead.
+        let is_complete = self.apps.values().all(AppCoverage::is_complete)
+            && self.summary.pending_states.is_empty();
+        if !self.arguments.follow || (is_complete && self.apps.values().any(is_before_to)) {
             let error = anyhow::anyhow!("interrupted before the end of the replay");
             self.first_error.get_or_insert(error);
         }
@@ -364,6 +379,7 @@ impl Replay {
 
     async fn handle_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {
         let names = AppFileNames(app_id);
+        self.queue.record_item(app_id, item);
         let is_skipped = self.record_coverage(app_id, item);
         let line = match item {
             ReplayItem::Block { certificate, bytes } => {
@@ -389,6 +405,11 @@ impl Replay {
                 self.report_finding("invalid_encoding", app_id, sequence, &artifact, &name)?
             }
             ReplayItem::Equivocation(proof) => {
+                // Every slice reports it.
+                let app = self.apps.get_mut(&app_id);
+                if app.is_some_and(|app| std::mem::replace(&mut app.has_equivocation, true)) {
+                    return Ok(());
+                }
                 let name = names.format_equivocation_name();
                 self.summary.equivocation_count += 1;
                 let (sequence, artifact) = (
@@ -461,6 +482,16 @@ impl Replay {
     /// One app's failure does not end the replay of the others.
     fn handle_error(&mut self, app_id: AppId, error: ReplayError) {
         self.summary.failed_app_count += 1;
+        self.queue.remove_app(app_id);
+        if let Some(app) = self.apps.get_mut(&app_id) {
+            app.has_failed = !matches!(
+                error,
+                ReplayError::Read {
+                    cause: ReadError::NotFound,
+                    ..
+                }
+            );
+        }
         let error = match error {
             // Ranks below findings, since an equivocation can leave a state pending for ever.
             ReplayError::Read {
