@@ -116,6 +116,8 @@ pub enum Request {
     GetUnsignedVote { app_id: AppId, blob_id: BlobId },
     /// `Done` once the grant is in force and synced. Needs no authentication.
     SubmitGrant(AppGrant),
+    /// `UncertifiedBlobs`, from the blob id `start` on. Needs a validator's authentication.
+    ListUncertifiedBlobs { start: BlobId },
 }
 
 impl Request {
@@ -158,6 +160,15 @@ pub enum Response {
         prefixes: Vec<u64>,
     },
     AttestedHeaders(List<AttestedHeader>),
+    UncertifiedBlobs(UncertifiedPage),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UncertifiedPage {
+    /// The unexpired promises that no stored certificate covers, ascending by blob id.
+    pub promises: List<(BlobId, Timestamp)>,
+    /// Where the next page starts. It may follow an empty one.
+    pub next_start: Option<BlobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -25,6 +25,7 @@ mod run_check;
 mod scrub;
 mod store;
 mod types;
+mod uncertified;
 mod unlisted_segments;
 
 pub use disk::{

@@ -11,11 +11,8 @@ use certda_core::{BootId, CatchUp, LockKind, Refusal, ValidatorIndex};
 use certda_net::CallError;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
-
-const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ForcedRecoveryError {
@@ -44,6 +41,10 @@ pub enum ForcedRecoveryError {
 
 /// The boot id of each peer that has its locks.
 type Survivors = BTreeMap<ValidatorIndex, BootId>;
+
+fn format_cause(peer: ValidatorIndex, error: &PeerError) -> String {
+    format!("validator {peer}: {error}")
+}
 
 impl Validator {
     /// Merges the heads, locks and certificates of all peers, and clears the sign of lost locks for the next
@@ -90,7 +91,7 @@ impl Validator {
         Ok(survivors.into_keys().collect())
     }
 
-    /// Stores the certificates of every survivor. The lost validators may outnumber the peers of an ordinary
+    /// Copies the inventory of every survivor. The lost validators may outnumber the peers of an ordinary
     /// comparison, which would then let them deny certified data. Ends with a round of `merge_all_peers`.
     async fn compare_with_survivors(
         &self,
@@ -110,14 +111,15 @@ impl Validator {
             if peers.is_empty() {
                 return Ok(survivors);
             }
-            for peer in peers {
-                if self.compare_with_peer(peer, true).await {
-                    compared_peers.insert(peer);
-                } else {
-                    tracing::warn!(%peer, "still fetching this survivor's certificates");
-                    sleep(COMPARISON_RETRY_DELAY).await;
-                }
+            let copies = peers.iter().map(|peer| self.copy_survivor_inventory(*peer));
+            let causes = Vec::from_iter(
+                (peers.iter().zip(join_all(copies).await))
+                    .filter_map(|(peer, result)| Some(format_cause(*peer, &result.err()?))),
+            );
+            if !causes.is_empty() {
+                return Err(ForcedRecoveryError::PeersUnavailable { causes });
             }
+            compared_peers.extend(peers);
         }
     }
 
@@ -136,7 +138,7 @@ impl Validator {
                 _ if skipped_peers.contains(peer) => {}
                 Ok(boot_id) => drop(survivors.insert(*peer, boot_id)),
                 Err(PeerError::Call(CallError::Refused(Refusal::CatchingUp))) => {}
-                Err(error) => causes.push(format!("validator {peer}: {error}")),
+                Err(error) => causes.push(format_cause(*peer, &error)),
             }
         }
         if !causes.is_empty() {

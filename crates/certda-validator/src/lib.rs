@@ -32,6 +32,7 @@ mod session;
 mod signing;
 mod status;
 mod submission_queue;
+mod survivor_inventory;
 mod tuning;
 mod validator;
 mod voting;

@@ -76,7 +76,8 @@ impl Validator {
         // Checked again, because the lookups may have found damage.
         let can_deny = could_deny
             && self.is_inventory_scanned()
-            && status.missing.or(status.promised).is_none();
+            && status.missing.or(status.promised).is_none()
+            && !store.has_adopted_promise(blob_id)?;
         Ok(if can_deny {
             FragmentAnswer::NotFound
         } else {

@@ -368,6 +368,9 @@ impl ValidatorSession {
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)
                     }
+                    Request::ListUncertifiedBlobs { start } => {
+                        validator.list_uncertified_blobs(start).await
+                    }
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
                     Request::GetUnsignedVote { app_id, blob_id } => {
                         let timestamp = validator.find_unsigned_vote(app_id, blob_id);

@@ -111,6 +111,7 @@ pub fn list_requests() -> Vec<Request> {
             blob_id: BLOB_ID,
         },
         Request::SubmitGrant(create_grant()),
+        Request::ListUncertifiedBlobs { start: BLOB_ID },
     ]
 }
 
@@ -162,6 +163,10 @@ pub fn list_responses() -> Vec<Response> {
                 signature: Ed25519Signature([0xf6; 64]),
             }],
         }])),
+        Response::UncertifiedBlobs(certda_core::UncertifiedPage {
+            promises: List(vec![(BLOB_ID, TIMESTAMP)]),
+            next_start: Some(BLOB_ID),
+        }),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! What is known about each blob, and the missing list that follows from it.
 
-use super::{Index, keys, overlay::decode_value, version_1};
+use super::overlay::{PAGE_LENGTH, decode_value};
+use super::{Index, keys, version_1};
 use crate::{BlobStatus, MissingBlob, log::Location};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, BlobHeader, BlobId, CertificateKey, Timestamp};
@@ -153,6 +154,36 @@ impl Index {
                 .compute_missing(blob_id, horizon)
                 .map(|blob| blob.timestamp),
         })
+    }
+
+    pub fn has_adopted_promise(&self, blob_id: BlobId) -> io::Result<bool> {
+        let entry = self.load_blob(blob_id)?;
+        Ok(entry.fragment == FragmentState::NeverStored
+            && entry.promised >= Some(self.progress.horizon))
+    }
+
+    /// Adds the uncovered promises among a page of entries from `start` on. Returns the next entry's id.
+    pub fn scan_uncertified(
+        &self,
+        start: BlobId,
+        promises: &mut Vec<(BlobId, Timestamp)>,
+    ) -> io::Result<Option<BlobId>> {
+        let start = keys::encode_blob_key(start);
+        let entries = (self.tables).scan_range(&start, &[keys::BLOBS + 1], PAGE_LENGTH + 1)?;
+        for (key, value) in entries.iter().take(PAGE_LENGTH) {
+            let entry = BlobEntry::decode(value)?;
+            let covered = (entry.get_certified_timestamp()).max(entry.get_invalid_timestamp());
+            if let Some(promised) = entry.promised
+                && promised >= self.progress.horizon
+                && covered.is_none_or(|covered| self.retention.is_some() && covered < promised)
+            {
+                promises.push((BlobId(keys::decode_id(key)?), promised));
+            }
+        }
+        let next_id = entries
+            .get(PAGE_LENGTH)
+            .map(|(key, _)| keys::decode_id(key));
+        Ok(next_id.transpose()?.map(BlobId))
     }
 
     /// `app_id` is required if `update` changes the entry's size or certificates. Entries do not

@@ -21,4 +21,5 @@ mod replacement_forks;
 mod restores;
 mod stored_formats;
 mod torn_votes;
+mod uncertified;
 mod verification;

@@ -211,7 +211,7 @@ impl Validator {
             .unwrap_or_default()
     }
 
-    async fn run_full_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
+    pub(crate) async fn run_full_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
         let (skipped, mut stack) = (Timestamp(u64::MAX)..Timestamp(u64::MAX), Vec::new());
         let is_complete = self
             .fetch_missing_certificates(peer, skipped, &mut stack, FULL_EXCHANGE_DURATION)

@@ -10,6 +10,7 @@ mod debt_checks;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
+mod forced_recoveries;
 mod forged_completions;
 mod future_votes;
 mod late_completions;

@@ -1,8 +1,6 @@
-//! Copies of running directories, read errors, undetected rollbacks and forced recoveries.
+//! Copies of running directories, read errors and undetected rollbacks.
 
-use super::scripted_responses::script_responses;
 use super::*;
-use crate::simulation::cluster::Loss;
 use crate::simulation::disk_check::find_absent_fragment;
 use crate::simulation::faults::take_backup;
 use certda_store::{Disk, MemoryDisk};
@@ -159,101 +157,6 @@ async fn the_records_of_a_bad_sector_are_repaired() {
     finish_test(&world);
 }
 
-async fn list_answers(world: &World, blob_id: BlobId) -> Vec<FragmentAnswer> {
-    let mut answers = Vec::new();
-    for index in world.scenario.list_honest() {
-        let blob_ids = List(vec![blob_id]);
-        if let Some(Response::Fragments(list)) =
-            query_index(world, index, Request::GetFragments { blob_ids }).await
-        {
-            answers.extend(list.0);
-        }
-    }
-    answers
-}
-
-/// Wipes the disks of `lost` at once, and forces the recovery of the first `forced_count`.
-async fn wipe_and_force_recovery(world: &World, lost: &[ValidatorIndex], forced_count: usize) {
-    for &index in lost {
-        let mut cluster = world.cluster.lock();
-        assert!(cluster.reserve_loss(index, Loss::Permanent, lost.len()));
-        cluster.get_node(index).stop_for(Duration::ZERO);
-        cluster.get_node(index).disk.wipe();
-    }
-    for &index in &lost[..forced_count] {
-        sleep(Duration::from_secs(1)).await;
-        let running = world
-            .cluster
-            .lock()
-            .get_node(index)
-            .running
-            .clone()
-            .unwrap();
-        (running.validator.force_recovery(&BTreeSet::new()).await).unwrap();
-        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
-    }
-}
-
-/// With 10 of 13 disks lost, a validator can make its whole comparison with other lost ones.
-#[tokio::test(start_paused = true)]
-async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
-    let world = start_network(None).await;
-    post_blobs(&world, 1, None).await;
-    sleep(Duration::from_secs(5)).await;
-    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
-    let validators = world.scenario.list_honest();
-    let (lost, survivors) = validators.split_at(10);
-    // This stands for the time that a long history takes to transfer.
-    let transfer_end = Instant::now() + Duration::from_secs(60);
-    for &index in survivors {
-        script_responses(&world, index, move |request| {
-            (matches!(request, Request::GetSummaries { .. }) && Instant::now() < transfer_end)
-                .then_some(Response::Refused(certda_core::Refusal::Overloaded))
-        });
-    }
-    wipe_and_force_recovery(&world, lost, 6).await;
-    for _ in 0..30 {
-        sleep(Duration::from_secs(1)).await;
-        let answers = list_answers(&world, blob_id).await;
-        assert!(!answers.contains(&FragmentAnswer::NotFound), "{answers:?}");
-    }
-    assert_eq!(
-        list_answers(&world, BlobId::ZERO).await,
-        vec![FragmentAnswer::NotFound; 13]
-    );
-    finish_test(&world);
-}
-
-/// Certifies a blob with all 13 votes, and loses `lost_count` disks before any validator stores the
-/// certificate. Returns whether a validator denies the blob within 30 s of the forced recovery.
-async fn is_unpublished_certificate_denied(lost_count: usize) -> bool {
-    let world = start_network(None).await;
-    let validators = world.scenario.list_honest();
-    let app = create_app(&world);
-    let draft = app.create_draft(None, true);
-    assert!(app.propose_blob(&draft, &validators).await.is_some());
-    // The other f = 4 recover normally.
-    wipe_and_force_recovery(&world, &validators[..lost_count], lost_count - 4).await;
-    let mut answers = Vec::new();
-    for _ in 0..300 {
-        sleep(Duration::from_millis(100)).await;
-        answers.extend(list_answers(&world, draft.header.blob_id).await);
-    }
-    world.cluster.lock().stop_all();
-    answers.contains(&FragmentAnswer::NotFound)
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a certificate that no survivor stored is denied")]
-async fn known_issue_after_a_forced_recovery_no_validator_denies_an_unpublished_certificate() {
-    // f + 1 survivors can complete the blob.
-    assert!(!is_unpublished_certificate_denied(8).await);
-    assert!(
-        !is_unpublished_certificate_denied(9).await,
-        "known issue: a certificate that no survivor stored is denied"
-    );
-}
-
 fn roll_back_target(world: &Arc<World>) {
     assert!(inject_fault(
         world,
@@ -312,5 +215,40 @@ async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_t
     assert!(
         denials.is_none(),
         "known issue: a rolled-back validator denies a header that it signed"
+    );
+}
+
+/// The validator has compared before the other signers vote.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a rolled-back validator is ready within the vote window")]
+async fn known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(30),
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(4, &[], parameters).await;
+    wait_until_all_ready(&world).await;
+    take_backup(&world, TARGET);
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    let body = app.sign_blob(&draft, world.read_true_time());
+    for index in to_indexes(&[0, 1, 2]) {
+        let response = app.send_proposal(body.clone(), &draft, index).await;
+        assert!(
+            matches!(response, Some(Ok(Response::Vote(_)))),
+            "{response:?}"
+        );
+        if index == TARGET {
+            roll_back_target(&world);
+            sleep(Duration::from_secs(10)).await;
+        }
+    }
+    wait_until_ready(&world).await;
+    let answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    wait_for_all_holders(&world, draft.header.blob_id, 60).await;
+    world.cluster.lock().stop_all();
+    assert!(
+        matches!(answer, FragmentAnswer::Found(_)),
+        "known issue: a rolled-back validator is ready within the vote window"
     );
 }

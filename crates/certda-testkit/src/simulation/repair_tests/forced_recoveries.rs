@@ -1,0 +1,169 @@
+//! Recoveries after more than `f` lost disks.
+
+use super::scripted_responses::script_responses;
+use super::*;
+use crate::simulation::cluster::Loss;
+use certda_validator::ForcedRecoveryError;
+
+async fn list_deniers(world: &World, blob_id: BlobId) -> Vec<ValidatorIndex> {
+    let mut deniers = Vec::new();
+    for index in world.scenario.list_honest() {
+        let blob_ids = List(vec![blob_id]);
+        let response = query_index(world, index, Request::GetFragments { blob_ids }).await;
+        let denial = Response::Fragments(List(vec![FragmentAnswer::NotFound]));
+        deniers.extend((response == Some(denial)).then_some(index));
+    }
+    deniers
+}
+
+fn wipe_disks(world: &World, lost: &[ValidatorIndex]) {
+    for &index in lost {
+        let mut cluster = world.cluster.lock();
+        assert!(cluster.reserve_loss(index, Loss::Permanent, lost.len()));
+        cluster.get_node(index).stop_for(Duration::ZERO);
+        cluster.get_node(index).disk.wipe();
+    }
+}
+
+/// Runs the command, and then restarts the validator.
+async fn force_recovery(
+    world: &World,
+    index: ValidatorIndex,
+) -> Result<Vec<ValidatorIndex>, ForcedRecoveryError> {
+    sleep(Duration::from_secs(1)).await;
+    let running = world.cluster.lock().get_node(index).running.clone();
+    let (validator, skipped_peers) = (running.unwrap().validator, BTreeSet::new());
+    let recovery = validator.force_recovery(&skipped_peers);
+    let result = tokio::time::timeout(Duration::from_secs(300), recovery).await;
+    (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
+    result.expect("the forced recovery has stalled")
+}
+
+/// Wipes the disks of `lost` at once, and forces the recovery of the first `forced_count`.
+async fn wipe_and_force_recovery(world: &World, lost: &[ValidatorIndex], forced_count: usize) {
+    wipe_disks(world, lost);
+    for &index in &lost[..forced_count] {
+        force_recovery(world, index).await.unwrap();
+    }
+}
+
+/// With 10 of 13 disks lost, a validator can make its whole comparison with other lost ones.
+#[tokio::test(start_paused = true)]
+async fn no_validator_denies_a_certified_blob_after_a_forced_recovery() {
+    let world = start_network(None).await;
+    post_blobs(&world, 1, None).await;
+    sleep(Duration::from_secs(5)).await;
+    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    let validators = world.scenario.list_honest();
+    let (lost, survivors) = validators.split_at(10);
+    // This stands for the time that a long history takes to transfer.
+    let transfer_end = Instant::now() + Duration::from_secs(60);
+    for &index in survivors {
+        script_responses(&world, index, move |request| {
+            (matches!(request, Request::GetSummaries { .. }) && Instant::now() < transfer_end)
+                .then_some(Response::Refused(certda_core::Refusal::Overloaded))
+        });
+    }
+    wipe_and_force_recovery(&world, lost, 6).await;
+    for _ in 0..30 {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(list_deniers(&world, blob_id).await, []);
+    }
+    assert_eq!(list_deniers(&world, BlobId::ZERO).await, validators);
+    finish_test(&world);
+}
+
+/// Certifies a blob with the first `signer_count` of 13 validators, and loses the first `lost_count` disks before
+/// any validator stores the certificate. Returns those that deny the blob within 30 s of the forced recovery.
+async fn list_deniers_after_forced_recovery(
+    signer_count: usize,
+    lost_count: usize,
+) -> Vec<ValidatorIndex> {
+    let world = start_network(None).await;
+    let validators = world.scenario.list_honest();
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    let signers = &validators[..signer_count];
+    assert!(app.propose_blob(&draft, signers).await.is_some());
+    // The other f = 4 recover normally.
+    wipe_and_force_recovery(&world, &validators[..lost_count], lost_count - 4).await;
+    let mut deniers = BTreeSet::new();
+    for _ in 0..300 {
+        sleep(Duration::from_millis(100)).await;
+        deniers.extend(list_deniers(&world, draft.header.blob_id).await);
+    }
+    assert_eq!(list_deniers(&world, BlobId::ZERO).await, validators);
+    world.cluster.lock().stop_all();
+    Vec::from_iter(deniers)
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_forced_recovery_an_unpublished_certificate_is_not_reported_as_not_found() {
+    // f + 1 survivors can complete the blob.
+    assert_eq!(list_deniers_after_forced_recovery(13, 8).await, []);
+    // Otherwise its holders and the forced validators, together above f, withhold their denials.
+    for (signer_count, lost_count, deniers) in [
+        (13, 9, vec![5, 6, 7, 8]),
+        (13, 12, vec![8, 9, 10, 11]),
+        (9, 5, vec![1, 2, 3, 4, 9, 10, 11, 12]),
+        (9, 8, vec![4, 5, 6, 7, 9, 10, 11, 12]),
+    ] {
+        let found = list_deniers_after_forced_recovery(signer_count, lost_count).await;
+        assert_eq!(found, to_indexes(&deniers));
+    }
+}
+
+/// No disk then has a record of the blob.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an unpublished certificate of lost signers is denied")]
+async fn known_issue_after_the_loss_of_all_its_signers_a_blob_has_no_quorum_of_denials() {
+    assert!(
+        list_deniers_after_forced_recovery(9, 9).await.len() < 9,
+        "known issue: an unpublished certificate of lost signers is denied"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_ends_beside_a_survivor_that_lies_about_its_inventory() {
+    let world = start_custom_network(7, &[(3, ValidatorBehavior::FalseInventories)], None).await;
+    post_blobs(&world, 1, None).await;
+    sleep(Duration::from_secs(5)).await;
+    let blob_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    wipe_disks(&world, &to_indexes(&[0, 1, 2]));
+    let survivors = force_recovery(&world, TARGET).await.unwrap();
+    assert_eq!(survivors, to_indexes(&[3, 4, 5, 6]));
+    wait_for_all_holders(&world, blob_id, 60).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_fails_with_the_index_of_a_survivor_that_withholds_its_inventory() {
+    let scripts: [fn(&Request) -> Option<Response>; 2] = [
+        |request| {
+            matches!(request, Request::GetSummaries { .. })
+                .then_some(Response::Refused(certda_core::Refusal::Overloaded))
+        },
+        |request| {
+            let endless_page = certda_core::UncertifiedPage {
+                promises: List(Vec::new()),
+                next_start: Some(BlobId::ZERO),
+            };
+            matches!(request, Request::ListUncertifiedBlobs { .. })
+                .then_some(Response::UncertifiedBlobs(endless_page))
+        },
+    ];
+    for script in scripts {
+        let world = start_custom_network(4, &[], None).await;
+        script_responses(&world, ValidatorIndex(3), script);
+        wipe_disks(&world, &to_indexes(&[0, 1]));
+        let result = force_recovery(&world, TARGET).await;
+        let Err(ForcedRecoveryError::PeersUnavailable { causes }) = result else {
+            panic!("expected PeersUnavailable, found {result:?}");
+        };
+        assert!(
+            matches!(&causes[..], [cause] if cause.starts_with("validator 3: ")),
+            "{causes:?}"
+        );
+        finish_test(&world);
+    }
+}
