@@ -3,7 +3,7 @@
 use crate::Validator;
 use crate::clock_monitor::ClockMonitor;
 use crate::disk_monitor::DiskMonitor;
-use certda_core::{CatchUp, RecoveryProgress, ValidatorState, ValidatorStatus};
+use certda_core::{BlobId, CatchUp, RecoveryProgress, ValidatorState, ValidatorStatus};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +70,11 @@ impl Validator {
             cpu_time_us: u64::try_from(cpu_time.as_micros()).unwrap_or(u64::MAX),
             resident_bytes,
         }
+    }
+
+    /// Whether `ready` has stopped waiting for the blob's holders, so that it is not denied (S11).
+    pub fn is_undecided(&self, blob_id: BlobId) -> bool {
+        self.completion.is_undecided(blob_id)
     }
 
     fn join_warnings(&self) -> Option<String> {

@@ -227,7 +227,11 @@ async fn follow_recovery(
         _ if status.state != ValidatorState::Ready => false,
         (Loss::Detected, _) => {
             let signed = world.ledger.lock().list_signed_by(index);
+            // It is `Ready` without an undecided blob (S11), and must have that once it is decided.
+            let (undecided, signed): (Vec<_>, _) = (signed.into_iter())
+                .partition(|entry| running.validator.is_undecided(entry.subject.blob_id()));
             check_signed_blobs(world, index, running, signed, "P1_ready_too_early").await
+                && find_missing_blob(world, index, running, &undecided).await == Some(Ok(()))
         }
         (Loss::Latent, damaged_at) => {
             let signed = world.ledger.lock().list_signed_by(index);

@@ -26,6 +26,7 @@ pub(super) fn find_absent_fragment(
     index: ValidatorIndex,
 ) -> Result<Option<String>, StoreError> {
     let disk = world.cluster.lock().get_node(index).disk.duplicate();
+    let running = world.cluster.lock().get_node(index).running.clone();
     let store = Store::open(Arc::new(disk), world.network.clone(), index)?.store;
     // The checkpoint may list records as damaged that the validator has reinstated since.
     store.recheck_damage(u64::MAX)?;
@@ -42,6 +43,7 @@ pub(super) fn find_absent_fragment(
         // `check_signed_blobs` looks for the fragments of proofs.
         if !is_held
             && store.get_blob_status(blob_id)?.invalid_encoding.is_none()
+            && !(running.as_ref()).is_some_and(|running| running.validator.is_undecided(blob_id))
             && !world.may_be_expired(entry.timestamp)
             && !world.ledger.lock().is_erased_vote(index, &entry)
         {
