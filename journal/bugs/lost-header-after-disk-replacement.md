@@ -8,6 +8,6 @@
 **Cause.** A recovering validator adopts every reported header as a `Loss` lock, since it may have voted for it. That lock refuses denials and has no fragment. So more than
 f validators refuse the denial, and fewer than k hold the blob.
 
-**Open.** The planned fix is [storing the blob first](lost-header-with-silent-validator.md). Weakening a `Loss` lock would change a safety rule.
+**Fix.** A writer [stores the blob first](../blob-before-header.md), so the successor finishes the header, for which a `Loss` lock votes. Weakening that lock would change a safety rule.
 
-**Test.** `known_issue_a_lost_header_is_replaced_after_a_disk_replacement`, which is expected to fail. Its control is `a_lost_header_on_one_validator_is_replaced_or_finished`.
+**Test.** `a_lost_header_is_finished_after_a_disk_replacement`.

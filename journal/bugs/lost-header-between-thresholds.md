@@ -6,6 +6,6 @@
 
 **Cause.** A replacement needs at most f holders, and a retrieval at least k. Unless n = 3f + 1, k exceeds f + 1, and the counts in between allow neither.
 
-**Open.** The planned fix is [storing the blob first](lost-header-with-silent-validator.md).
+**Fix.** A writer [stores the blob first](../blob-before-header.md), so a signed header always has k holders of its blob.
 
-**Test.** `known_issue_a_chain_continues_with_a_lost_header_on_two_of_five_validators`, which is expected to fail.
+**Test.** `a_chain_continues_with_a_lost_header_on_two_of_five_validators`.

@@ -1,12 +1,15 @@
 # A quorum latency above 1 s serializes an app's writes
 
-Found by an independent test under load. **Open.**
+Found by an independent test under load.
 
 **Symptom.** With a quorum latency of 1.1 s and no overload, an app at one block a second in two calls fell behind for good, and got 429.
 
-**Cause.** Every write slower than the fixed target of 1 s lowers the concurrency limit, and only a faster one raises it.
+**Cause.** Every write slower than the fixed target of 1 s lowered the concurrency limit, and only a faster one raised it.
 
-**Why it is open.** Nothing was built. The obvious fix is a target relative to the latency of a write that runs alone. But when many apps overload the validators, that latency is high too, so
-each app would raise its target and add load. That needs an overload measurement with many apps, which was not made.
+**Fix.** The target is for one round trip, and is twice the base latency, between 1 and 2.5 s. The base is the latency of the last write that had no other one ahead of it,
+or any shorter one since. A limit that has fallen to 1 therefore measures the base again.
 
-**Test.** `known_issue_a_quorum_latency_above_one_second_fails_writes_at_one_block_a_second`.
+**Cost.** A writer cannot tell distance from other apps' queue. When many apps overload the validators, their targets rise to the upper bound, which is below the 3 s after which
+requests are repeated. Above a quorum latency of 2.5 s, writes still run one at a time.
+
+**Test.** `a_quorum_latency_above_one_second_sustains_one_block_a_second`.

@@ -84,6 +84,8 @@ pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
 
 /// An empty file in the directory of an app that has signed no header. Without it, an empty log is a lost one.
 pub const NEW_APP_FILE: &str = "new-app";
+/// An empty file in an app directory that turns on [`crate::Writer::with_single_round_trip`].
+pub const SINGLE_ROUND_TRIP_FILE: &str = "single-round-trip";
 
 /// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's key
 /// gets a [`NEW_APP_FILE`] beside it.

@@ -30,7 +30,7 @@ impl Validator {
         let Proposal { body, fragment } = proposal;
         let (subject, timestamp) = (body.subject(), body.timestamp());
         let order = self
-            .admit_proposal(connection, account, fragment.as_ref())
+            .admit_proposal(connection, account, Some(&subject), fragment.as_ref())
             .await?;
         self.check_overdue_votes(&subject)?;
         let now = self.environment.now();
@@ -95,7 +95,7 @@ impl Validator {
         denial: Denial,
         timestamp: Timestamp,
     ) -> Result<Vote, Refusal> {
-        let order = self.admit_proposal(connection, account, None).await?;
+        let order = self.admit_proposal(connection, account, None, None).await?;
         // A submitted head ends the locks of a replaced branch.
         self.wait_for_submitted_state(account.app_id).await;
         let decide = |state: &AppState, records: &mut Vec<Record>| {
@@ -148,6 +148,7 @@ impl Validator {
         &self,
         connection: &ConnectionAccount,
         account: &'a AppAccount,
+        subject: Option<&Subject>,
         fragment: Option<&Fragment>,
     ) -> Result<tokio::sync::MutexGuard<'a, ()>, Refusal> {
         let size = self.check_blob_size(fragment.map_or(0, |fragment| fragment.header.size))?;
@@ -161,7 +162,7 @@ impl Validator {
                 cause: error.to_string(),
             })?;
         }
-        let delay = account.reserve_proposal(size)?;
+        let delay = account.reserve_proposal(subject, size)?;
         let admitted_at = Instant::now() + delay;
         let admission = async {
             let order = account.order.lock().await;

@@ -20,10 +20,12 @@ const REQUEST_BURST: Duration = Duration::from_secs(3);
 /// A full window of states, and as many blobs for the next ones.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
 const MAX_CONCURRENCY: usize = 2 * super::chain::WINDOW_LENGTH as usize;
-/// A slower write lowers the concurrency limit. Validators start to complete a proposal after 4 s.
-const TARGET_LATENCY: Duration = Duration::from_secs(1);
-/// A running write is late after twice the shortest latency so far, and no sooner than this. It then
-/// stops new uploads, without waiting for its own end to lower the limit.
+/// A write lowers the concurrency limit if its round trips take over twice the base latency, within
+/// these bounds. A request is repeated after 3 s, and validators complete a proposal after 4 s.
+const MIN_TARGET_LATENCY: Duration = Duration::from_secs(1);
+const MAX_TARGET_LATENCY: Duration = Duration::from_millis(2500);
+/// Replaces the lower bound for a running write, which is then late. It stops new uploads, without
+/// waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 
 /// The write's sequence, and its index in the order of arrival.
@@ -44,10 +46,24 @@ struct AdmissionState {
     waiting_writes: BTreeMap<ReservationKey, u64>,
     waiting_bytes: u64,
     reservation_count: u64,
-    /// When each running write started, in ascending order.
-    running: VecDeque<Instant>,
+    /// In the order of their starts.
+    running: VecDeque<RunningWrite>,
     concurrency_limit: usize,
-    min_latency: Option<Duration>,
+    /// The shortest round trip since the last write that had no other one ahead of it.
+    base_latency: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct RunningWrite {
+    started_at: Instant,
+    round_trip_count: u32,
+}
+
+impl RunningWrite {
+    /// The mean of its round trips, if it ends now.
+    fn compute_latency(&self) -> Duration {
+        self.started_at.elapsed() / self.round_trip_count
+    }
 }
 
 /// A write that has not started.
@@ -63,7 +79,8 @@ pub(super) struct Reservation {
 /// A write that has started. Dropping it reports its latency.
 pub(super) struct Permit {
     admission: Arc<Admission>,
-    started_at: Instant,
+    write: RunningWrite,
+    is_first_in_flight: bool,
 }
 
 impl AdmissionState {
@@ -97,9 +114,13 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
+    fn compute_target_latency(&self, min_target: Duration) -> Duration {
+        (2 * self.base_latency.unwrap_or_default()).clamp(min_target, MAX_TARGET_LATENCY)
+    }
+
     fn is_at_limit(&self) -> bool {
-        let late_duration = MIN_LATE_DURATION.max(2 * self.min_latency.unwrap_or_default());
-        let is_late = |started_at: &Instant| started_at.elapsed() > late_duration;
+        let late_duration = self.compute_target_latency(MIN_LATE_DURATION);
+        let is_late = |write: &RunningWrite| write.compute_latency() > late_duration;
         self.running.len() >= self.concurrency_limit || self.running.get(1).is_some_and(is_late)
     }
 
@@ -126,7 +147,7 @@ impl Admission {
             waiting_bytes: 0,
             reservation_count: 0,
             running: VecDeque::new(),
-            min_latency: None,
+            base_latency: None,
             concurrency_limit: MAX_CONCURRENCY,
         });
         Arc::new(Self {
@@ -167,12 +188,17 @@ impl Admission {
         })
     }
 
-    fn create_permit(self: &Arc<Self>) -> Permit {
-        let (mut state, started_at) = (self.state.lock(), Instant::now());
-        state.running.push_back(started_at);
+    fn create_permit(self: &Arc<Self>, round_trip_count: u32) -> Permit {
+        let mut state = self.state.lock();
+        let write = RunningWrite {
+            started_at: Instant::now(),
+            round_trip_count,
+        };
+        state.running.push_back(write);
         Permit {
             admission: self.clone(),
-            started_at,
+            write,
+            is_first_in_flight: state.running.len() == 1,
         }
     }
 }
@@ -180,10 +206,11 @@ impl Admission {
 impl Reservation {
     /// The state of a certified blob finishes a block. It takes its share of the quota before all
     /// waiting uploads, and counts toward the concurrency limit without waiting for it.
-    pub async fn acquire_permit(&self) -> Result<Permit, WriteError> {
+    pub async fn acquire_permit(&self, round_trip_count: u32) -> Result<Permit, WriteError> {
         let admission = &self.admission;
         if let Some(upload_bytes) = self.upload_bytes {
-            let result = timeout_at(self.start_deadline, self.wait_for_upload(upload_bytes)).await;
+            let permit = self.wait_for_upload(upload_bytes, round_trip_count);
+            let result = timeout_at(self.start_deadline, permit).await;
             return result.map_err(|_| admission.state.lock().create_error());
         }
         let delay = {
@@ -198,10 +225,10 @@ impl Reservation {
             state.charge_write(0)
         };
         sleep_unless_zero(delay).await;
-        Ok(admission.create_permit())
+        Ok(admission.create_permit(round_trip_count))
     }
 
-    async fn wait_for_upload(&self, upload_bytes: u64) -> Permit {
+    async fn wait_for_upload(&self, upload_bytes: u64, round_trip_count: u32) -> Permit {
         let admission = &self.admission;
         let _queue_guard = admission.queue.lock().await;
         loop {
@@ -213,7 +240,7 @@ impl Reservation {
                 admission.permit_released.notified().await;
             } else if delay.is_zero() {
                 admission.state.lock().charge_write(upload_bytes);
-                return admission.create_permit();
+                return admission.create_permit(round_trip_count);
             } else {
                 tokio::time::sleep(delay).await;
             }
@@ -232,13 +259,13 @@ impl Drop for Reservation {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.admission.state.lock();
-        let index = state
-            .running
-            .partition_point(|other| *other < self.started_at);
-        state.running.remove(index);
-        let latency = self.started_at.elapsed();
-        state.min_latency = Some(state.min_latency.map_or(latency, |min| min.min(latency)));
-        state.concurrency_limit = match latency > TARGET_LATENCY {
+        if let Some(index) = state.running.iter().position(|write| *write == self.write) {
+            state.running.remove(index);
+        }
+        let latency = self.write.compute_latency();
+        let base_latency = state.base_latency.filter(|_| !self.is_first_in_flight);
+        state.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
+        state.concurrency_limit = match latency > state.compute_target_latency(MIN_TARGET_LATENCY) {
             true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
         };

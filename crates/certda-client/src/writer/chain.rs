@@ -5,6 +5,7 @@
 
 use super::WriteError;
 use super::admission::Permit;
+use super::blob_storage::BlobStorage;
 use super::context::Context;
 use super::dispersal::{Dispersal, Upload};
 use super::log::{LogEntry, LogState, WriteAheadLog};
@@ -62,6 +63,9 @@ pub(super) struct Entry {
     /// `None` for a certified blob that is neither in the log nor retrieved.
     pub blob: Option<EncodedBlob>,
     pub upload: Upload,
+    /// A dispersal has offered the fragments to every validator.
+    pub is_uploaded: bool,
+    pub storage: BlobStorage,
     pub is_logged: bool,
     /// A new header that has never been synced, and so has no signature.
     pub is_discardable: bool,
@@ -84,10 +88,21 @@ impl Entry {
             denials,
             blob,
             upload: Upload::Eager,
+            is_uploaded: false,
+            storage: BlobStorage::Unknown,
             is_logged: false,
             is_discardable: false,
             permits: None,
             progress: Progress::Unsent,
+        }
+    }
+
+    /// For the next dispersal. The validators probably have the fragments of a header that recovery
+    /// has taken over.
+    pub fn take_upload(&mut self) -> Upload {
+        match std::mem::replace(&mut self.is_uploaded, true) || self.permits.is_none() {
+            true => Upload::OnRequest,
+            false => self.upload,
         }
     }
 }
@@ -204,6 +219,9 @@ impl Chain {
             entry.permits = None;
             if let Progress::InFlight(_) = entry.progress {
                 entry.progress = Progress::Unsent;
+            }
+            if let BlobStorage::InFlight(_) = entry.storage {
+                entry.storage = BlobStorage::Unknown;
             }
         }
     }

@@ -17,6 +17,7 @@ use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +30,7 @@ pub(super) struct Context {
     pub app_id: AppId,
     /// Of the grant in the app directory.
     grant_serial_number: u64,
+    is_single_round_trip: AtomicBool,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
@@ -57,6 +59,7 @@ impl Context {
         Self {
             app_id: key.app_id(),
             grant_serial_number: grant.serial_number,
+            is_single_round_trip: AtomicBool::new(false),
             admission: Admission::new(grant.quota),
             observations: Mutex::default(),
             submissions: Submissions::new(),
@@ -70,6 +73,19 @@ impl Context {
 
     pub fn thresholds(&self) -> Thresholds {
         self.client.network.thresholds()
+    }
+
+    pub fn is_single_round_trip(&self) -> bool {
+        self.is_single_round_trip.load(Ordering::Relaxed)
+    }
+
+    /// The round trips from the start of a state post to its certificate.
+    pub fn count_round_trips(&self, has_upload: bool) -> u32 {
+        1 + u32::from(has_upload && !self.is_single_round_trip())
+    }
+
+    pub fn set_single_round_trip(&self, is_enabled: bool) {
+        (self.is_single_round_trip).store(is_enabled, Ordering::Relaxed);
     }
 
     /// Follows a verified grant that the validators enforce in place of the writer's.

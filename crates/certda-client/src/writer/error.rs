@@ -45,7 +45,7 @@ pub enum WriteError {
         quorum: usize,
         /// Each validator without a vote, and why.
         failures: Vec<(ValidatorIndex, String)>,
-        /// A signed header stays in the log, and is certified once that reason is gone. So the
+        /// A header stays in the log, and is certified once that reason is gone. So the
         /// outcome is unknown, and retrying the same call is safe.
         is_pending: bool,
     },
@@ -160,6 +160,14 @@ pub enum WriteError {
 }
 
 impl WriteError {
+    /// For the error of a header that stays in the window.
+    pub(super) fn mark_pending(mut self) -> Self {
+        if let Self::Refused { is_pending, .. } = &mut self {
+            *is_pending = true;
+        }
+        self
+    }
+
     /// Whether the same call may succeed later. If not, the call adds no state to the chain.
     pub fn is_retryable(&self) -> bool {
         matches!(

@@ -1,13 +1,15 @@
 //! Posting blobs and states.
 //!
 //! One block passes through these files: `state_post` queues its call, `preparation` takes it
-//! through `admission` and gives it a sequence, `log` syncs it, `dispersal` collects a quorum of
-//! votes, and `submission` hands the certificate to the validators after the call has returned.
+//! through `admission` and gives it a sequence, `log` syncs it while `blob_storage` has a quorum
+//! store its blob, `dispersal` collects a quorum of votes for its header, and `submission` hands the
+//! certificate to the validators after the call has returned.
 //! `pipeline` overlaps these steps for a window of blocks, which `chain` holds. `recovery` runs
 //! first after a restart or a failed call.
 
 mod admission;
 mod blob_cache;
+mod blob_storage;
 mod chain;
 mod clock_offset;
 mod context;
@@ -33,7 +35,10 @@ pub use log::{
     UnreturnedState,
 };
 
-use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
+use crate::{
+    APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, SINGLE_ROUND_TRIP_FILE, read_grant_file,
+    read_key_file,
+};
 use bytes::Bytes;
 use certda_core::{
     AppGrant, AppId, BlobId, Certificate, Credential, Ed25519SecretKey, EncodedBlob, Principal,
@@ -69,12 +74,15 @@ impl Writer {
         let directory = app_directory.to_owned();
         let read_files = move || -> Result<_, WriteError> {
             let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
-            Ok((seed, read_grant_file(&directory.join(APP_GRANT_FILE))?))
+            let grant = read_grant_file(&directory.join(APP_GRANT_FILE))?;
+            Ok((seed, grant, directory.join(SINGLE_ROUND_TRIP_FILE).exists()))
         };
         let environment = &client.environment;
-        let (seed, grant) = environment.run_job(JobClass::Commit, read_files).await?;
+        let (seed, grant, is_single_round_trip) =
+            environment.run_job(JobClass::Commit, read_files).await?;
         let log = FileLog::open(app_directory).await?;
-        Self::with_log(client, Ed25519SecretKey::from_seed(seed), grant, log)
+        let writer = Self::with_log(client, Ed25519SecretKey::from_seed(seed), grant, log)?;
+        Ok(writer.with_single_round_trip(is_single_round_trip))
     }
 
     /// A writer whose write-ahead log is in `log`. The caller ensures that no other writer uses `key`.
@@ -103,6 +111,18 @@ impl Writer {
             chain,
             _log_slots,
         })
+    }
+
+    /// Sends each header with its blob's fragments, instead of after a quorum has stored them. Applies
+    /// to every clone of this writer.
+    ///
+    /// This saves [`Self::post_block`] a round trip, and each validator a vote and a sync. It is off
+    /// because an app that then loses its directory can leave a locked header whose blob nobody has,
+    /// which blocks its chain until it posts the same bytes. Turn it on only for an app that keeps its
+    /// blocks elsewhere. See journal/blob-before-header.md.
+    pub fn with_single_round_trip(self, is_enabled: bool) -> Self {
+        self.context.set_single_round_trip(is_enabled);
+        self
     }
 
     /// The public key of the app that this writer signs for.
@@ -144,7 +164,7 @@ impl Writer {
         let deadline = self.context.compute_deadline();
         let size = self.context.check_blob_size(&bytes)?;
         let reservation = (self.context.admission).reserve_write(Some(size), None, deadline)?;
-        let _permit = reservation.acquire_permit().await?;
+        let _permit = reservation.acquire_permit(1).await?;
         drop(reservation);
         let blob = self.context.encode_blob(bytes).await?;
         let certificate = dispersal::certify_blob(&self.context, blob.clone(), deadline).await?;
@@ -220,7 +240,7 @@ impl Writer {
         };
         let content = Content {
             blob: blob.shared(),
-            source: BlobSource::Certified(subject.blob_id()),
+            source: BlobSource::Certified(subject.blob_id(), blob_certificate.timestamp),
             state_root,
             reservation: Some(reservation.into()),
         };
@@ -238,7 +258,7 @@ impl Writer {
         result
     }
 
-    /// [`Self::post_blob`] and [`Self::post_state`] in one round trip.
+    /// [`Self::post_blob`] and [`Self::post_state`] in one call, for one request of the quota.
     pub async fn post_block(
         &self,
         bytes: Bytes,

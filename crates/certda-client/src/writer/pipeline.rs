@@ -2,8 +2,9 @@
 //! returns their certificates in order. See journal/writer-window.md.
 
 use super::WriteError;
+use super::blob_storage::BlobStorage;
 use super::chain::{Chain, Progress, WINDOW_LENGTH};
-use super::dispersal::{CONTENDED_REASON_CODE, Dispersal, Upload};
+use super::dispersal::{CONTENDED_REASON_CODE, Dispersal};
 use super::log::LOG_STAGE;
 use super::preparation::Preparation;
 use super::replacement::store_on_quorum;
@@ -51,6 +52,7 @@ impl Chain {
         let mut preparation: Option<Preparation> = None;
         let mut log_write: Option<BoxFuture<'static, _>> = None;
         let mut dispersals = FuturesUnordered::new();
+        let mut blob_dispersals = FuturesUnordered::new();
         let mut appended_at = None;
         loop {
             while let Some(mut dispersal) = self.create_next_dispersal() {
@@ -62,6 +64,13 @@ impl Chain {
                         store_on_quorum(&dispersal.context, certificate).await;
                     }
                     (dispersal, result)
+                });
+            }
+            while let Some((header, mut dispersal)) = self.create_next_blob_dispersal() {
+                dispersal.send_due_requests().await;
+                blob_dispersals.push(async move {
+                    let result = dispersal.collect_quorum(None).await;
+                    (header, dispersal, result)
                 });
             }
             if log_write.is_none() && self.window.iter().any(|entry| !entry.is_logged) {
@@ -83,6 +92,9 @@ impl Chain {
             tokio::select! {
                 biased;
                 Some(result) = dispersals.next() => self.handle_dispersal_result(result)?,
+                Some((header, dispersal, result)) = blob_dispersals.next() => {
+                    self.handle_blob_result(&header, dispersal, result)?;
+                }
                 Some(result) = OptionFuture::from(log_write.as_mut()) => {
                     self.handle_log_result(result)?;
                     log_write = None;
@@ -116,8 +128,11 @@ impl Chain {
         {
             return None;
         }
-        // The validators probably have the fragments of a header that recovery has taken over.
-        let upload = (entry.permits.as_ref()).map_or(Upload::OnRequest, |_| entry.upload);
+        if !self.check_blob_storage(index) {
+            return None;
+        }
+        let upload = self.window[index].take_upload();
+        let entry = &self.window[index];
         let (subject, blob) = (Subject::State(entry.header), entry.blob.clone());
         let dispersal = Dispersal::new(&self.context, subject, blob, upload, entry.denials.clone());
         self.window[index].progress = Progress::InFlight(dispersal.requests.clone());
@@ -150,12 +165,7 @@ impl Chain {
                 }
                 self.confirmed_at = None;
             }
-            Err(mut error) => {
-                if let WriteError::Refused { is_pending, .. } = &mut error {
-                    *is_pending = true;
-                }
-                return Err(error);
-            }
+            Err(error) => return Err(error.mark_pending()),
         }
         Ok(())
     }
@@ -242,8 +252,10 @@ impl Chain {
 
     /// Names what the first entry waits for, which every call then waits for too.
     fn create_timeout_error(&self) -> WriteError {
-        let stage = match self.window.front().map(|entry| &entry.progress) {
-            Some(Progress::InFlight(requests)) => return requests.create_error(None),
+        let stage = match (self.window.front()).map(|entry| (&entry.progress, &entry.storage)) {
+            Some((Progress::InFlight(requests), _) | (_, BlobStorage::InFlight(requests))) => {
+                return requests.create_error(None);
+            }
             Some(_) => LOG_STAGE,
             None => "the app's earlier state posts",
         };

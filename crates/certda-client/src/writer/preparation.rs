@@ -4,6 +4,7 @@
 
 use super::WriteError;
 use super::admission::Permit;
+use super::blob_storage::BlobStorage;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
 use super::replacement::{describe_denial_error, prepare_replacement};
@@ -13,6 +14,7 @@ use certda_core::{Denials, EncodedBlob, StateHeader, StateRoot};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
@@ -29,6 +31,7 @@ pub(super) struct PreparedCall {
     blob: EncodedBlob,
     state_root: StateRoot,
     upload: Upload,
+    storage: BlobStorage,
     denials: Option<Denials>,
     permits: (Permit, OwnedSemaphorePermit),
 }
@@ -61,7 +64,7 @@ impl Chain {
             let size = match source {
                 BlobSource::New { size } => size,
                 // A header is signed only with its blob at hand, so that it can always be finished.
-                BlobSource::Certified(_) => content.blob.clone().await?.header().size,
+                BlobSource::Certified(..) => content.blob.clone().await?.header().size,
             };
             let reservation = match content.reservation {
                 Some(reservation) => reservation,
@@ -71,22 +74,33 @@ impl Chain {
             };
             let window_permit =
                 acquire_window_permit(window_permits, size, reservation.start_deadline).await?;
-            let permits = (reservation.acquire_permit().await?, window_permit);
+            let round_trip_count =
+                context.count_round_trips(matches!(source, BlobSource::New { .. }));
+            let permits = (
+                reservation.acquire_permit(round_trip_count).await?,
+                window_permit,
+            );
             let blob = content.blob.await?;
-            let mut upload = match source {
-                BlobSource::New { .. } => Upload::Eager,
-                BlobSource::Certified(_) => Upload::OnRequest,
+            let (mut upload, mut storage) = match source {
+                BlobSource::New { .. } => (Upload::Eager, BlobStorage::Unknown),
+                BlobSource::Certified(_, timestamp) => {
+                    let age = context.get_corrected_time().duration_since(timestamp);
+                    (Upload::OnRequest, BlobStorage::from_age(&context, age))
+                }
             };
             let mut denials = None;
             if is_replacement {
                 let new_blob = (upload == Upload::Eager).then(|| blob.clone());
                 denials = Some(prepare_replacement(&context, sequence, new_blob, deadline).await?);
-                upload = Upload::OnRequest;
+                if std::mem::replace(&mut upload, Upload::OnRequest) == Upload::Eager {
+                    storage = BlobStorage::from_age(&context, Duration::ZERO);
+                }
             }
             Ok(PreparedCall {
                 blob,
                 state_root,
                 upload,
+                storage,
                 denials,
                 permits,
             })
@@ -126,6 +140,7 @@ impl Chain {
         call.sequence = Some(header.sequence);
         let entry = Entry {
             upload: prepared.upload,
+            storage: prepared.storage,
             is_discardable: true,
             permits: Some(prepared.permits),
             ..Entry::new(header, prepared.denials, Some(prepared.blob))

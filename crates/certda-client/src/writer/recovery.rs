@@ -34,7 +34,7 @@ use tokio::time::{Instant, timeout};
 const MAX_VIEW_AGE: Duration = Duration::from_secs(30);
 /// How long a writer with a missing or stale log waits for the validators beyond the quorum.
 const STALE_LOG_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// How long the blob of a locked header is awaited before the writer also asks for denials.
+/// How long a logged header waits for the retrieval of its certified blob.
 const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Chain {
@@ -233,10 +233,12 @@ impl Chain {
             return Ok(());
         }
         let retrieval = self.find_blob(header.blob_id, deadline).boxed().shared();
+        // A header's holders never vote for its replacement, so a slow retrieval is worth waiting for.
+        let retrieval_timeout = deadline.saturating_duration_since(Instant::now()) / 2;
         // Refused denials show that the header has more than `f` holders, so it must be finished.
         if !self.contention.is_denial_refused
             && !matches!(
-                timeout(RETRIEVAL_TIMEOUT, retrieval.clone()).await,
+                timeout(retrieval_timeout, retrieval.clone()).await,
                 Ok(Ok(_))
             )
         {

@@ -9,7 +9,7 @@ use super::chain::Chain;
 use super::context::Context;
 use super::log::{LOG_STAGE, WriteAheadLog};
 use super::unreturned::PendingReturn;
-use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Verified};
+use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Timestamp, Verified};
 use futures::future::{BoxFuture, Shared};
 use std::sync::{Arc, Weak};
 use tokio::sync::{oneshot, watch};
@@ -34,7 +34,7 @@ pub(super) struct Content {
 #[derive(Clone, Copy)]
 pub(super) enum BlobSource {
     New { size: u64 },
-    Certified(BlobId),
+    Certified(BlobId, Timestamp),
 }
 
 pub(super) struct Call {
@@ -133,7 +133,7 @@ impl ChainHandle {
         };
         let blob_id = match source {
             BlobSource::New { .. } => blob.await?.blob_id(),
-            BlobSource::Certified(blob_id) => blob_id,
+            BlobSource::Certified(blob_id, _) => blob_id,
         };
         if let Subject::State(existing) = certificate.subject
             && (existing.blob_id, existing.state_root) != (blob_id, state_root)

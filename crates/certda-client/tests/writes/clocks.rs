@@ -12,7 +12,7 @@ async fn a_lock_with_a_future_timestamp_does_not_prevent_the_clock_correction() 
     cluster.map_validators(1..7, |validator| validator.clock_skew_ms = -3_600_000);
     let writer = cluster.open_writer(&log);
     writer.synchronize().await.unwrap();
-    crash_during_posts(&cluster, writer, 0..1, 0..1).await;
+    crash_during_uploads(&cluster, writer, 0..1, 0..1).await;
     assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
     let header = get_header(post_block(&cluster.open_writer(&log), 1).await);
     assert_eq!(header.sequence, 1);
@@ -29,7 +29,7 @@ async fn a_clock_that_only_one_member_of_the_quorum_refuses_is_corrected() {
         writer.post_blob(create_block(0)).await.unwrap();
         let started_at = Instant::now();
         post_block(&writer, 1).await.unwrap();
-        assert_eq!(started_at.elapsed(), ROUND_TRIP);
+        assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
     }
 }
 
@@ -42,7 +42,7 @@ async fn validators_with_wrong_clocks_do_not_delay_a_slow_quorum() {
         cluster.get_validator(6).round_trip = TIMEOUT / 4;
         let started_at = Instant::now();
         post_block(&writer, 0).await.unwrap();
-        assert_eq!(started_at.elapsed(), TIMEOUT / 4);
+        assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * TIMEOUT / 4);
     }
 }
 
@@ -59,5 +59,5 @@ async fn a_clock_that_is_refused_by_less_than_the_link_delay_is_corrected() {
     writer.post_blob(create_block(0)).await.unwrap();
     let started_at = Instant::now();
     post_block(&writer, 1).await.unwrap();
-    assert_eq!(started_at.elapsed(), link_delay);
+    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * link_delay);
 }

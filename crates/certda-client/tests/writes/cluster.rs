@@ -1,5 +1,6 @@
 //! Seven scripted validators and one app: `f` is 2, the quorum 5, and `k` 3.
 
+use crate::IS_SINGLE_ROUND_TRIP;
 use crate::validator::{Fault, Validator};
 use assert_matches::assert_matches;
 use bytes::Bytes;
@@ -20,6 +21,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub const ALL: Range<usize> = 0..7;
 pub const ROUND_TRIP: Duration = Duration::from_millis(4);
+/// The round trips of `post_state`, and of `post_block`.
+pub const STATE_ROUND_TRIPS: u32 = 1;
+pub const BLOCK_ROUND_TRIPS: u32 = STATE_ROUND_TRIPS + !IS_SINGLE_ROUND_TRIP as u32;
+/// The proposals that `post_block` sends to a validator.
+pub const BLOCK_PROPOSAL_COUNT: usize = 1 + !IS_SINGLE_ROUND_TRIP as usize;
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BLOB_BYTES: usize = 1 << 20;
 pub const ROOT: StateRoot = StateRoot([9; 32]);
@@ -107,7 +113,8 @@ impl Cluster {
 
     pub fn open_writer(self: &Arc<Self>, log: &MemoryLog) -> Writer {
         let (key, grant) = (self.key.clone(), self.grant.clone());
-        Writer::with_log(self.create_client(), key, grant, log.clone()).unwrap()
+        let writer = Writer::with_log(self.create_client(), key, grant, log.clone());
+        writer.unwrap().with_single_round_trip(IS_SINGLE_ROUND_TRIP)
     }
 
     pub fn write_app_directory(&self, path: &Path) {
@@ -221,7 +228,7 @@ impl Cluster {
     }
 }
 
-/// Kills a writer whose concurrent proposals have reached only `receivers`.
+/// Kills a writer whose concurrent state proposals have reached only `receivers`.
 pub async fn crash_during_posts(
     cluster: &Arc<Cluster>,
     writer: Writer,
@@ -231,9 +238,22 @@ pub async fn crash_during_posts(
     cluster.set_fault(ALL, Fault::DropsStates);
     cluster.set_fault(receivers, Fault::LosesVotes);
     let posts = join_all(block_numbers.map(|block_number| post_block(&writer, block_number)));
-    timeout(2 * ROUND_TRIP, posts).await.unwrap_err();
+    timeout((BLOCK_ROUND_TRIPS + 1) * ROUND_TRIP, posts)
+        .await
+        .unwrap_err();
     cluster.kill_writers();
     cluster.clear_faults();
+}
+
+/// Like [`crash_during_posts`], but the fragments have reached only `receivers` too.
+pub async fn crash_during_uploads(
+    cluster: &Arc<Cluster>,
+    writer: Writer,
+    block_numbers: Range<u8>,
+    receivers: Range<usize>,
+) {
+    let writer = writer.with_single_round_trip(true);
+    crash_during_posts(cluster, writer, block_numbers, receivers).await;
 }
 
 pub async fn start_writer_with_one_state(cluster: &Arc<Cluster>, log: &MemoryLog) -> Writer {

@@ -48,11 +48,18 @@ async fn f_faulty_validators_add_no_delay_and_cause_few_uploads() {
         for block_number in 0..3 {
             let started_at = Instant::now();
             let certificate = post_block(&writer, block_number).await.unwrap();
-            assert_eq!(started_at.elapsed(), ROUND_TRIP, "{fault:?}");
+            assert_eq!(
+                started_at.elapsed(),
+                BLOCK_ROUND_TRIPS * ROUND_TRIP,
+                "{fault:?}"
+            );
             certificate.into_inner().verify(&cluster.network).unwrap();
             sleep(Duration::from_secs(2)).await;
         }
-        assert_eq!(cluster.get_validator(2).list_proposals().count(), 3);
+        assert_eq!(
+            cluster.get_validator(2).list_proposals().count(),
+            3 * BLOCK_PROPOSAL_COUNT
+        );
         assert!(cluster.get_validator(0).count_uploads() <= 9, "{fault:?}");
     }
 }
@@ -70,7 +77,10 @@ async fn f_faulty_validators_and_one_outage_only_delay_a_post() {
         };
         let (result, ()) = tokio::join!(post_block(&writer, 0), end_outage);
         assert_eq!(get_header(result).sequence, 0, "{fault:?}");
-        assert_eq!(cluster.get_validator(3).list_proposals().count(), 1);
+        assert_eq!(
+            cluster.get_validator(3).list_proposals().count(),
+            BLOCK_PROPOSAL_COUNT
+        );
         assert!(cluster.get_validator(0).list_proposals().count() < 15);
     }
 }
@@ -86,7 +96,7 @@ async fn a_validator_that_lied_still_completes_a_quorum() {
     post_block(&writer, 1).await.unwrap();
     let started_at = Instant::now();
     post_block(&writer, 2).await.unwrap();
-    assert_eq!(started_at.elapsed(), ROUND_TRIP);
+    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,7 +222,7 @@ async fn a_wrong_local_clock_is_corrected_despite_false_times() {
             assert_eq!(cluster.get_validator(6).count_uploads(), 1);
             let started_at = Instant::now();
             post_block(&writer, 1).await.unwrap();
-            assert_eq!(started_at.elapsed(), ROUND_TRIP);
+            assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
         }
     }
 }

@@ -44,7 +44,7 @@ async fn a_block_that_the_log_cannot_hold_is_discarded_and_blocks_no_other() {
         });
         let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
         if has_lost_headers {
-            crash_during_posts(&cluster, writer, 1..3, 0..1).await;
+            crash_during_uploads(&cluster, writer, 1..3, 0..1).await;
         }
         let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
         let log = LimitedLog(MemoryLog::default());

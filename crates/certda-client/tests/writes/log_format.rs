@@ -166,7 +166,7 @@ async fn a_version_1_log_keeps_its_pending_proposal_through_a_torn_first_write()
 #[tokio::test(start_paused = true)]
 async fn a_continuous_pipeline_reuses_its_slots() {
     let (cluster, mut log) = (Cluster::new(), MemoryLog::default());
-    let interval = ROUND_TRIP / 4;
+    let interval = BLOCK_ROUND_TRIPS * ROUND_TRIP / 4;
     let results = offer_blocks(&cluster.open_writer(&log), false, 300, interval).await;
     assert!(results.iter().all(|(result, _)| result.is_ok()));
     for slot in [LogSlot::First, LogSlot::Second] {

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod blob_storage;
 mod clocks;
 mod cluster;
 mod dispersal;
@@ -16,3 +17,5 @@ mod stale_logs;
 mod submission;
 mod validator;
 mod window;
+
+const IS_SINGLE_ROUND_TRIP: bool = false;

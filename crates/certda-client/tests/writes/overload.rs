@@ -1,6 +1,7 @@
 //! Apps that offer more than their quota, or than the validators certify.
 
 use crate::cluster::*;
+use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::{MemoryLog, WriteError};
 use certda_core::*;
@@ -43,7 +44,11 @@ async fn an_app_that_offers_a_multiple_of_its_quota_gets_its_quota() {
             "{seconds}"
         );
         let proposal_count = cluster.get_validator(0).list_proposals().count();
-        assert_eq!(proposal_count, (certified_count * request_count) as usize);
+        let proposals_per_block = BLOCK_PROPOSAL_COUNT.max(request_count as usize);
+        assert_eq!(
+            proposal_count,
+            certified_count as usize * proposals_per_block
+        );
     }
 }
 
@@ -91,12 +96,16 @@ async fn a_later_grant_at_the_validators_replaces_the_quota() {
 async fn slow_quorums_lower_the_concurrency_and_fast_ones_restore_it() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
-    cluster.set_round_trip(Duration::from_secs(2));
-    offer_blocks(&writer, false, 20, Duration::ZERO).await;
+    // Only the writes behind the first one are slow, as in a queue of the app's own making.
+    let offer_slow_blocks = async {
+        cluster.set_round_trip(Duration::from_secs(2));
+        offer_blocks(&writer, false, 20, Duration::ZERO).await
+    };
+    let _ = futures::future::join(writer.post_blob(create_block(0)), offer_slow_blocks).await;
     cluster.clear_requests();
     let restore_latency = async {
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(cluster.list_signed_headers().len(), 1);
+        assert_eq!(cluster.get_validator(0).count_uploads(), 1);
         cluster.set_round_trip(Duration::from_millis(100));
     };
     let (results, ()) = tokio::join!(
@@ -105,7 +114,9 @@ async fn slow_quorums_lower_the_concurrency_and_fast_ones_restore_it() {
     );
     let (last, latency) = results.last().unwrap();
     assert!(
-        last.is_ok() && *latency <= Duration::from_millis(2700),
+        last.is_ok()
+            && *latency
+                <= Duration::from_millis(1900) + BLOCK_ROUND_TRIPS * Duration::from_millis(800),
         "{latency:?}"
     );
 }
@@ -154,17 +165,21 @@ async fn waiting_states_retrieve_their_blobs_concurrently() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a quorum latency above 1 s serializes writes")]
-async fn known_issue_a_quorum_latency_above_one_second_fails_writes_at_one_block_a_second() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    cluster.set_round_trip(Duration::from_millis(1100));
-    let results = offer_blocks(&writer, true, 30, Duration::from_secs(1)).await;
-    assert!(results[0].0.is_ok());
-    assert!(
-        results.iter().all(|(result, _)| result.is_ok()),
-        "known issue: a quorum latency above 1 s serializes writes"
-    );
+async fn a_quorum_latency_above_one_second_sustains_one_block_a_second() {
+    for (is_two_call, round_trip_ms) in [(true, 1100), (false, 1100), (true, 1500), (false, 1500)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let round_trip = Duration::from_millis(round_trip_ms);
+        cluster.set_round_trip(round_trip);
+        cluster.set_fault(0..2, Fault::Silent);
+        let results = offer_blocks(&writer, is_two_call, 30, Duration::from_secs(1)).await;
+        assert!(results.iter().all(|(result, _)| result.is_ok()));
+        let round_trips = match is_two_call {
+            true => 1 + STATE_ROUND_TRIPS,
+            false => BLOCK_ROUND_TRIPS,
+        };
+        assert_eq!(results[29].1, round_trips * round_trip);
+    }
 }
 
 /// The round trip stands for the queue that thousands of other apps have built on the validators.

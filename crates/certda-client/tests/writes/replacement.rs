@@ -15,7 +15,7 @@ async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
     for is_holder_reachable in [true, false] {
         let cluster = Cluster::new();
         let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+        crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
         let lock = cluster.get_validator(0).app_state.clone();
         cluster.get_validator(0).round_trip = 10 * ROUND_TRIP;
         if !is_holder_reachable {
@@ -40,7 +40,7 @@ async fn a_header_whose_blob_is_lost_is_replaced_without_an_equivocation() {
 async fn a_header_on_more_than_f_minus_c_validators_waits_with_a_retryable_error() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     let writer = cluster.open_writer(&MemoryLog::default());
     cluster.set_fault(5..7, Fault::Unreachable);
     let error = post_block(&writer, 2).await.unwrap_err();
@@ -60,8 +60,8 @@ async fn a_header_on_more_than_f_minus_c_validators_waits_with_a_retryable_error
 async fn a_second_lost_log_finishes_the_replacement_with_its_denials() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..2).await;
-    crash_during_posts(&cluster, cluster.start_writer().await, 2..3, 2..3).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..2).await;
+    crash_during_uploads(&cluster, cluster.start_writer().await, 2..3, 2..3).await;
     let writer = cluster.open_writer(&MemoryLog::default());
     assert_eq!(get_header(post_block(&writer, 3).await).sequence, 2);
     assert_eq!(
@@ -75,10 +75,10 @@ async fn a_second_lost_log_finishes_the_replacement_with_its_denials() {
 async fn a_restart_keeps_the_denials_and_a_successor_waits_for_the_replacement() {
     let (cluster, log) = (Cluster::new(), MemoryLog::default());
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     let writer = cluster.open_writer(&log);
     writer.synchronize().await.unwrap();
-    crash_during_posts(&cluster, writer, 2..5, 0..0).await;
+    crash_during_uploads(&cluster, writer, 2..5, 0..0).await;
     let sent = cluster
         .get_validator(6)
         .list_state_proposals()
@@ -106,7 +106,7 @@ async fn unseen_descendants_of_a_repeated_header_cause_no_equivocation() {
     for repeated_count in [0, 1, 63] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
         let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_posts(&cluster, writer, 1..65, 0..1).await;
+        crash_during_uploads(&cluster, writer, 1..65, 0..1).await;
         cluster.set_fault(0..1, Fault::Unreachable);
         for block_number in (1..=repeated_count).chain(100..170) {
             post_block(&cluster.open_writer(&log), block_number)
@@ -127,13 +127,13 @@ async fn unseen_descendants_of_a_repeated_header_cause_no_equivocation() {
 async fn the_window_reopens_after_replacing_a_known_header_with_another() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..65, 0..2).await;
+    crash_during_uploads(&cluster, writer, 1..65, 0..2).await;
     let writer = cluster.open_writer(&MemoryLog::default());
     assert_eq!(get_header(post_block(&writer, 100).await).sequence, 1);
     let started_at = Instant::now();
     let results = join_all((101..110).map(|block_number| post_block(&writer, block_number))).await;
     assert!(results.iter().all(Result::is_ok));
-    assert_eq!(started_at.elapsed(), ROUND_TRIP);
+    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
     cluster.assert_no_fork_attempt();
 }
 
@@ -162,7 +162,7 @@ async fn a_fence_in_the_future_is_passed_with_a_later_timestamp() {
 async fn a_call_beyond_a_lost_header_is_a_gap_only_once_that_header_is_denied() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     let writer = cluster.open_writer(&MemoryLog::default());
     let post = |sequence| writer.post_block(create_block(2), ROOT, Some(sequence));
     cluster.set_fault(5..7, Fault::Unreachable);
@@ -203,7 +203,7 @@ async fn a_slow_retrieval_finishes_a_header_that_too_few_validators_can_deny() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     writer.post_blob(create_block(1)).await.unwrap();
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     cluster.set_fault(5..7, Fault::Unreachable);
     set_slow_downloads(&cluster);
     let writer = cluster.open_writer(&MemoryLog::default());
@@ -214,7 +214,7 @@ async fn a_slow_retrieval_finishes_a_header_that_too_few_validators_can_deny() {
 async fn synchronize_waits_for_an_undenied_header_and_does_not_delay_the_post_of_its_block() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     cluster.set_fault(5..7, Fault::Unreachable);
     let writer = cluster.open_writer(&MemoryLog::default());
     assert_matches!(
@@ -251,7 +251,7 @@ async fn known_issue_a_full_window_after_a_lost_log_times_out_on_a_distant_netwo
 async fn a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     // The ordinary submission waits for this validator's vote.
     cluster.get_validator(6).round_trip = 4 * ROUND_TRIP;
     let header = get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 2).await);

@@ -210,7 +210,7 @@ async fn a_block_that_equals_a_lock_of_a_lost_log_needs_a_sequence() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     let close_connections = async {
-        sleep(ROUND_TRIP / 2).await;
+        sleep(BLOCK_ROUND_TRIPS * ROUND_TRIP - ROUND_TRIP / 2).await;
         cluster.kill_writers();
     };
     let (result, ()) = join(post_block(&writer, 1), close_connections).await;

@@ -197,7 +197,10 @@ async fn post_state_retrieves_nothing_when_it_is_retried_after_a_timeout_in_the_
     sleep(ROUND_TRIP).await;
     let result = writer.post_state(&blob, ROOT, None).await;
     assert_matches!(result, Err(WriteError::NoQuorum { .. }));
-    assert_eq!(cluster.list_signed_headers().len(), 1);
+    assert_eq!(
+        cluster.list_signed_headers().len(),
+        usize::from(crate::IS_SINGLE_ROUND_TRIP)
+    );
     cluster.clear_faults();
     assert_eq!(
         get_header(writer.post_state(&blob, ROOT, None).await).sequence,

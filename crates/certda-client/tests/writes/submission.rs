@@ -39,7 +39,7 @@ async fn consecutive_proposals_do_not_wait_for_a_submission() {
     for block_number in 0..4 {
         post_block(&writer, block_number).await.unwrap();
     }
-    assert_eq!(started_at.elapsed(), 4 * ROUND_TRIP);
+    assert_eq!(started_at.elapsed(), 4 * BLOCK_ROUND_TRIPS * ROUND_TRIP);
     sleep(BLOCK_INTERVAL).await;
     for index in ALL {
         assert_eq!(list_signer_counts(&cluster, index).len(), 4);
@@ -81,7 +81,7 @@ async fn distance_alone_does_not_make_a_proposal_wait() {
     for block_number in 0..3 {
         post_block(&writer, block_number).await.unwrap();
     }
-    assert_eq!(started_at.elapsed(), 3 * round_trip);
+    assert_eq!(started_at.elapsed(), 3 * BLOCK_ROUND_TRIPS * round_trip);
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +127,7 @@ async fn a_validator_that_lost_the_predecessor_is_sent_it() {
     cluster.map_validators(ALL, |validator| validator.app_state.head = None);
     let started_at = Instant::now();
     post_block(&writer, 1).await.unwrap();
-    assert_eq!(started_at.elapsed(), 2 * ROUND_TRIP);
+    assert_eq!(started_at.elapsed(), (BLOCK_ROUND_TRIPS + 1) * ROUND_TRIP);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 #[tokio::test(start_paused = true)]
-async fn a_hundred_blocks_a_second_take_one_round_trip_for_each_call() {
-    for is_two_call in [false, true] {
+async fn a_hundred_blocks_a_second_take_no_longer_than_a_single_one() {
+    for (is_two_call, round_trips) in [(false, BLOCK_ROUND_TRIPS), (true, 1 + STATE_ROUND_TRIPS)] {
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
         cluster.set_round_trip(LONG_ROUND_TRIP);
@@ -24,7 +24,7 @@ async fn a_hundred_blocks_a_second_take_one_round_trip_for_each_call() {
         let results = offer_blocks(&writer, is_two_call, 200, Duration::from_millis(10)).await;
         for (sequence, (result, latency)) in (0..).zip(results) {
             assert_eq!(get_header(result).sequence, sequence);
-            assert_eq!(latency, LONG_ROUND_TRIP * (1 + u32::from(is_two_call)));
+            assert_eq!(latency, LONG_ROUND_TRIP * round_trips);
         }
         sleep(TIMEOUT).await;
         let validator = cluster.get_validator(3);
@@ -48,7 +48,7 @@ async fn the_window_holds_64_headers_or_32_mib() {
     for (size, expected_count) in [(100, 64), (MAX_BLOB_BYTES, 32)] {
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
-        cluster.set_fault(ALL, Fault::Unreachable);
+        cluster.set_fault(ALL, Fault::DropsStates);
         let block = bytes::Bytes::from(vec![1; size]);
         let results = join_all((0..70).map(|_| writer.post_block(block.clone(), ROOT, None))).await;
         assert_eq!(cluster.list_signed_headers().len(), expected_count);
@@ -195,7 +195,7 @@ async fn a_lost_log_with_a_full_window_finishes_every_retrievable_header() {
     for (receiver_count, expected_sequence) in [(0, 1), (2, 1), (3, 65), (7, 65)] {
         let cluster = Cluster::new();
         let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
+        crash_during_uploads(&cluster, writer, 1..65, 0..receiver_count).await;
         let writer = cluster.open_writer(&MemoryLog::default());
         assert_eq!(
             get_header(post_block(&writer, 100).await).sequence,

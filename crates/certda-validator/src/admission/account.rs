@@ -53,6 +53,8 @@ struct AccountState {
     quota: Quota,
     bytes: RateLimiter,
     proposals: RateLimiter,
+    /// Blob proposals that no state proposal has followed yet.
+    prepaid_state_count: u64,
     total_bytes: Allowance,
     total_requests: Allowance,
     peak_proposals: RateLimiter,
@@ -104,6 +106,7 @@ impl AppAccount {
             quota: grant.quota,
             bytes: RateLimiter::new_strict(0, BYTE_BURST),
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
+            prepaid_state_count: 0,
             total_bytes: create_allowance(),
             total_requests: create_allowance(),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
@@ -171,13 +174,25 @@ impl AppAccount {
             .set_rate(2 * u64::from(quota.requests_per_second));
     }
 
-    /// Charges a proposal for a blob of `size` bytes, and returns how long it must wait.
-    pub fn reserve_proposal(&self, size: u64) -> Result<Duration, Refusal> {
+    /// Charges a proposal that uploads a blob of `size` bytes, and returns how long it must wait.
+    /// A block is a blob and a state, and costs one request: the blob's pays for the state.
+    pub fn reserve_proposal(
+        &self,
+        subject: Option<&Subject>,
+        size: u64,
+    ) -> Result<Duration, Refusal> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let delay = state.compute_debt(now);
         check_delay(delay, MAX_QUOTA_DELAY)?;
         state.charge_bytes(size, now);
-        state.charge_requests(1, now);
+        let prepaid_count = state.prepaid_state_count;
+        let (request_count, prepaid_count) = match subject {
+            Some(Subject::Blob { .. }) => (1, LOCK_WINDOW.min(prepaid_count + 1)),
+            Some(Subject::State(_)) if prepaid_count > 0 && size == 0 => (0, prepaid_count - 1),
+            _ => (1, prepaid_count),
+        };
+        state.prepaid_state_count = prepaid_count;
+        state.charge_requests(request_count, now);
         Ok(delay.max(state.peak_proposals.charge(1, now)))
     }
 

@@ -47,6 +47,35 @@ fn is_over_quota(response: &Response) -> bool {
     matches!(response, Response::Refused(Refusal::QuotaExceeded { .. }))
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_blob_and_its_state_cost_one_request() {
+    let quota = Quota {
+        requests_per_second: 1,
+        ..QUOTA
+    };
+    // The burst is 4 requests, and a fifth is admitted into debt.
+    for (state_count, expected_vote_count) in [(0, 5), (1, 9), (2, 7)] {
+        let fixture = Fixture::start(Parameters::default()).await;
+        let app = fixture.connect_app_with_quota(1, 0, quota).await;
+        let blob_id = app.encode_blob(1).blob_id();
+        let header = StateHeader {
+            blob_id,
+            ..app.create_first_header()
+        };
+        let signed = SignedHeader::sign(&app.key, fixture.network.id(), header, fixture.host.now());
+        let (body, fragment) = (ProposalBody::State(signed.into()), None);
+        let state_request = Request::Propose(Proposal { body, fragment });
+        let mut vote_count = 0;
+        while is_vote(&match vote_count % (1 + state_count) {
+            0 => post_blob(&fixture, &app, 1).await,
+            _ => call(&app.session, state_request.clone()).await,
+        }) {
+            vote_count += 1;
+        }
+        assert_eq!(vote_count, expected_vote_count);
+    }
+}
+
 /// Returns how many of 100 proposals for `blob_id` are answered before the quota is exhausted.
 async fn count_admitted_proposals(fixture: &Fixture, seed: u8, blob_id: BlobId) -> usize {
     let app = fixture.connect_app_with_quota(seed, 0, QUOTA).await;

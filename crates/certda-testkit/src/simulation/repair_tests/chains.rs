@@ -150,6 +150,11 @@ async fn ancestors_survive_wipes_of_their_signers_in_turn() {
 /// Each proposal reaches it before the certificate of its predecessor exists.
 #[tokio::test(start_paused = true)]
 async fn a_restarted_validator_rejoins_a_full_pipeline() {
+    check_validator_rejoins_pipeline(true, 1).await;
+    check_validator_rejoins_pipeline(false, 2).await;
+}
+
+async fn check_validator_rejoins_pipeline(is_single_round_trip: bool, round_trip_count: u32) {
     const WINDOW_LENGTH: usize = 64;
     let world = start_custom_network(4, &[], None).await;
     let process = Process::start(&world, world.add_host());
@@ -160,11 +165,13 @@ async fn a_restarted_validator_rejoins_a_full_pipeline() {
     let (key, grant) = world.admit_app_with_quota("pipelining", quota);
     let client = world.create_client(&process, None);
     let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
-    // With a round trip of 600 ms, the window is always full.
+    let writer = writer.with_single_round_trip(is_single_round_trip);
+    let votes_per_state = 2 - u64::from(is_single_round_trip);
+    // A block takes 600 ms, so the window is always full.
     world.set_added_latency(
         process.host,
         world.scenario.list_honest(),
-        Duration::from_millis(300),
+        Duration::from_millis(300) / round_trip_count,
     );
     let post = |index: u64| {
         let (writer, block) = (writer.clone(), index.to_le_bytes().to_vec());
@@ -189,7 +196,7 @@ async fn a_restarted_validator_rejoins_a_full_pipeline() {
             "{state_count} states"
         );
         assert!(
-            10 * vote_count >= 9 * state_count,
+            10 * vote_count >= (10 * votes_per_state - 1) * state_count,
             "{vote_count} votes for {state_count} states"
         );
     };

@@ -14,6 +14,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Copy)]
 pub(super) enum WriteFlow {
+    SingleRoundTrip,
     OneCall,
     TwoCalls,
 }
@@ -63,6 +64,7 @@ impl FailoverApp {
     /// Starts a post whose headers reach only `voters`, and kills it once they have all voted.
     pub async fn interrupt_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) {
         let (process, writer) = self.start_writer(host, to_indexes(voters));
+        let writer = writer.with_single_round_trip(matches!(flow, WriteFlow::SingleRoundTrip));
         let state_root = StateRoot(self.world.random.draw_bytes());
         process.spawn(async move { drop(post_state(&writer, flow, state_root).await) });
         let check_votes = async || {
@@ -122,7 +124,9 @@ async fn post_state(
 ) -> Result<u64, WriteError> {
     let block = Bytes::copy_from_slice(&state_root.0);
     let certificate = match flow {
-        WriteFlow::OneCall => writer.post_block(block, state_root, None).await?,
+        WriteFlow::SingleRoundTrip | WriteFlow::OneCall => {
+            writer.post_block(block, state_root, None).await?
+        }
         WriteFlow::TwoCalls => {
             let blob_certificate = writer.post_blob(block).await?;
             (writer.post_state(&blob_certificate, state_root, None)).await?

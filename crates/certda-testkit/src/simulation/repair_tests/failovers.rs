@@ -2,7 +2,7 @@
 //!
 //! Each `known_issue_` test asserts that promise in a case that breaks it. See journal/bugs/.
 
-use super::failover_app::WriteFlow::{OneCall, TwoCalls};
+use super::failover_app::WriteFlow::{OneCall, SingleRoundTrip, TwoCalls};
 use super::failover_app::{AppHost, FailoverApp};
 use super::*;
 use certda_core::{ProposalBody, Record, SignedHeader};
@@ -56,6 +56,12 @@ async fn restart_with_version_1_lock(world: &World, header: SignedHeader) {
     };
     let timeout = Duration::from_secs(200);
     assert!(world.wait_until(timeout, is_network_ready).await);
+}
+
+/// The lost header is at sequence 1.
+async fn assert_lost_header_is_finished(app: &FailoverApp) {
+    assert_eq!(app.continue_chain(&app.add_host()).await.unwrap(), 2);
+    finish_test(&app.world);
 }
 
 async fn assert_chain_continues(app: &FailoverApp, host: &AppHost, issue: &str) {
@@ -118,30 +124,25 @@ async fn known_issue_a_validator_votes_again_once_its_clock_is_corrected() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an adopted lock refuses the denial")]
-async fn known_issue_a_lost_header_is_replaced_after_a_disk_replacement() {
+async fn a_lost_header_is_finished_after_a_disk_replacement() {
     let (world, app) = start_app(4, &[], None).await;
     app.interrupt_post(&app.primary, OneCall, &[0]).await;
     replace_disk(&world, ValidatorIndex(1)).await;
-    assert_chain_continues(&app, &app.add_host(), "an adopted lock refuses the denial").await;
+    assert_lost_header_is_finished(&app).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the replacement needs the liar's vote")]
-async fn known_issue_a_chain_continues_if_a_liar_denies_and_does_not_vote() {
+async fn a_chain_continues_if_a_liar_denies_and_does_not_vote() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::InvalidVotes)], None).await;
     app.interrupt_post(&app.primary, OneCall, &[0]).await;
-    let issue = "the replacement needs the liar's vote";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+    assert_lost_header_is_finished(&app).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the denials need the silent validator")]
-async fn known_issue_a_chain_continues_after_a_failover_with_a_silent_validator() {
+async fn a_chain_continues_after_a_failover_with_a_silent_validator() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
     app.interrupt_post(&app.primary, OneCall, &[0]).await;
-    let issue = "the denials need the silent validator";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+    assert_lost_header_is_finished(&app).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,12 +157,10 @@ async fn known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires()
 
 /// `n = 5`, so `q = 4` and `k = 3`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: too few fragments and too few denials")]
-async fn known_issue_a_chain_continues_with_a_lost_header_on_two_of_five_validators() {
+async fn a_chain_continues_with_a_lost_header_on_two_of_five_validators() {
     let (_, app) = start_app(5, &[], None).await;
     app.interrupt_post(&app.primary, OneCall, &[0, 1]).await;
-    let issue = "too few fragments and too few denials";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+    assert_lost_header_is_finished(&app).await;
 }
 
 /// Release 0.1.0 adopted its peers' locks at every start.
@@ -212,7 +211,7 @@ async fn sign_next_header(app: &FailoverApp, voters: &[u16]) -> SignedHeader {
 /// The control of the cases above: the same loss, with no second fault.
 #[tokio::test(start_paused = true)]
 async fn a_lost_header_on_one_validator_is_replaced_or_finished() {
-    for (flow, expected_sequence) in [(OneCall, 1), (TwoCalls, 2)] {
+    for (flow, expected_sequence) in [(SingleRoundTrip, 1), (OneCall, 2), (TwoCalls, 2)] {
         let (world, app) = start_app(4, &[], None).await;
         app.interrupt_post(&app.primary, flow, &[0]).await;
         let sequence = app.continue_chain(&app.add_host()).await.unwrap();
