@@ -37,8 +37,7 @@ it had lost. A false alarm costs a catch-up, and only where 0.1.0 raised it too.
 
 A symbolic link beside the anchor was built for that case, since no tool can overwrite one in place, and rejected: it hides a rollback. A backup that follows
 links (`cp -rL`) has a regular file under the link's name, and `cp -r backup/. data` writes through the link and leaves it unchanged.
-`a_backup_from_before_a_crash_is_a_loss` has that restore, and failed with the link. The false alarm stays, in
-`known_issue_a_change_of_owner_is_no_loss_without_a_reservation`.
+`a_backup_from_before_a_crash_is_a_loss` has that restore, and failed with the link. A [commit marker](bugs/change-of-owner-is-lock-loss.md) now decides that case.
 
 For 3, a replaced anchor is given a length of 1 before it is unlinked, which its hard links see. The anchor is now also
 replaced at a clean shutdown and with each new segment, which detects `rsync --inplace` of a running validator's

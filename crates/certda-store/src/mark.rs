@@ -14,6 +14,7 @@ use std::io;
 const MARK_FILE: &str = "format";
 const TEMPORARY_MARK_FILE: &str = "format.tmp";
 const ANCHOR_PREFIX: &str = "anchor-";
+pub(crate) const RESTORE_REASON: &str = "the data directory was copied or restored from a backup";
 /// Keeps the mark within one block.
 const MAX_REASON_CHARACTER_COUNT: usize = 512;
 
@@ -52,6 +53,9 @@ pub(crate) struct Mark {
     /// The previous process could read birth times, and this one cannot.
     #[borsh(skip)]
     pub has_lost_birth_times: bool,
+    /// The anchor was overwritten, or only its metadata changed. The commit marker tells which.
+    #[borsh(skip)]
+    pub has_new_change_time: bool,
 }
 
 impl Mark {
@@ -65,6 +69,7 @@ impl Mark {
             recovered_until: Timestamp(0),
             is_saved: false,
             has_lost_birth_times: false,
+            has_new_change_time: false,
         }
     }
 
@@ -102,11 +107,17 @@ impl Mark {
             return Ok(mark);
         };
         let (recorded, found) = (mark.anchor_identity, anchor.get_identity()?);
-        if !recorded.is_same_file(&found) || anchor.get_length()? != 0 {
-            mark.add_lock_loss("the data directory was copied or restored from a backup");
+        let is_same_file = recorded.is_same_file(&found);
+        mark.has_new_change_time = !is_same_file && recorded.may_be_same_file(&found);
+        if !(is_same_file || mark.has_new_change_time) || anchor.get_length()? != 0 {
+            mark.add_lock_loss(RESTORE_REASON);
         }
         mark.has_lost_birth_times = recorded.birth_time_ns != 0 && found.birth_time_ns == 0;
         Ok(mark)
+    }
+
+    pub fn get_anchor_identity(&self) -> FileIdentity {
+        self.anchor_identity
     }
 
     /// Whether [`Self::load`] found an intact mark, if none has been saved since.

@@ -1,5 +1,6 @@
 //! Opening a disk: loads the checkpoint, replays the log's tail, and looks for lost locks (S10).
 
+use crate::commit_marker::check_commit_markers;
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
 use crate::envelope::read_version;
 use crate::error::{allow_missing, is_corrupt_index, report_corrupt_index};
@@ -59,7 +60,7 @@ pub(crate) fn recover_index(
             index.schedule_verification(index.loaded_segment_id);
             let mut index = replay_log(index, mark)?;
             // The files of a copy may be from different times.
-            if mark.lock_loss.is_some() {
+            if mark.lock_loss.is_some() || mark.has_new_change_time {
                 index.schedule_verification(0);
             }
             Ok(index)
@@ -165,6 +166,7 @@ impl Replay<'_> {
             (self.group_votes.iter()).try_for_each(|vote| self.index.withdraw_torn_vote(vote))?;
         }
         self.index.progress.cursor.counts = self.counts;
+        check_commit_markers(self.disk, self.mark, self.counts.record_count)?;
         for segment_id in unlisted_ids {
             let (index, codec) = (&mut self.index, &self.codec);
             index_unlisted_segment(index, self.disk, codec, self.owner, self.mark, segment_id)?;

@@ -1,5 +1,6 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
+use crate::commit_marker::CommitMarker;
 use crate::error::is_corrupt_index;
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
@@ -89,6 +90,7 @@ impl Store {
         let mut mark = Mark::load(&*disk, owner)?;
         let index = recover_index(&*disk, network, owner, &mut mark)?;
         let (apps, lock_loss) = (index.apps.clone(), mark.lock_loss.clone());
+        let record_count = index.progress.cursor.counts.record_count;
         let store = Self {
             codec: network.codec(),
             owner,
@@ -106,13 +108,17 @@ impl Store {
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
         match store.flush() {
-            Ok(()) | Err(StoreError::DiskFull) => Ok(OpenedStore {
-                store,
-                apps,
-                lock_loss,
-            }),
-            Err(error) => Err(error),
+            Ok(()) | Err(StoreError::DiskFull) => {}
+            Err(error) => return Err(error),
         }
+        let marker =
+            CommitMarker::replace_markers(&store.disk, &mut store.mark.lock(), record_count)?;
+        store.log.set_commit_marker(marker);
+        Ok(OpenedStore {
+            store,
+            apps,
+            lock_loss,
+        })
     }
 
     /// Makes every later `open` report `reason`. On a full disk the loss is durable at once,

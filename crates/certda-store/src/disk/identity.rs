@@ -33,6 +33,13 @@ impl FileIdentity {
                 || (self.has_reserved_blocks && found.has_reserved_blocks)
         }
     }
+
+    /// Whether `found` has this file's inode since its birth, and no reservation could show an overwrite.
+    pub(crate) fn may_be_same_file(&self, found: &Self) -> bool {
+        !self.has_reserved_blocks
+            && self.birth_time_ns != 0
+            && (self.inode, self.birth_time_ns) == (found.inode, found.birth_time_ns)
+    }
 }
 
 #[cfg(test)]

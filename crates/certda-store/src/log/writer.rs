@@ -3,6 +3,7 @@
 use super::frame::{FRAME_HEADER_BYTES, FrameHeader, MAX_APPEND_BYTES};
 use super::segment::ActiveSegment;
 use super::{CommittedRecord, FrameCounts, Location, RecordSummary};
+use crate::commit_marker::CommitMarker;
 use crate::{FragmentInfo, LogPosition, StoreError, disk::BLOCK_BYTES};
 use certda_core::{BlobId, Codec, Record};
 use parking_lot::Mutex;
@@ -54,6 +55,7 @@ struct Writer {
     group: Group,
     segment: Option<ActiveSegment>,
     counts: FrameCounts,
+    marker: Option<CommitMarker>,
 }
 
 pub(crate) struct Log {
@@ -140,6 +142,10 @@ impl Log {
     pub fn switch_segment(&self, segment: ActiveSegment) {
         let previous = self.writer.lock().segment.replace(segment);
         drop(previous);
+    }
+
+    pub fn set_commit_marker(&self, marker: Option<CommitMarker>) {
+        self.writer.lock().marker = marker;
     }
 
     /// `Failed` is final; `DiskFull` lasts until [`Self::grant_space`].
@@ -262,6 +268,10 @@ impl Writer {
             .file
             .sync_data()
             .map_err(|error| StoreError::Failed(error.to_string()))?;
+        if let Some(marker) = self.marker.take() {
+            self.marker = (marker.advance_count(counts.record_count))
+                .map_err(|error| StoreError::Failed(error.to_string()))?;
+        }
 
         let partial_length = end as usize % BLOCK_BYTES;
         if partial_length <= bytes.len() {

@@ -12,11 +12,14 @@ const WITHOUT_STATX: IdentityEdit = |_, identity| FileIdentity {
     birth_time_ns: 0,
     ..identity
 };
-/// As on ZFS, and for a mark of release 0.1.0.
+/// As on ZFS.
 const WITHOUT_RESERVATION: IdentityEdit = |_, identity| FileIdentity {
     has_reserved_blocks: false,
     ..identity
 };
+
+const WITHOUT_STATX_OR_RESERVATION: IdentityEdit =
+    |name, identity| WITHOUT_STATX(name, WITHOUT_RESERVATION(name, identity));
 
 /// The commands that create the backup and restore it.
 const RESTORES: [(&str, &str); 11] = [
@@ -92,7 +95,7 @@ impl Directory {
 }
 
 #[test]
-fn a_change_of_metadata_is_a_loss_only_without_a_reservation() {
+fn a_change_of_metadata_is_a_loss_only_without_statx_and_a_reservation() {
     for (script, has_new_change_time) in [
         ("chgrp -R $(id -g) data", true),
         ("chown -R $(id -u):$(id -g) data", true),
@@ -103,7 +106,8 @@ fn a_change_of_metadata_is_a_loss_only_without_a_reservation() {
         for (edit, is_loss_expected) in [
             (WITH_STATX, false),
             (WITHOUT_STATX, false),
-            (WITHOUT_RESERVATION, has_new_change_time),
+            (WITHOUT_RESERVATION, false),
+            (WITHOUT_STATX_OR_RESERVATION, has_new_change_time),
         ] {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
@@ -149,8 +153,9 @@ fn a_backup_from_before_the_last_start_is_a_loss() {
         for (edit, is_loss_expected) in [
             (WITH_STATX, false),
             (WITHOUT_STATX, false),
-            // Without a reservation, a new hard link is itself a loss.
-            (WITHOUT_RESERVATION, backup.contains("-al")),
+            (WITHOUT_RESERVATION, false),
+            // Here a new hard link is itself a loss.
+            (WITHOUT_STATX_OR_RESERVATION, backup.contains("-al")),
         ] {
             let directory = Directory::new();
             drop(directory.open_intact(edit, 0));
@@ -323,14 +328,43 @@ fn the_index_of_another_network_is_discarded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a change of owner is a lock loss without fallocate")]
-fn known_issue_a_change_of_owner_is_no_loss_without_a_reservation() {
+fn a_change_of_owner_is_no_loss_without_a_reservation() {
     let directory = Directory::new();
     drop(directory.open_intact(WITHOUT_RESERVATION, 0));
     directory.run_shell("chgrp -R $(id -g) data");
+    assert_eq!(directory.open_store(WITHOUT_RESERVATION).lock_loss, None);
+}
+
+/// A copy of a running directory can miss the marker, or have a later one than its segments.
+#[test]
+fn a_change_of_owner_hides_no_overwrite_with_any_commit_marker_in_the_backup() {
+    for marker_command in [
+        "true",
+        "rm backup/committed-*",
+        "rm data/committed-*",
+        "rm backup/committed-* data/committed-*",
+        "rm backup/committed-*; cp -a data/committed-* backup",
+    ] {
+        let directory = Directory::new();
+        let store = directory.open_intact(WITHOUT_RESERVATION, 0);
+        directory.run_shell("cp -a data backup");
+        commit_blocks(&store, &directory.chain[1..]);
+        drop(store);
+        let restore = format!("{marker_command}; cp -a backup/. data; chgrp -R $(id -g) data");
+        directory.assert_restore_detected(WITHOUT_RESERVATION, &restore);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a change of owner is a lock loss without a commit marker")]
+fn known_issue_a_change_of_owner_is_no_loss_before_the_first_start_after_an_upgrade() {
+    let directory = Directory::new();
+    drop(directory.open_intact(WITHOUT_RESERVATION, 0));
+    // Earlier releases wrote no marker.
+    directory.run_shell("rm data/committed-*; chgrp -R $(id -g) data");
     let loss = directory.open_store(WITHOUT_RESERVATION).lock_loss;
     assert_eq!(
         loss, None,
-        "known issue: a change of owner is a lock loss without fallocate"
+        "known issue: a change of owner is a lock loss without a commit marker"
     );
 }
