@@ -65,7 +65,7 @@ an upgrade cannot tell case 1 from `chgrp`, and assumes case 1.
 | No intact `format`, or no anchor | yes | |
 | Power loss while a disk too full for a rename replaces a segment with its `expired-` file | no | See [the bug](bugs/crash-while-replacing-expired-segment.md) |
 | Directory restored by `cp`, `tar` or `rsync`, or moved to another file system | yes | |
-| A change of owner, mode or label, or the loss of `statx` | no | Except a change or a new hard link without `fallocate` (ZFS), or before the first start after an upgrade from 0.1.0: there it cannot be told from an overwrite |
+| A change of owner, mode or label, or the loss of `statx` | no | For the exceptions see [the bug](bugs/change-of-owner-is-lock-loss.md) |
 | Directory moved within its file system | no | |
 | Another network's or validator's files, or another format version | | The start fails |
 

@@ -7,6 +7,7 @@
 
 mod commit_marker;
 mod disk;
+mod early_expiry;
 mod envelope;
 mod error;
 mod expired_ranges;
@@ -33,6 +34,7 @@ pub use disk::{
     Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, FileIdentity, KeyValue, KeyValueIndex,
     MemoryDisk, open_directory,
 };
+pub use early_expiry::EarlyExpiredCertificate;
 pub use error::StoreError;
 pub use phase::Phase;
 pub use store::Store;

@@ -4,9 +4,10 @@
 use crate::error::{is_corrupt_index, is_transient};
 use crate::index::Index;
 use crate::log::segment::SEGMENT_HEADER_BYTES;
-use crate::log::{RecordSummary, SegmentId};
+use crate::log::{Location, RecordSummary, SegmentId};
 use crate::run_check::{Run, find_intact_run};
 use crate::{Store, StoreError};
+use certda_core::Record;
 use std::io;
 
 /// The scrub reads the index's files at the reciprocal of this of its rate.
@@ -78,15 +79,12 @@ impl Store {
                 return Ok(false);
             }
             let end = self.check_run(&run, |location, record| {
-                if let Some(record) = record
-                    && (run.is_damaged
-                        || self.peek_index(|index| index.has_expired_early(&record))?)
-                {
-                    let summary = RecordSummary::from_record(&record, &self.codec);
-                    // A scan that has skipped the record must not release its segment.
-                    let mut relocation = self.relocation.lock();
-                    relocation.cancel_scan(run.segment_id);
-                    self.update_index(|index| index.reinstate_record(location, &summary))?;
+                if let Some(record) = record {
+                    if run.is_damaged {
+                        self.reinstate_record(location, &record)?;
+                    } else if self.peek_index(|index| index.has_expired_early(&record))? {
+                        self.collect_early_expired(location, record);
+                    }
                 }
                 Ok(run.limit_bytes(location, remaining_bytes))
             })?;
@@ -99,6 +97,14 @@ impl Store {
             });
         }
         Ok(true)
+    }
+
+    pub(crate) fn reinstate_record(&self, location: Location, record: &Record) -> io::Result<()> {
+        let summary = RecordSummary::from_record(record, &self.codec);
+        // A scan that has skipped the record must not release its segment.
+        let mut relocation = self.relocation.lock();
+        relocation.cancel_scan(location.segment_id);
+        self.update_index(|index| index.reinstate_record(location, &summary))
     }
 
     /// Returns `true` once for each segment size, which bounds what an idle store repeats after a crash.

@@ -10,7 +10,8 @@ use crate::relocation::Relocation;
 use crate::replay::recover_index;
 use crate::retention::Retention;
 use crate::{
-    Disk, FragmentInfo, LogPosition, OpenedStore, StoreError, StoreStatistics, index::Index,
+    Disk, EarlyExpiredCertificate, FragmentInfo, LogPosition, OpenedStore, StoreError,
+    StoreStatistics, index::Index,
 };
 use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
 use parking_lot::{Mutex, RwLock};
@@ -32,6 +33,7 @@ pub struct Store {
     pub(crate) mark: Mutex<Mark>,
     pub(crate) maintenance: Mutex<Maintenance>,
     pub(crate) relocation: Mutex<Relocation>,
+    pub(crate) early_expired: Mutex<Vec<EarlyExpiredCertificate>>,
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
     proven_horizon_ms: AtomicU64,
@@ -99,6 +101,7 @@ impl Store {
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
             relocation: Mutex::default(),
+            early_expired: Mutex::default(),
             index: RwLock::new(index),
             has_unfinished_fold: AtomicBool::new(false),
             mark: Mutex::new(mark),

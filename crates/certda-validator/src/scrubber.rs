@@ -1,6 +1,7 @@
 //! Schedules the checks of the stored bytes: the periodic scrub, and the verification that precedes `ready`.
 
 use crate::validator::Validator;
+use certda_core::{MAX_LIST_LENGTH, Refusal};
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
 use std::sync::Arc;
@@ -82,14 +83,34 @@ impl Validator {
 
     /// Returns whether the pass ended, or `None` if the step failed.
     async fn run_check_step(
-        &self,
+        self: &Arc<Self>,
         check: fn(&Store, u64) -> Result<bool, StoreError>,
         max_bytes: u64,
     ) -> Option<bool> {
         let step = self.run_on_store(JobClass::Background, move |store| check(store, max_bytes));
-        (step.await)
+        let result = step.await;
+        (self.reinstate_repairable_certificates().await.and(result))
             .inspect_err(|error| tracing::debug!(%error, "check of the stored records failed"))
             .ok()
+    }
+
+    /// Returns a certificate that expired early to the inventory only if `k` validators still hold its blob.
+    async fn reinstate_repairable_certificates(self: &Arc<Self>) -> Result<(), Refusal> {
+        let mut certificates = self.store.take_early_expired();
+        while !certificates.is_empty() {
+            let page = certificates.split_off(certificates.len().saturating_sub(MAX_LIST_LENGTH));
+            let blobs = Vec::from_iter(page.iter().map(|certificate| (certificate.blob_id, None)));
+            let claims = self.poll_holders(&blobs).await;
+            let required_count = self.network.thresholds().data_fragment_count();
+            let repairable = Vec::from_iter(
+                (page.into_iter().zip(claims.holders))
+                    .filter(|(_, holders)| holders.len() >= required_count)
+                    .map(|(certificate, _)| certificate),
+            );
+            let reinstate = move |store: &Store| store.reinstate_certificates(&repairable);
+            self.run_on_store(JobClass::Background, reinstate).await?;
+        }
+        Ok(())
     }
 }
 

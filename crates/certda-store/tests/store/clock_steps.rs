@@ -51,6 +51,7 @@ fn a_stored_horizon_deletes_nothing_before_it_is_compared_with_the_clock() {
     maintain_at(&store, 0);
     // The certificate was stored below the horizon. Without its key, no peer would repair the blob.
     assert!(store.scrub_segments(u64::MAX).unwrap());
+    (store.reinstate_certificates(&store.take_early_expired())).unwrap();
     assert!(store.contains_certificate(&block.to_key()).unwrap());
     (1..=60).for_each(|second| maintain_at(&store, second));
     assert_eq!(read_fragment(&store, &block), Some(block.fragment));

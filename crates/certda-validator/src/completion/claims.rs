@@ -50,7 +50,7 @@ impl Suspects {
     }
 }
 
-pub(super) struct Claims {
+pub(crate) struct Claims {
     pub answer_count: usize,
     /// For each polled blob.
     pub holders: Vec<Vec<ValidatorIndex>>,
@@ -113,7 +113,7 @@ impl Validator {
     }
 
     /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
-    pub(super) async fn poll_holders(
+    pub(crate) async fn poll_holders(
         self: &Arc<Self>,
         blobs: &[(BlobId, Option<Timestamp>)],
     ) -> Claims {

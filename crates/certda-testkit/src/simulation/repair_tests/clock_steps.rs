@@ -4,7 +4,7 @@ use super::*;
 use crate::simulation::faults::count_used_bytes;
 use certda_client::{Auditor, AvailabilityOptions};
 use certda_core::Record;
-use certda_store::{MemoryDisk, Store};
+use certda_store::Store;
 
 const HOUR: Duration = Duration::from_secs(3600);
 pub(super) const DAY: Duration = Duration::from_secs(86_400);
@@ -256,50 +256,56 @@ async fn an_unpublished_certificate_from_clocks_that_were_ahead_is_repaired() {
 }
 
 /// Earlier releases voted under a future horizon, and each validator deleted the blob at another time.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a reinstated certificate with one holder blocks ready")]
-async fn known_issue_a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready() {
+/// Asserts that a validator without the blob is ready after a restart, and returns the holders.
+async fn upgrade_with_future_horizon(holders: &[u16]) -> Vec<ValidatorIndex> {
     let world = start_custom_network(4, &[], Some(HOUR)).await;
     let (app, all) = (create_app(&world), world.scenario.list_honest());
     let get_disk = |index| world.cluster.lock().get_node(index).disk.clone();
-    let open_store = |disk: MemoryDisk| {
-        let opened = Store::open(Arc::new(disk), world.network.clone(), TARGET);
-        opened.unwrap().store
-    };
     let snapshots = Vec::from_iter(all.iter().map(|index| get_disk(*index).take_snapshot()));
     let draft = app.create_draft(None, true);
     let certificate = app.propose_blob(&draft, &all).await.unwrap();
     let (blob_id, timestamp) = (draft.header.blob_id, certificate.timestamp);
-    let stored = open_store(get_disk(TARGET).duplicate()).read_fragment(blob_id);
-    let (fragment, _) = stored.unwrap().unwrap();
     for (&index, snapshot) in all.iter().zip(&snapshots) {
         (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
         get_disk(index).roll_back(snapshot);
     }
-    let store = open_store(get_disk(TARGET));
-    store.record_quorum_time(timestamp + DAY);
-    store
-        .maintain_storage(timestamp + DAY, Duration::ZERO)
-        .unwrap();
-    let records = [
-        Record::Fragment {
-            fragment,
-            timestamp,
-        },
-        Record::Certificate(certificate),
-    ];
-    store.append(&records).unwrap();
-    store.flush().unwrap();
-    drop(store);
+    for index in to_indexes(holders) {
+        let opened = Store::open(Arc::new(get_disk(index)), world.network.clone(), index);
+        let store = opened.unwrap().store;
+        store.record_quorum_time(timestamp + DAY);
+        store
+            .maintain_storage(timestamp + DAY, Duration::ZERO)
+            .unwrap();
+        let records = [
+            Record::Fragment {
+                fragment: app.get_fragment(&draft, index),
+                timestamp,
+            },
+            Record::Certificate(certificate.clone()),
+        ];
+        store.append(&records).unwrap();
+        store.flush().unwrap();
+    }
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(list_holders(&world, blob_id).await, [TARGET]);
+    let holders = list_holders(&world, blob_id).await;
     (world.cluster.lock().get_node(all[1])).stop_for(Duration::ZERO);
     sleep(Duration::from_secs(200)).await;
     let status = world.cluster.lock().get_node(all[1]).get_status().unwrap();
     world.cluster.lock().stop_all();
     assert_eq!(
         (status.state, status.repair_backlog),
-        (ValidatorState::Ready, 0),
-        "known issue: a reinstated certificate with one holder blocks ready"
+        (ValidatorState::Ready, 0)
     );
+    holders
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready() {
+    assert_eq!(upgrade_with_future_horizon(&[0]).await, [TARGET]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certificate_below_a_future_horizon_with_k_holders_is_repaired() {
+    let holders = upgrade_with_future_horizon(&[0, 2]).await;
+    assert_eq!(holders, to_indexes(&[0, 1, 2, 3]));
 }
