@@ -1,18 +1,35 @@
-# Invalid uploads beside one faulty validator prevent `ready` (open)
+# Invalid uploads beside one faulty validator prevented `ready`
 
-An independent test of the protocol found it with seven validators. An app uploads an invalid encoding to validators 0, 1 and 6, and validator 2 gets an empty disk.
-After 240 s it is not `ready`, and `audit availability --all` exits with 3. By reading, a restarted validator waits too. No data is lost.
+An independent test of the protocol found it with seven validators. An app uploaded an invalid encoding to validators 0, 1 and 6, and validator 2 got an empty disk.
+After 240 s it was not `ready`, and `audit availability --all` exited with 3. No data was lost.
 
 `43a83c5` does not have it. It came with the rule that a vote is not given up while its blob may be certified, which stays because the old rule lost data.
 
-## Causes, by reading
+## Cause
 
-- Validator 6 claims its fragment to all but f voters, and casts no vote. The proof has no quorum, but a vote becomes undecided only after more than f refusals for lack of claims.
-- After 60 such uploads with more than f refusals, the proofs run one at a time for over 30 s each. An entry of `unclaimed_proofs` lasts 600 s, so they are never all undecided together.
+A voter accepted a proof about an unknown blob only if `k` validators claimed the blob to it. The proposer cannot pass that evidence on, so a faulty holder could split the voters.
 
-## Left to try
+- With at most `f` refusals and the faulty validators' votes missing, the proof had no quorum, and the vote never became undecided.
+- With more refusals, each proof still ran for 30 s, one at a time, and its result was forgotten after 600 s. So 60 uploads were never all undecided together.
 
-- Count a round as unclaimed when f voters refuse for lack of claims and their votes would complete a quorum. First determine what a liar can then make a holder give up.
-- End the proof of an uncertified blob at its first unclaimed round.
+## Fix
 
-Neither is tested, and the repository has no test of the bug.
+- The app's signature suffices, as it does for a valid blob. The voter fetches it from the proposer. Both cases then end with a certified proof.
+- Past 60 s of debt it does not suffice, and a validator that has accepted the proof counts like a holder. Among `n - f` correct validators, either more than `f` refuse, or `k` have accepted and the rest follow.
+- A round ends, and a proof leaves the queue, at the first `f + 1` refusals. That result lasts as long as the vote is retried, and the retries yield to new proofs.
+- A voter's poll does not wait for a validator that let one time out in the last 10 s. Without this, 120 uploads of an app in debt still delayed `ready` by over 240 s.
+- A proof costs its app one request too, and is charged where the app has never connected.
+
+| Rejected option | Why |
+|---|---|
+| Give up at `f` refusals, if they and the votes make a quorum | Several liars that withhold their votes need only one refusal. And `f` liars could refuse while a correct voter is still downloading |
+| Give up every proof after a timeout | With slow links alone, disks could be replaced before the proof of a hidden certificate's blob exists |
+
+## Cost
+
+One more round trip for a voter without a fragment. Proofs still run one at a time, so a recovery waits for their transfers, as it does for those of valid uploads.
+For an app in debt, a liar that answers each poll just in time can still add 3 s for each upload, valid or not. That is by reading.
+
+## Tests
+
+`repair_tests/invalid_uploads.rs`. All of its tests fail without the fix.

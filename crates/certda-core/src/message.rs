@@ -3,8 +3,8 @@
 use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
-    BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion, Denial,
-    Fragment, Proposal, Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
+    BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion,
+    Denial, Fragment, Proposal, Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -118,6 +118,11 @@ pub enum Request {
     SubmitGrant(AppGrant),
     /// `UncertifiedBlobs`, from the blob id `start` on. Needs a validator's authentication.
     ListUncertifiedBlobs { start: BlobId },
+    /// `BlobProposal`: that of an unresolved vote for the blob. Needs a validator's authentication.
+    GetBlobProposal { app_id: AppId, blob_id: BlobId },
+    /// `Promises`, with a timestamp if the validator must keep the blob, or has recently accepted a
+    /// proof about it. Needs a validator's authentication.
+    GetAdmission { blob_id: BlobId },
 }
 
 impl Request {
@@ -161,6 +166,7 @@ pub enum Response {
     },
     AttestedHeaders(List<AttestedHeader>),
     UncertifiedBlobs(UncertifiedPage),
+    BlobProposal(BlobProposal),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

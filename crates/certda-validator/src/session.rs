@@ -372,6 +372,10 @@ impl ValidatorSession {
                         validator.list_uncertified_blobs(start).await
                     }
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
+                    Request::GetBlobProposal { app_id, blob_id } => {
+                        validator.read_blob_proposal(app_id, blob_id)
+                    }
+                    Request::GetAdmission { blob_id } => validator.read_admission(blob_id).await,
                     Request::GetUnsignedVote { app_id, blob_id } => {
                         let timestamp = validator.find_unsigned_vote(app_id, blob_id);
                         Ok(Response::Promises(certda_core::List(vec![timestamp])))

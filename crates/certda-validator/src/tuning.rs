@@ -81,7 +81,7 @@ pub const MIN_STATE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// A recovering peer may be waiting for a blob's completion.
 pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
-/// Longer than a full queue of proofs takes until each has had another round.
+/// Longer than the time between two attempts for one blob.
 pub const UNCLAIMED_PROOF_TTL: Duration = Duration::from_secs(600);
 /// A validator that claimed a fragment and did not deliver it is asked again this rarely.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(10);

@@ -112,6 +112,11 @@ pub fn list_requests() -> Vec<Request> {
         },
         Request::SubmitGrant(create_grant()),
         Request::ListUncertifiedBlobs { start: BLOB_ID },
+        Request::GetBlobProposal {
+            app_id: APP_ID,
+            blob_id: BLOB_ID,
+        },
+        Request::GetAdmission { blob_id: BLOB_ID },
     ]
 }
 
@@ -166,6 +171,12 @@ pub fn list_responses() -> Vec<Response> {
         Response::UncertifiedBlobs(certda_core::UncertifiedPage {
             promises: List(vec![(BLOB_ID, TIMESTAMP)]),
             next_start: Some(BLOB_ID),
+        }),
+        Response::BlobProposal(BlobProposal {
+            app_id: APP_ID,
+            blob_id: BLOB_ID,
+            timestamp: TIMESTAMP,
+            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64])),
         }),
     ]
 }

@@ -124,7 +124,15 @@ impl World {
                 let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
                 tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
             }
-            if let Some(request) = proof_request.filter(|_| !may_have_logged_vote(response)) {
+            // A downloaded proof is logged with its vote, before the check of the vote window.
+            let is_late_download = renewal.is_none()
+                && matches!(
+                    response,
+                    Response::Refused(Refusal::OutsideVoteWindow { .. })
+                );
+            if let Some(request) =
+                proof_request.filter(|_| !may_have_logged_vote(response) && !is_late_download)
+            {
                 world.proposals.lock().remove_proof_request(request);
             }
             match response {

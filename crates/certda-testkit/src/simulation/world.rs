@@ -35,7 +35,7 @@ pub(super) struct World {
     pub proposals: Mutex<Proposals>,
     /// Cancelled by the first violation, which ends the run.
     pub failure: CancellationToken,
-    admin_key: Ed25519SecretKey,
+    pub admin_key: Ed25519SecretKey,
     conditions: Mutex<Conditions>,
     trace: Mutex<blake3::Hasher>,
     violation: Mutex<Option<Violation>>,

@@ -200,6 +200,7 @@ impl Admission {
     pub fn charge_repair(&self, app_id: AppId, byte_count: u64) {
         if let Some(account) = self.find_account(app_id) {
             account.charge_bytes(byte_count);
+            account.charge_requests(1);
         }
     }
 

@@ -73,7 +73,7 @@ impl Validator {
             first_round_ended_at = Some(Instant::now());
         }
         let is_on_quorum = result.is_ok();
-        if matches!(result, Err(Shortfall::Fragments)) && !self.is_proof_queued(blob_id) {
+        if matches!(result, Err(Shortfall::Fragments)) && !self.is_proof_waiting(blob_id) {
             if trusted.len() < thresholds.data_fragment_count() {
                 return Ok(Outcome::Inconclusive);
             }
@@ -112,7 +112,7 @@ impl Validator {
             Ok(certificate) => certificate,
             Err(Shortfall::Outage) => return Ok(Outcome::Postponed),
             Err(Shortfall::Claims) => return Ok(Outcome::Inconclusive),
-            Err(_) if self.completion.unclaimed_proofs.contains_blob(blob_id) => {
+            Err(_) if !is_invalid && self.completion.unclaimed_proofs.refresh_blob(blob_id) => {
                 return Ok(Outcome::Inconclusive);
             }
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
@@ -390,6 +390,9 @@ impl Validator {
                 Err(CallError::Refused(Refusal::InvalidFragment { .. })) => unclaimed_count += 1,
                 _ => {}
             }
+            if thresholds.validator_count() - unclaimed_count < thresholds.quorum() {
+                return Err(Shortfall::Claims);
+            }
             if aggregator.vote_count() >= thresholds.quorum() {
                 let build = move || (aggregator.build_certificate(), aggregator);
                 let certificate;
@@ -404,8 +407,6 @@ impl Validator {
             Shortfall::Outage
         } else if aggregator.vote_count() + missing_count >= thresholds.quorum() {
             Shortfall::Fragments
-        } else if thresholds.validator_count() - unclaimed_count < thresholds.quorum() {
-            Shortfall::Claims
         } else {
             Shortfall::Refusals
         })

@@ -17,7 +17,7 @@ use certda_net::JobClass;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -50,6 +50,29 @@ impl Suspects {
     }
 }
 
+/// When each validator last let a poll time out. A voter polls for one blob at a time, so it does not
+/// wait for them again within `PROBE_INTERVAL`: each of an app's uploads would take the whole timeout.
+#[derive(Default)]
+pub(super) struct SilentPeers(Mutex<BTreeMap<ValidatorIndex, Instant>>);
+
+impl SilentPeers {
+    fn add_peers(&self, peers: &BTreeSet<ValidatorIndex>) {
+        (self.0.lock()).extend(peers.iter().map(|peer| (*peer, Instant::now())));
+    }
+
+    fn contains_all(&self, peers: &BTreeSet<ValidatorIndex>) -> bool {
+        let silent = self.0.lock();
+        let is_recent = |timed_out_at: &Instant| timed_out_at.elapsed() < PROBE_INTERVAL;
+        (peers.iter()).all(|peer| silent.get(peer).is_some_and(is_recent))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PollRole {
+    Completer,
+    Voter,
+}
+
 pub(crate) struct Claims {
     pub answer_count: usize,
     /// For each polled blob.
@@ -59,14 +82,14 @@ pub(crate) struct Claims {
 impl Validator {
     /// Whether `k` validators, and so a correct one, claim the blob from `timestamp`. A suspect's
     /// claim counts only if it delivers.
-    pub(crate) async fn is_widely_claimed(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
+    pub(super) async fn is_widely_claimed(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
         let required_count = self.network.thresholds().data_fragment_count();
         let suspects = &self.completion.suspects;
         let is_proven =
             |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
         let blobs = [(blob_id, Some(timestamp))];
         let claims = self
-            .collect_promises(&blobs, is_proven, Duration::ZERO)
+            .collect_promises(&blobs, is_proven, PollRole::Voter)
             .await;
         let holders = claims.holders.concat();
         if holders.len() >= required_count && !is_proven(&holders) {
@@ -80,17 +103,21 @@ impl Validator {
     }
 
     /// Whether `k` validators, and so a correct one, have promised the blob from `timestamp` or later.
-    pub(super) async fn is_promised_from(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
+    pub(crate) async fn is_promised_from(&self, blob_id: BlobId, timestamp: Timestamp) -> bool {
         let blob_ids = List(vec![blob_id]);
         (self.has_correct_claimant(&Request::GetPromises { blob_ids }, timestamp)).await
     }
 
     /// Whether `k` validators answer `request`, which names one blob, with `min_timestamp` or later.
-    async fn has_correct_claimant(&self, request: &Request, min_timestamp: Timestamp) -> bool {
+    pub(crate) async fn has_correct_claimant(
+        &self,
+        request: &Request,
+        min_timestamp: Timestamp,
+    ) -> bool {
         let required_count = self.network.thresholds().data_fragment_count();
         let is_proven = |claimants: &[ValidatorIndex]| claimants.len() >= required_count;
         let claims =
-            (self.collect_claims(request, &[min_timestamp], is_proven, Duration::ZERO)).await;
+            (self.collect_claims(request, &[min_timestamp], is_proven, PollRole::Voter)).await;
         is_proven(&claims.holders.concat())
     }
 
@@ -121,7 +148,7 @@ impl Validator {
         let required_count = self.network.thresholds().data_fragment_count();
         let is_proven =
             |holders: &[ValidatorIndex]| suspects.list_trusted(holders).len() >= required_count;
-        let claims = (self.collect_promises(blobs, is_proven, POLL_GRACE_PERIOD)).await;
+        let claims = (self.collect_promises(blobs, is_proven, PollRole::Completer)).await;
         let mut probes = BTreeMap::new();
         for ((blob_id, _), holders) in blobs.iter().zip(&claims.holders) {
             if holders.len() >= required_count && !is_proven(holders) {
@@ -186,7 +213,7 @@ impl Validator {
         &self,
         blobs: &[(BlobId, Option<Timestamp>)],
         is_proven: impl Fn(&[ValidatorIndex]) -> bool,
-        grace_period: Duration,
+        role: PollRole,
     ) -> Claims {
         let request = Request::GetPromises {
             blob_ids: List(blobs.iter().map(|(blob_id, _)| *blob_id).collect()),
@@ -197,17 +224,17 @@ impl Validator {
                 .iter()
                 .map(|(_, since)| retention.and(*since).unwrap_or_default()),
         );
-        (self.collect_claims(&request, &timestamps, is_proven, grace_period)).await
+        (self.collect_claims(&request, &timestamps, is_proven, role)).await
     }
 
     /// Counts the claims from each of `min_timestamps`, one for each blob of `request`. Returns
-    /// `grace_period` after a quorum has answered and no further answer can change a result.
+    /// soon after a quorum has answered and no further answer can change a result.
     async fn collect_claims(
         &self,
         request: &Request,
         min_timestamps: &[Timestamp],
         is_proven: impl Fn(&[ValidatorIndex]) -> bool,
-        grace_period: Duration,
+        role: PollRole,
     ) -> Claims {
         let thresholds = self.network.thresholds();
         let ask_peer = |peer| {
@@ -220,7 +247,11 @@ impl Validator {
             holders: vec![Vec::new(); min_timestamps.len()],
         };
         let (mut deadline, mut decided_count) = (Instant::now() + COMPLETION_CALL_TIMEOUT, 0);
+        let mut pending = BTreeSet::from_iter(thresholds.validator_indexes());
+        let grace_period = POLL_GRACE_PERIOD * (role == PollRole::Completer).into();
+        let (silent_peers, initial_deadline) = (&self.completion.silent_peers, deadline);
         while let Ok(Some((peer, response))) = timeout_at(deadline, calls.next()).await {
+            pending.remove(&peer);
             let Ok(Response::Promises(List(promises))) = response else {
                 continue;
             };
@@ -237,9 +268,14 @@ impl Validator {
                 .iter()
                 .take_while(is_decided))
             .count();
-            if decided_count == min_timestamps.len() && claims.answer_count >= thresholds.quorum() {
+            let is_finished = decided_count == min_timestamps.len()
+                || (role == PollRole::Voter && silent_peers.contains_all(&pending));
+            if is_finished && claims.answer_count >= thresholds.quorum() {
                 deadline = deadline.min(Instant::now() + grace_period);
             }
+        }
+        if initial_deadline <= Instant::now() {
+            silent_peers.add_peers(&pending);
         }
         claims
     }

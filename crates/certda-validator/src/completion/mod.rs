@@ -26,7 +26,7 @@ use certda_core::{
 };
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
-use claims::Suspects;
+use claims::{SilentPeers, Suspects};
 use parking_lot::Mutex;
 use schedule::Summary;
 use std::collections::BTreeMap;
@@ -42,6 +42,7 @@ pub(crate) struct CompletionState {
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
     peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
+    silent_peers: SilentPeers,
     pub unclaimed_proofs: UnclaimedProofs,
     /// By validator index.
     completers: Vec<Completer>,
@@ -102,6 +103,7 @@ impl CompletionState {
             repeated_votes: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
+            silent_peers: SilentPeers::default(),
             unclaimed_proofs: UnclaimedProofs::default(),
             completers: thresholds
                 .validator_indexes()

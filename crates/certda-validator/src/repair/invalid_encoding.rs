@@ -52,7 +52,18 @@ struct QueuedProof {
     is_certified: bool,
 }
 
+enum RoundOutcome {
+    Certified(Box<Verified<Certificate>>),
+    /// More than `f` voters, and so a correct one, have no evidence that the app posted the blob.
+    Unclaimed,
+    ShortOfVotes,
+}
+
 impl ProofQueue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.lock().is_empty()
+    }
+
     pub fn contains_blob(&self, blob_id: &BlobId) -> bool {
         self.entries.lock().contains_key(blob_id)
     }
@@ -204,6 +215,7 @@ impl Validator {
         if let (_, Some(certificate)) = self.find_obligation(blob_id).await? {
             return Ok(certificate);
         }
+        self.open_missing_account(header.app_id).await?;
         let fragments = proof.fragments.clone();
         let (proof_blob_id, fragment) = self.encode_proof(proof).await?;
         *self.repair.proof_queue.served.lock() = Some((proof_blob_id, fragments));
@@ -219,14 +231,19 @@ impl Validator {
         let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
-            if let Some(certificate) = self.run_voting_round(header, subject).await? {
+            let outcome = self.run_voting_round(header, subject).await?;
+            let is_unclaimed = matches!(outcome, RoundOutcome::Unclaimed);
+            (self.completion.unclaimed_proofs).record_round(blob_id, is_unclaimed);
+            if let RoundOutcome::Certified(certificate) = outcome {
                 tracing::warn!(app_id = %header.app_id, %blob_id, "certified an invalid encoding");
                 self.metrics.invalid_encodings.inc();
                 self.broadcast_certificate(Certificate::clone(&certificate));
                 return Ok(certificate.into_inner());
             }
             // The queue includes this blob, so one whose certificate has expired ends here too.
-            if (Instant::now() >= deadline || self.repair.proof_queue.contains_certified_blob())
+            if (is_unclaimed
+                || Instant::now() >= deadline
+                || self.repair.proof_queue.contains_certified_blob())
                 && !self.has_uncovered_certificate(blob_id).await?
             {
                 return Err(Refusal::Overloaded);
@@ -242,7 +259,7 @@ impl Validator {
         &self,
         header: BlobHeader,
         subject: Subject,
-    ) -> Result<Option<Verified<Certificate>>, Refusal> {
+    ) -> Result<RoundOutcome, Refusal> {
         let (obligation, _) = self.find_obligation(subject.blob_id()).await?;
         let is_adequate = |certificate: &Certificate| {
             matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
@@ -279,12 +296,13 @@ impl Validator {
                     .and_then(|certificate| certificate.verify(&self.network).ok()),
                 _ => None,
             };
-            if certificate.is_some() {
-                return Ok(certificate);
+            if let Some(certificate) = certificate {
+                return Ok(RoundOutcome::Certified(Box::new(certificate)));
+            }
+            if thresholds.validator_count() - unclaimed_count < thresholds.quorum() {
+                return Ok(RoundOutcome::Unclaimed);
             }
         }
-        let is_unclaimed = thresholds.validator_count() - unclaimed_count < thresholds.quorum();
-        (self.completion.unclaimed_proofs).record_failed_round(subject.blob_id(), is_unclaimed);
-        Ok(None)
+        Ok(RoundOutcome::ShortOfVotes)
     }
 }

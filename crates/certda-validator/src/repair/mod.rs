@@ -3,7 +3,7 @@
 //! `anti_entropy` finds what is missing, through `certificate_sync`, and `restoration` decides when that is restored.
 //! `requester` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
 //! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
-//! which the others check in `proof_voting`.
+//! which the others check in `proof_admission` and `proof_voting`.
 
 mod anti_entropy;
 mod certificate_sync;
@@ -12,6 +12,7 @@ mod expired_states;
 mod invalid_encoding;
 mod leases;
 mod progress;
+mod proof_admission;
 mod proof_voting;
 mod read_timeouts;
 mod receiver;
@@ -88,6 +89,13 @@ impl Validator {
 
     pub(crate) fn is_proof_queued(&self, blob_id: BlobId) -> bool {
         self.repair.proof_queue.contains_blob(&blob_id)
+    }
+
+    /// Whether the blob's proof is queued, or was unclaimed and yields to the others.
+    pub(crate) fn is_proof_waiting(&self, blob_id: BlobId) -> bool {
+        let queue = &self.repair.proof_queue;
+        queue.contains_blob(&blob_id)
+            || (self.completion.unclaimed_proofs.refresh_blob(blob_id) && !queue.is_empty())
     }
 
     fn count_unexpired_missing(&self) -> u64 {

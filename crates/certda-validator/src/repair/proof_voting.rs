@@ -7,20 +7,21 @@ use crate::completion::{is_ahead, is_kept_from};
 use crate::promises::Promise;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, Authorization, BlobHeader, BlobId, BlobProposal, Certificate, CodecError, Fragment,
+    Authorization, BlobHeader, BlobId, BlobProposal, Certificate, CodecError, Fragment,
     FragmentAnswer, InvalidEncodingProof, List, Reconstruction, Record, Refusal, Request, Response,
     Subject, Thresholds, Timestamp, ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
 };
 use certda_net::{CallError, JobClass};
 use certda_store::BlobStatus;
-use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// For one list of a proof's fragments. The proposer's uplink serves all voters at once.
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than several rounds of a proposal.
+const ADMISSION_TTL: Duration = Duration::from_secs(60);
 
 pub(super) struct ProofVoting {
     /// By validator index, so that no proposer can delay or evict what belongs to another.
@@ -34,7 +35,7 @@ struct Proposer {
     /// The blob of its latest proposal.
     proposed: Mutex<Option<BlobId>>,
     /// The subject of its latest valid proof. An honest validator proposes one at a time.
-    verified: Mutex<Option<Subject>>,
+    verified: Mutex<Option<(Subject, Instant)>>,
 }
 
 impl ProofVoting {
@@ -51,7 +52,16 @@ impl ProofVoting {
     }
 
     fn is_verified(&self, subject: Subject) -> bool {
-        (self.proposers.iter()).any(|proposer| *proposer.verified.lock() == Some(subject))
+        let mut proofs = (self.proposers.iter()).filter_map(|proposer| *proposer.verified.lock());
+        proofs.any(|(verified, _)| verified == subject)
+    }
+
+    /// Whether a proof about `blob_id` was accepted within `ADMISSION_TTL`.
+    pub fn is_proven(&self, blob_id: BlobId) -> bool {
+        let mut proofs = (self.proposers.iter()).filter_map(|proposer| *proposer.verified.lock());
+        proofs.any(|(subject, verified_at)| {
+            subject.blob_id() == blob_id && verified_at.elapsed() < ADMISSION_TTL
+        })
     }
 
     fn get_proposer(&self, index: ValidatorIndex) -> Result<&Proposer, Refusal> {
@@ -62,6 +72,15 @@ impl ProofVoting {
 fn refuse_proof(cause: impl ToString) -> Refusal {
     Refusal::InvalidFragment {
         cause: cause.to_string(),
+    }
+}
+
+fn create_unsigned_vote(proof: Subject, timestamp: Timestamp) -> BlobProposal {
+    BlobProposal {
+        app_id: proof.app_id(),
+        blob_id: proof.stored_blob_id(),
+        timestamp,
+        authorization: Authorization::Unsigned,
     }
 }
 
@@ -82,14 +101,16 @@ impl Validator {
             .map_err(|_| Refusal::Overloaded)?;
         let blob_id = self.network.codec().compute_blob_id(&header);
         *state.proposed.lock() = Some(blob_id);
-        match self.find_obligation(blob_id).await? {
-            (_, Some(certificate)) => return Ok(Response::Certificates(List(vec![certificate]))),
-            (Some(_), None) => {}
-            // Anyone can make up an invalid blob in an app's name. Only one that it posted counts.
-            (None, None) if !self.is_widely_claimed(blob_id, Timestamp(0)).await => {
-                return Err(Refusal::MissingFragment { blob_id });
-            }
-            (None, None) => {}
+        let (obligation, certificate) = self.find_obligation(blob_id).await?;
+        if let Some(certificate) = certificate {
+            return Ok(Response::Certificates(List(vec![certificate])));
+        }
+        self.open_missing_account(header.app_id).await?;
+        if obligation.is_none()
+            && !voting.is_proven(blob_id)
+            && !(self.is_posted_by_app(proposer, header.app_id, blob_id)).await
+        {
+            return Err(Refusal::MissingFragment { blob_id });
         }
         let subject = Subject::InvalidEncoding {
             app_id: header.app_id,
@@ -106,7 +127,6 @@ impl Validator {
             self.download_proof(proposer, header, subject, timestamp)
                 .await?;
         }
-        self.fetch_missing_grant(header.app_id).await?;
         // The proposer can withhold the certificate and ask again, which must not store a copy.
         let promise = self.create_promise(&subject, timestamp, None).await?;
         let fragment_bytes = (self.network.codec()).compute_fragment_length(promise.header.size);
@@ -122,12 +142,7 @@ impl Validator {
         timestamp: Timestamp,
         promise: Promise,
     ) -> Result<Response, Refusal> {
-        let vote = BlobProposal {
-            app_id: subject.app_id(),
-            blob_id: subject.stored_blob_id(),
-            timestamp,
-            authorization: Authorization::Unsigned,
-        };
+        let vote = create_unsigned_vote(subject, timestamp);
         let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
         let position = {
             let mut apps = self.log.lock_apps();
@@ -155,31 +170,6 @@ impl Validator {
         let certified = self.read_blob_status(blob_id).await?.certified;
         let (parameters, now) = (self.network.parameters(), self.environment.now());
         Ok(certified.filter(|timestamp| is_ahead(parameters, *timestamp, now)))
-    }
-
-    /// The completion of a vote needs the app's grant, and the app may never have connected here.
-    async fn fetch_missing_grant(&self, app_id: AppId) -> Result<(), Refusal> {
-        if self.log.lock_apps().get_state(app_id).grant.is_some() {
-            return Ok(());
-        }
-        let request = Request::GetStates {
-            app_id,
-            from: 0,
-            count: 0,
-        };
-        let peers = self.network.thresholds().validator_indexes();
-        let mut responses: FuturesUnordered<_> =
-            peers.map(|peer| self.call_peer(peer, &request)).collect();
-        while let Some(response) = responses.next().await {
-            if let Ok(Response::States(answer)) = response
-                && let Some(grant) = answer.app_state.grant
-                && grant.app_id == app_id
-                && grant.verify(&self.network).is_ok()
-            {
-                return self.log.write(&[Record::Grant(grant)]).await;
-            }
-        }
-        Err(Refusal::UnknownApp { app_id })
     }
 
     /// The latest timestamp from which this validator must keep the blob, if it knows of it, and
@@ -340,19 +330,24 @@ impl Validator {
             let fragment_count = self.network.thresholds().data_fragment_count() as u64;
             let traffic = fragment.header.size.saturating_mul(fragment_count);
             self.admission.charge_repair(subject.app_id(), traffic);
-            let record = Record::Fragment {
-                fragment,
-                timestamp: self.choose_promise_start(timestamp, status.certified),
-            };
-            self.log.write(&[record]).await?;
+            let timestamp = self.choose_promise_start(timestamp, status.certified);
+            // Polls count this fragment. With `k` holders and fewer votes, the blob would stay undecided.
+            let records = [
+                Record::Fragment {
+                    fragment,
+                    timestamp,
+                },
+                Record::BlobVote(create_unsigned_vote(subject, timestamp)),
+            ];
+            self.log.write(&records).await?;
         }
         let proposer = self.repair.proof_voting.get_proposer(proposer)?;
-        *proposer.verified.lock() = Some(subject);
+        *proposer.verified.lock() = Some((subject, Instant::now()));
         Ok(())
     }
 
     /// The timestamp of the first promise on a proof's blob. If it were later than the certificate's,
-    /// the fragment would outlast that. No vote rests on this promise.
+    /// the fragment would outlast that. No signature rests on this promise.
     fn choose_promise_start(&self, proposed: Timestamp, certified: Option<Timestamp>) -> Timestamp {
         let (parameters, now) = (self.network.parameters(), self.environment.now());
         // The app is charged again after the promise expires, which the proposer must not hasten.

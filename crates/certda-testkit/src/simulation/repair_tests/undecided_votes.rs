@@ -1,5 +1,6 @@
 //! Outages of holders that outlast the 60 s for which a recovering validator waits. `n = 13`, so `k = 5`.
 
+use super::invalid_uploads::put_app_in_debt;
 use super::late_completions::count_overdue_votes;
 use super::*;
 use certda_core::Refusal;
@@ -12,7 +13,7 @@ fn disconnect_validators(world: &Arc<World>, indexes: &[usize], duration_s: u64)
     world.block_links(indexes, &hosts, Duration::from_secs(duration_s));
 }
 
-fn get_warning(world: &World, index: u16) -> Option<String> {
+pub(super) fn get_warning(world: &World, index: u16) -> Option<String> {
     let status = (world.cluster.lock().get_node(ValidatorIndex(index))).get_status();
     status.unwrap().warning
 }
@@ -119,6 +120,7 @@ async fn an_invalid_blob_whose_holders_the_voters_cannot_reach_becomes_undecided
     let app = create_app(&world);
     world.block_links(&[3], &[1, 2], Duration::from_secs(3600));
     (app.propose_blob(&app.create_draft(None, false), &to_indexes(&[0, 3]))).await;
+    put_app_in_debt(&world, &app).await;
     // The blob, and that of its proof.
     let has_warning =
         || get_warning(&world, 0).is_some_and(|text| text.starts_with("undecided blobs: 2;"));
