@@ -13,3 +13,5 @@ breaks cache keys and proxies' headers for no gain.
 **Cost.** The crates `crc` and `sha1`.
 
 **Tests.** `a_body_is_certified_only_if_it_matches_its_declared_digests`, `a_write_needs_its_announced_digest_trailer`, `a_query_parameter_of_another_route_is_refused`.
+
+A review found that `x-amz-trailer`, which S3 clients send instead of `Trailer`, announced nothing. Both now do.

@@ -86,9 +86,9 @@ pub fn parse_digests(fields: &HeaderMap) -> Result<Vec<DeclaredDigest>, ApiError
     Ok(digests)
 }
 
-/// The checksum fields that the `Trailer` header announces, in lower case.
+/// The checksum fields that a `Trailer` or `x-amz-trailer` header announces, in lower case.
 pub fn list_digest_trailers(headers: &HeaderMap) -> Vec<String> {
-    let lines = headers.get_all(header::TRAILER).iter();
+    let lines = (headers.get_all(header::TRAILER).iter()).chain(headers.get_all("x-amz-trailer"));
     (lines.flat_map(|line| line.to_str().unwrap_or_default().split(',')))
         .map(|name| name.trim().to_ascii_lowercase())
         .filter(|name| split_members(name, "").is_some())

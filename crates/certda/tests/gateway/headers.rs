@@ -58,7 +58,14 @@ async fn a_write_needs_its_announced_digest_trailer() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
     let announcement = "Transfer-Encoding: chunked\r\nTrailer: Expires, Content-MD5";
+    let s3_announcement = "Transfer-Encoding: chunked\r\nX-Amz-Trailer: x-amz-checksum-crc32";
     for (header, body, status) in [
+        (s3_announcement, "0\r\n\r\n", "400 Bad Request"),
+        (
+            s3_announcement,
+            "0\r\nx-amz-checksum-crc32: AAAAAA==\r\n\r\n",
+            "200 OK",
+        ),
         (announcement, "0\r\n\r\n", "400 Bad Request"),
         (
             announcement,
