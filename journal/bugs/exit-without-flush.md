@@ -19,7 +19,6 @@ saw the result, and the call gets `SequenceRequired` with both candidate sequenc
 **Cost.** A second sync, of a record without blocks, before a call without `sequence` returns. Concurrent calls share it: 100 posts in 100 ms on a log with 20 ms syncs
 take 10 syncs, against 6 with sequences. Calls with `sequence`, and so the gateway, pay nothing. `certda bench` posts without sequences, and pays it.
 
-**What remains.** After a lost log the writer knows only the head and the locked headers. A retry of an earlier state without its sequence is a
-new state. See [restored-log-drops-equal-block.md](restored-log-drops-equal-block.md).
+For the earlier states of a lost log, see [guessed-retries.md](guessed-retries.md).
 
 **Tests.** `a_block_that_an_earlier_process_may_have_returned_needs_a_sequence`, `only_a_call_without_a_sequence_takes_a_second_sync`.

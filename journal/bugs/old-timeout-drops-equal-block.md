@@ -11,7 +11,6 @@ Found by an independent test of [retry-without-sequence.md](retry-without-sequen
 
 **Cost.** A retry that follows both a restart and a new post needs its sequence. A call with a sequence takes a second sync if it changes such a record.
 
-**What remains.** A process that posts only without sequences cannot show that it has read an outcome, except with `synchronize()`. Its equal content is still a retry,
-since retries in an outage arrive after later posts.
+This fix missed later posts of the same process, and retried ones. [guessed-retries.md](guessed-retries.md) replaced it.
 
 **Test.** `an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry`.

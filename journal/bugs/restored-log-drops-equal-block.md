@@ -15,9 +15,4 @@ any validator had received the certificate.
 
 **Tests.** `a_block_that_a_backup_lists_as_unreturned_needs_a_sequence`, `a_block_that_equals_a_lock_of_a_lost_log_needs_a_sequence`.
 
-**What remains.** Posts with `sequence` have neither case.
-
-- A snapshot rollback to the middle of a post leaves the same log and chain as a crash there, so an equal block is taken for the retry:
-  `known_issue_a_snapshot_rollback_to_a_post_in_flight_drops_an_equal_block`.
-- After a lost log, a retry of a state below the head is certified again: `known_issue_a_retry_of_a_state_below_the_head_is_certified_again_after_a_lost_log`.
-  That state can be at any depth, or expired. A complete fix would refuse every post without a sequence after a lost log; it was not attempted.
+**What remains.** A snapshot rollback to the middle of a post cannot be decided: see [guessed-retries.md](guessed-retries.md).

@@ -19,4 +19,6 @@ a backoff. Keeping records for one more timeout only moves the limit.
 **Cost.** 73 bytes in each log record for each unreturned state. `synchronize()` before a retry now makes that retry a new state.
 
 **Tests.** `retries_in_an_outage_above_the_timeout_put_each_block_in_the_chain_once`,
-`a_retry_finds_its_first_attempt_after_later_posts_and_a_restart` and the others in `certda-client/tests/writes/retries.rs`.
+`a_retry_finds_its_first_attempt_after_concurrent_posts_and_a_restart` and the others in `certda-client/tests/writes/retries.rs`.
+
+[guessed-retries.md](guessed-retries.md) has the present rule.

@@ -16,6 +16,7 @@ mod context;
 mod dispersal;
 mod error;
 mod expected_posts;
+mod first_attempt;
 mod flush;
 mod log;
 mod pipeline;
@@ -291,12 +292,11 @@ impl Writer {
     /// Waits until the responsive validators have acknowledged the remaining fragments and
     /// certificates, and logs that the last state was returned. Call it before the process exits.
     pub async fn flush(&self) {
+        flush::flush_submissions(&self.context, self.context.compute_deadline()).await;
+        // Last, so that the repeat of a process that is killed in that wait needs a sequence.
         let deadline = self.context.compute_deadline();
-        let log_head = async {
-            if let Ok(Err(error)) = timeout_at(deadline, self.chain.log_returned_head()).await {
-                tracing::warn!(%error, "cannot log the last state certificate");
-            }
-        };
-        futures::future::join(log_head, flush::flush_submissions(&self.context, deadline)).await;
+        if let Ok(Err(error)) = timeout_at(deadline, self.chain.log_returned_head()).await {
+            tracing::warn!(%error, "cannot log the last state certificate");
+        }
     }
 }

@@ -7,9 +7,10 @@ use super::admission::Permit;
 use super::blob_storage::BlobStorage;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
+use super::first_attempt::find_first_attempt;
 use super::replacement::{describe_denial_error, prepare_replacement};
 use super::state_post::{BlobSource, Call, CallId, Content};
-use super::unreturned::ReturnStatus;
+use super::unreturned::{FirstAttempt, ReturnStatus};
 use certda_core::{Denials, EncodedBlob, StateHeader, StateRoot};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -24,7 +25,12 @@ const BYTES_PER_PERMIT: u64 = 512 << 10;
 
 pub(super) struct Preparation {
     pub call_id: CallId,
-    pub result: BoxFuture<'static, Result<PreparedCall, WriteError>>,
+    pub result: BoxFuture<'static, Result<CallKind, WriteError>>,
+}
+
+pub(super) enum CallKind {
+    New(Box<PreparedCall>),
+    Repeated(FirstAttempt),
 }
 
 pub(super) struct PreparedCall {
@@ -105,6 +111,18 @@ impl Chain {
                 permits,
             })
         };
+        let (context, call_index) = (self.context.clone(), call.index);
+        let unsequenced_content = call.content.clone().filter(|_| call.sequence.is_none());
+        let result = async move {
+            // Before admission, since a retry sends nothing.
+            if let Some(content) = unsequenced_content
+                && let Some(first_attempt) =
+                    find_first_attempt(&context, call_index, content, deadline).await?
+            {
+                return Ok(CallKind::Repeated(first_attempt));
+            }
+            result.await.map(Box::new).map(CallKind::New)
+        };
         Some(Preparation {
             call_id: call.id.clone(),
             result: result.boxed(),
@@ -112,10 +130,8 @@ impl Chain {
     }
 
     /// Appends the call's header, unless the call is a retry or has ended.
-    pub fn handle_prepared_call(&mut self, call_id: CallId, prepared: PreparedCall) {
-        let previous = (self.window.back().map(|entry| &entry.header)).or(self.head_header());
-        let (app_id, blob_id) = (self.context.app_id, prepared.blob.blob_id());
-        let header = StateHeader::new_successor(app_id, previous, blob_id, prepared.state_root);
+    pub fn handle_prepared_call(&mut self, call_id: CallId, kind: CallKind) {
+        let (next_sequence, end_sequence) = (self.next_sequence(), self.end_sequence());
         if let Some(first_call) = self.calls.front() {
             (self.context.unreturned.lock()).remove_reported(first_call.index);
         }
@@ -125,19 +141,28 @@ impl Chain {
         if let Some(Content { reservation, .. }) = &mut call.content {
             *reservation = None;
         }
-        let mut status = ReturnStatus::Sequenced;
-        if call.sequence.is_none() {
-            let first_attempt = (self.context.unreturned.lock()).claim_first_attempt(call, &header);
-            match first_attempt {
-                Ok(None) => status = ReturnStatus::Withheld,
-                Ok(Some(sequence)) => {
-                    call.sequence = Some(sequence);
-                    return;
-                }
-                Err(error) => return self.fail_calls(&error, |call| call.id.ptr_eq(&call_id)),
+        let prepared = match kind {
+            CallKind::New(prepared) => *prepared,
+            CallKind::Repeated(FirstAttempt::Certain { sequence }) => {
+                call.sequence = Some(sequence);
+                return self.context.unreturned.lock().assign_call(sequence, call);
             }
-        }
-        call.sequence = Some(header.sequence);
+            CallKind::Repeated(FirstAttempt::Possible { sequence }) => {
+                let error = WriteError::SequenceRequired {
+                    equal_sequence: sequence,
+                    next_sequence: end_sequence,
+                };
+                return self.fail_calls(&error, |call| call.id.ptr_eq(&call_id));
+            }
+        };
+        let status = match call.sequence.replace(end_sequence) {
+            Some(_) => ReturnStatus::Sequenced,
+            None => ReturnStatus::Withheld,
+        };
+        (self.context.unreturned.lock()).mark_skipped_retries(call.index, next_sequence);
+        let previous = (self.window.back().map(|entry| &entry.header)).or(self.head_header());
+        let (app_id, blob_id) = (self.context.app_id, prepared.blob.blob_id());
+        let header = StateHeader::new_successor(app_id, previous, blob_id, prepared.state_root);
         let entry = Entry {
             upload: prepared.upload,
             storage: prepared.storage,

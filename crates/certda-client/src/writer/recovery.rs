@@ -156,11 +156,9 @@ impl Chain {
                 self.remove_first_entry();
             }
             if !is_log_current {
-                // The headers below `header` may be its ancestors, so their records stay.
                 self.window.clear();
-                let mut unreturned = self.context.unreturned.lock();
-                unreturned.truncate_records(header.sequence);
-                unreturned.insert_header(&header, CallId::new(), ReturnStatus::Unknown);
+                (self.context.unreturned.lock())
+                    .insert_unlogged_head(&header, self.next_sequence());
             }
             self.advance_head(head);
             self.release_certified_entries();

@@ -121,7 +121,6 @@ impl ChainHandle {
         deadline: Instant,
     ) -> Result<Verified<Certificate>, WriteError> {
         let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
-        let is_explicit = sequence.is_some();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
         let (sequence, certificate) = answer.await?;
         let certificate = match certificate {
@@ -142,9 +141,9 @@ impl ChainHandle {
             return Err(WriteError::Conflict { existing });
         }
         let unreturned = &self.context.unreturned;
-        let pending_return = unreturned.lock().begin_return(sequence, is_explicit);
+        let pending_return = unreturned.lock().begin_return(sequence);
         self.log_returns(&pending_return, deadline).await?;
-        unreturned.lock().finish_return(sequence, is_explicit);
+        unreturned.lock().finish_return(sequence);
         Ok(certificate)
     }
 

@@ -1,8 +1,9 @@
 //! The states that no caller has received. They decide whether a call without a sequence is a retry.
 //!
-//! See journal/bugs/retry-without-sequence.md.
+//! A call that equals such a state is its retry only while the app cannot mean a new state: it has
+//! certainly not received the state, and has not continued the chain instead of retrying. Otherwise
+//! the call needs a sequence. See journal/bugs/retry-without-sequence.md.
 
-use super::WriteError;
 use super::log::{LogState, UnreturnedState};
 use super::state_post::{Call, CallId};
 use certda_core::{BlobId, StateHeader, StateRoot};
@@ -15,20 +16,37 @@ const MAX_RECORD_COUNT: usize = 1024;
 pub(super) struct UnreturnedStates {
     /// By sequence.
     records: BTreeMap<u64, Record>,
-    /// The highest sequence whose record was evicted before `synchronize` reported it.
+    /// Up to this sequence, records were evicted or lost before `synchronize` reported them.
     evicted_sequence: Option<u64>,
     call_count: u64,
 }
 
+pub(super) type StateContent = (BlobId, StateRoot);
+
+/// An earlier state that a call without a sequence may repeat.
+pub(super) enum FirstAttempt {
+    Certain {
+        sequence: u64,
+    },
+    /// `sequence` is `None` if the search for it is too long.
+    Possible {
+        sequence: Option<u64>,
+    },
+}
+
 struct Record {
-    content: (BlobId, StateRoot),
+    content: StateContent,
     /// The call that waits for the state. Once it has ended, equal content is its retry.
     call_id: CallId,
     status: ReturnStatus,
-    /// An earlier process posted the state.
-    is_inherited: bool,
     /// Can be upgraded while a [`PendingReturn`] includes the state.
     return_token: Weak<()>,
+    /// The index of the first call that arrived after the end of `call_id`. No earlier one is a retry.
+    first_call_index: Option<u64>,
+    /// A call from `first_call_index` on has become a new state.
+    is_skipped: bool,
+    /// The state is skipped and certified, so a call from this index on may mean a new state.
+    ambiguous_call_index: Option<u64>,
     /// `synchronize` has reported the state, so only a call with a lower index can be its retry.
     end_call_index: Option<u64>,
 }
@@ -39,7 +57,7 @@ pub(super) enum ReturnStatus {
     Withheld,
     /// Posted with a sequence. Logged as possibly returned from the start, which saves that sync.
     Sequenced,
-    /// Another process may have returned it, or the app may have read it from the chain.
+    /// Another process may have returned it, or skipped its retry.
     Unknown,
 }
 
@@ -67,20 +85,29 @@ impl Record {
     }
 
     fn may_be_returned(&self) -> bool {
-        self.status != ReturnStatus::Withheld || self.return_token.strong_count() > 0
+        self.status != ReturnStatus::Withheld
+            || self.is_skipped
+            || self.return_token.strong_count() > 0
     }
 
     fn has_call(&self) -> bool {
         self.call_id.strong_count() > 0
     }
+
+    fn has_ended_before(&self, call_index: u64) -> bool {
+        (self.first_call_index).is_some_and(|first_index| first_index <= call_index)
+    }
 }
 
-fn get_content(header: &StateHeader) -> (BlobId, StateRoot) {
+pub(super) fn get_content(header: &StateHeader) -> StateContent {
     (header.blob_id, header.state_root)
 }
 
 impl UnreturnedStates {
     pub fn allocate_call_index(&mut self) -> u64 {
+        for record in self.records.values_mut().filter(|own| !own.has_call()) {
+            record.first_call_index.get_or_insert(self.call_count);
+        }
         self.call_count += 1;
         self.call_count - 1
     }
@@ -92,13 +119,16 @@ impl UnreturnedStates {
     fn insert_record(
         &mut self,
         sequence: u64,
-        content: (BlobId, StateRoot),
+        content: StateContent,
         call_id: CallId,
         status: ReturnStatus,
     ) {
         let record = Record {
             content,
-            is_inherited: call_id.ptr_eq(&CallId::new()),
+            // The call of an earlier process has ended before all calls of this one.
+            first_call_index: call_id.ptr_eq(&CallId::new()).then_some(0),
+            is_skipped: false,
+            ambiguous_call_index: None,
             return_token: Weak::new(),
             call_id,
             status,
@@ -123,35 +153,76 @@ impl UnreturnedStates {
         }
     }
 
+    /// The log lacks `head`, and may lack any state from `next_sequence` on.
+    pub fn insert_unlogged_head(&mut self, head: &StateHeader, next_sequence: u64) {
+        // The logged headers below `head` may be its ancestors, so their records stay.
+        self.truncate_records(head.sequence);
+        self.insert_header(head, CallId::new(), ReturnStatus::Unknown);
+        if head.sequence > next_sequence {
+            self.evicted_sequence = Some(head.sequence - 1);
+        }
+    }
+
+    /// A state below this sequence may be unreturned without a record.
+    pub fn get_unrecorded_end(&self) -> u64 {
+        (self.evicted_sequence).map_or(0, |sequence| sequence.saturating_add(1))
+    }
+
+    pub fn has_ended_post(&self, call_index: u64, state_root: StateRoot) -> bool {
+        (self.records.values())
+            .any(|own| own.content.1 == state_root && own.has_ended_before(call_index))
+    }
+
     /// Removes the reported states that no call from `first_call_index` on can retry.
     pub fn remove_reported(&mut self, first_call_index: u64) {
         (self.records).retain(|_, own| own.end_call_index.is_none_or(|end| end > first_call_index));
     }
 
-    /// The sequence of the state that `call` repeats, which then belongs to `call`.
-    pub fn claim_first_attempt(
-        &mut self,
-        call: &Call,
-        header: &StateHeader,
-    ) -> Result<Option<u64>, WriteError> {
-        let first_attempt = self.records.iter_mut().find(|(_, record)| {
-            record.content == get_content(header)
-                && !record.has_call()
-                && record.end_call_index.is_none_or(|end| call.index < end)
-        });
-        let ambiguous_sequence = match first_attempt {
-            Some((sequence, record)) if record.status != ReturnStatus::Unknown => {
-                record.call_id = call.id.clone();
-                return Ok(Some(*sequence));
-            }
-            Some((sequence, _)) => Some(*sequence),
-            None if self.evicted_sequence.is_some() => None,
-            None => return Ok(None),
-        };
-        Err(WriteError::SequenceRequired {
-            equal_sequence: ambiguous_sequence,
-            next_sequence: header.sequence,
+    pub fn find_first_attempt(
+        &self,
+        call_index: u64,
+        content: StateContent,
+    ) -> Option<FirstAttempt> {
+        let is_before = |end_index: Option<u64>| end_index.is_none_or(|end| call_index < end);
+        let (&sequence, record) = self.records.iter().find(|(_, own)| {
+            own.content == content
+                && own.has_ended_before(call_index)
+                && is_before(own.end_call_index)
+        })?;
+        let is_certain =
+            record.status != ReturnStatus::Unknown && is_before(record.ambiguous_call_index);
+        Some(match is_certain {
+            true => FirstAttempt::Certain { sequence },
+            false => FirstAttempt::Possible {
+                sequence: Some(sequence),
+            },
         })
+    }
+
+    /// The state at `sequence` belongs to its retry `call` from now on.
+    pub fn assign_call(&mut self, sequence: u64, call: &Call) {
+        if let Some(record) = self.records.get_mut(&sequence) {
+            (record.call_id, record.is_skipped) = (call.id.clone(), false);
+            (record.first_call_index, record.ambiguous_call_index) = (None, None);
+        }
+    }
+
+    /// The call at `call_index` becomes a new state. So the app has skipped the retry of each post
+    /// that had ended before that call.
+    pub fn mark_skipped_retries(&mut self, call_index: u64, next_sequence: u64) {
+        for record in self.records.values_mut() {
+            record.is_skipped |= record.has_ended_before(call_index);
+        }
+        self.end_skipped_retries(next_sequence);
+    }
+
+    /// The states below `next_sequence` are certified.
+    fn end_skipped_retries(&mut self, next_sequence: u64) {
+        for (_, record) in self.records.range_mut(..next_sequence) {
+            if record.is_skipped {
+                record.ambiguous_call_index.get_or_insert(self.call_count);
+            }
+        }
     }
 
     /// `synchronize` is about to return `next_sequence`.
@@ -159,39 +230,20 @@ impl UnreturnedStates {
         PendingReturn::new(self.records.range_mut(..next_sequence).map(|(_, own)| own))
     }
 
-    /// A post is about to return the state at `sequence`, which its caller chose if `is_explicit`.
-    pub fn begin_return(&mut self, sequence: u64, is_explicit: bool) -> PendingReturn {
-        PendingReturn::new(self.list_disclosed_records(sequence, is_explicit))
+    /// A post is about to return the state at `sequence`.
+    pub fn begin_return(&mut self, sequence: u64) -> PendingReturn {
+        PendingReturn::new(self.records.get_mut(&sequence).into_iter())
     }
 
     /// A caller has the outcome of the post at `sequence`. By choosing that sequence, it has also
-    /// shown that it had the outcome of any earlier equal state.
-    pub fn finish_return(&mut self, sequence: u64, is_explicit: bool) {
-        let content = self.records.get(&sequence).map(|record| record.content);
+    /// resolved each ambiguous earlier state with equal content.
+    pub fn finish_return(&mut self, sequence: u64) {
+        self.end_skipped_retries(sequence);
+        let content = self.records.remove(&sequence).map(|record| record.content);
         self.records.retain(|other_sequence, record| {
-            *other_sequence >= sequence
-                || record.status != ReturnStatus::Unknown
-                || Some(record.content) != content
+            let is_ambiguous = record.status == ReturnStatus::Unknown || record.is_skipped;
+            *other_sequence > sequence || !is_ambiguous || Some(record.content) != content
         });
-        for record in self.list_disclosed_records(sequence, is_explicit) {
-            record.status = ReturnStatus::Unknown;
-        }
-        self.records.remove(&sequence);
-    }
-
-    /// The record at `sequence`, and the earlier ones that the app may have resolved with a read: it
-    /// has chosen a later sequence, or posted a new state after a restart, without retrying them.
-    fn list_disclosed_records(
-        &mut self,
-        sequence: u64,
-        is_explicit: bool,
-    ) -> impl Iterator<Item = &mut Record> {
-        let is_new = (self.records.get(&sequence)).is_some_and(|record| !record.is_inherited);
-        let records = self.records.range_mut(..=sequence);
-        records.filter_map(move |(other_sequence, record)| {
-            let is_skipped = !record.has_call() && (is_explicit || (is_new && record.is_inherited));
-            (*other_sequence == sequence || is_skipped).then_some(record)
-        })
     }
 
     /// The call has got a final error, so no retry follows.

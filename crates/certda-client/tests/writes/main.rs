@@ -12,6 +12,7 @@ mod overload;
 mod recovery;
 mod replacement;
 mod retries;
+mod retry_histories;
 mod sequences;
 mod stale_logs;
 mod submission;

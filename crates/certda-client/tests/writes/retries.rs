@@ -39,14 +39,13 @@ async fn retries_in_an_outage_above_the_timeout_put_each_block_in_the_chain_once
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_finds_its_first_attempt_after_later_posts_and_a_restart() {
+async fn a_retry_finds_its_first_attempt_after_concurrent_posts_and_a_restart() {
     for is_restarted in [false, true] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
         let mut writer = start_writer_with_one_state(&cluster, &log).await;
-        drop_post_in_flight(&writer, 1).await;
-        for block_number in 2..80 {
-            post_block(&writer, block_number).await.unwrap();
-        }
+        let later_posts = join_all((2..80).map(|block_number| post_block(&writer, block_number)));
+        let ((), results) = join(drop_post_in_flight(&writer, 1), later_posts).await;
+        assert!(results.iter().all(Result::is_ok));
         sleep(TIMEOUT).await;
         if is_restarted {
             cluster.kill_writers();
@@ -62,12 +61,11 @@ async fn flush_records_the_returned_state_beside_an_unreturned_one() {
     for (returned_number, dropped_number) in [(2, 1), (1, 2)] {
         let (cluster, log) = (Cluster::new(), MemoryLog::default());
         let writer = start_writer_with_one_state(&cluster, &log).await;
-        for block_number in [1, 2] {
-            match block_number == dropped_number {
-                true => drop_post_in_flight(&writer, block_number).await,
-                false => drop(post_block(&writer, block_number).await.unwrap()),
-            }
-        }
+        let run_post = async |block_number| match block_number == dropped_number {
+            true => drop_post_in_flight(&writer, block_number).await,
+            false => drop(post_block(&writer, block_number).await.unwrap()),
+        };
+        join(run_post(1), run_post(2)).await;
         writer.flush().await;
         cluster.kill_writers();
         let writer = cluster.open_writer(&log);
@@ -138,15 +136,23 @@ async fn more_than_1024_unknown_outcomes_need_a_sequence_until_a_synchronization
     drop(posts);
     cluster.kill_writers();
     let writer = cluster.open_writer(&log);
+    assert_sequence_required(post_block(&writer, 1).await, 1, 1026);
+    assert_eq!(get_header(post_block(&writer, 3).await).sequence, 1026);
+    assert_eq!(writer.synchronize().await.unwrap(), 1027);
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1027);
+
+    // Without a log, this chain is too long to search.
+    writer.flush().await;
+    cluster.kill_writers();
+    let writer = cluster.open_writer(&MemoryLog::default());
     assert_matches!(
-        post_block(&writer, 1).await,
+        post_block(&writer, 3).await,
         Err(WriteError::SequenceRequired {
             equal_sequence: None,
-            next_sequence: 1026
+            next_sequence: 1028
         })
     );
-    assert_eq!(writer.synchronize().await.unwrap(), 1026);
-    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1026);
+    assert_eq!(get_header(post_block(&writer, 4).await).sequence, 1028);
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,7 +172,12 @@ async fn only_a_call_without_a_sequence_takes_a_second_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry() {
-    for (is_restarted, sequence) in [(false, Some(2)), (true, Some(2)), (true, None)] {
+    for (is_restarted, sequence) in [
+        (false, Some(2)),
+        (false, None),
+        (true, Some(2)),
+        (true, None),
+    ] {
         for is_killed_afterwards in [false, true] {
             let (cluster, log) = (Cluster::new(), MemoryLog::default());
             let mut writer = start_writer_with_one_state(&cluster, &log).await;
@@ -235,8 +246,7 @@ async fn a_post_that_times_out_in_its_second_sync_is_retried_after_a_flush() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a retry below the head is certified again")]
-async fn known_issue_a_retry_of_a_state_below_the_head_is_certified_again_after_a_lost_log() {
+async fn a_retry_of_a_state_below_the_head_needs_a_sequence_after_a_lost_log() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     drop_post_in_flight(&writer, 1).await;
@@ -244,12 +254,43 @@ async fn known_issue_a_retry_of_a_state_below_the_head_is_certified_again_after_
     writer.flush().await;
     cluster.kill_writers();
     let result = post_block(&cluster.open_writer(&MemoryLog::default()), 1).await;
-    assert_matches!(result, Ok(_) | Err(WriteError::SequenceRequired { .. }));
-    assert_eq!(
-        cluster.list_signed_headers().len(),
-        3,
-        "known issue: a retry below the head is certified again"
-    );
+    assert_sequence_required(result, 1, 3);
+    assert_eq!(cluster.list_signed_headers().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_repeat_of_a_post_that_was_killed_during_its_flush_needs_a_sequence() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    cluster.set_fault(0..1, Fault::Silent);
+    post_block(&writer, 1).await.unwrap();
+    timeout(Duration::from_millis(150), writer.flush())
+        .await
+        .unwrap_err();
+    cluster.kill_writers();
+    assert_sequence_required(post_block(&cluster.open_writer(&log), 1).await, 1, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_is_queued_behind_a_new_post_finds_its_first_attempt() {
+    let writer = start_writer_with_one_state(&Cluster::new(), &MemoryLog::default()).await;
+    drop_post_in_flight(&writer, 1).await;
+    let results: [_; 2] = join(post_block(&writer, 2), post_block(&writer, 1))
+        .await
+        .into();
+    assert_eq!(results.map(|result| get_header(result).sequence), [2, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_arrived_before_an_equal_one_ended_is_a_new_state() {
+    let writer = start_writer_with_one_state(&Cluster::new(), &MemoryLog::default()).await;
+    // The full window keeps the last call waiting.
+    let later_posts = (2..80)
+        .chain([1])
+        .map(|block_number| post_block(&writer, block_number));
+    let later_posts = Vec::from_iter(later_posts);
+    let ((), mut results) = join(drop_post_in_flight(&writer, 1), join_all(later_posts)).await;
+    assert_eq!(get_header(results.pop().unwrap()).sequence, 80);
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,6 +71,8 @@ enum Command {
     Post(post::PostArguments),
     /// Certify a state for a blob that is already certified
     PostState(post::PostStateArguments),
+    /// Finish an app's pending states and print its next sequence. No later post is a retry of an earlier one
+    Synchronize,
     /// Retrieve and verify a blob
     Get(get::GetArguments),
     /// Print an app's latest state certificate
@@ -144,6 +146,7 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::PostState(arguments) => {
             block_on_small_runtime(post::run_post_state(options, arguments))
         }
+        Command::Synchronize => block_on_small_runtime(post::run_synchronize(options)),
         Command::Get(arguments) => block_on(get::run_get(options, arguments)),
         Command::Head(arguments) => block_on_small_runtime(head::run_head(options, arguments)),
         Command::Verify(arguments) => verify::run_verify(options, arguments),

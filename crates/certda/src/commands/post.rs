@@ -1,9 +1,9 @@
-//! `certda post` and `certda post-state`.
+//! `certda post`, `certda post-state` and `certda synchronize`.
 
 use super::certificate_summary::report_certificate;
 use crate::input::{read_blob, read_certificate};
 use crate::options::GlobalOptions;
-use crate::output::{check_output, check_output_beside_app};
+use crate::output::{check_output, check_output_beside_app, print_summary};
 use anyhow::Result;
 use bytes::Bytes;
 use certda_client::{Client, WriteError, Writer};
@@ -69,6 +69,14 @@ pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArgumen
             .await
     })
     .await
+}
+
+pub async fn run_synchronize(options: &GlobalOptions) -> Result<()> {
+    let writer = options.open_writer(options.create_client()?).await?;
+    let result = writer.synchronize().await;
+    writer.flush().await;
+    let summary = serde_json::json!({ "next_sequence": result? });
+    print_summary(options.json, &summary, None)
 }
 
 async fn run_write(

@@ -91,3 +91,19 @@ fn processes_that_share_an_app_directory_never_fork_its_chain() {
     let next = workspace.run_json(&format!("post a --state-root {root}"));
     assert_eq!(next["sequence"], certified_count);
 }
+
+#[test]
+fn synchronize_makes_equal_content_a_new_state_after_a_lost_log() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_blob("block", 1000);
+    let [first_post, second_post] =
+        [1, 2].map(|root| format!("post block --state-root {}", format_root(root)));
+    workspace.run_json(&first_post);
+    workspace.run_json(&second_post);
+    for name in certda_client::LOG_FILES {
+        std::fs::remove_file(workspace.resolve_path("net/apps/app-0").join(name)).unwrap();
+    }
+    workspace.assert_failure(&first_post, 1, "for a retry, pass sequence 0");
+    assert_eq!(workspace.run_json("synchronize")["next_sequence"], 2);
+    assert_eq!(workspace.run_json(&first_post)["sequence"], 2);
+}

@@ -1,0 +1,71 @@
+//! Searches for the state that a call without a sequence may repeat: in the writer's records, and in
+//! the part of the chain whose records were lost or evicted.
+
+use super::WriteError;
+use super::context::Context;
+use super::state_post::Content;
+use super::unreturned::{FirstAttempt, StateContent, get_content};
+use crate::ReadError;
+use futures::StreamExt;
+use tokio::time::Instant;
+
+const MAX_SEARCHED_STATE_COUNT: u64 = 1024;
+const CONCURRENT_READ_COUNT: usize = 16;
+
+/// `None` if the call at `call_index` is a new state.
+pub(super) async fn find_first_attempt(
+    context: &Context,
+    call_index: u64,
+    content: Content,
+    deadline: Instant,
+) -> Result<Option<FirstAttempt>, WriteError> {
+    let unreturned = &context.unreturned;
+    let unrecorded_end = unreturned.lock().get_unrecorded_end();
+    if unrecorded_end == 0 && !(unreturned.lock()).has_ended_post(call_index, content.state_root) {
+        return Ok(None);
+    }
+    let content = (content.blob.await?.blob_id(), content.state_root);
+    let first_attempt = unreturned.lock().find_first_attempt(call_index, content);
+    match first_attempt {
+        None if unrecorded_end > 0 => {
+            search_chain(context, content, unrecorded_end, deadline).await
+        }
+        _ => Ok(first_attempt),
+    }
+}
+
+/// Searches the unexpired states below `end_sequence`.
+async fn search_chain(
+    context: &Context,
+    content: StateContent,
+    end_sequence: u64,
+    deadline: Instant,
+) -> Result<Option<FirstAttempt>, WriteError> {
+    // Leaves time for the reads below, and for the post.
+    let remaining_time = deadline.saturating_duration_since(Instant::now());
+    let reader = context.create_reader(deadline - remaining_time * 3 / 4);
+    let lookup_result = reader.get_blob(content.0).await.map(drop);
+    if let Err(ReadError::NotFound) = lookup_result {
+        return Ok(None);
+    }
+    if end_sequence > MAX_SEARCHED_STATE_COUNT {
+        lookup_result?;
+        return Ok(Some(FirstAttempt::Possible { sequence: None }));
+    }
+    let reader = context.create_reader(deadline);
+    let mut results = futures::stream::iter((0..end_sequence).rev())
+        .map(|sequence| reader.get_state(context.app_id, sequence))
+        .buffered(CONCURRENT_READ_COUNT);
+    while let Some(result) = results.next().await {
+        if let Err(ReadError::Expired { .. }) = result {
+            continue;
+        }
+        if let Some(header) = result?.subject.state_header()
+            && get_content(header) == content
+        {
+            let sequence = Some(header.sequence);
+            return Ok(Some(FirstAttempt::Possible { sequence }));
+        }
+    }
+    Ok(None)
+}
