@@ -157,6 +157,10 @@ impl Admission {
         })
     }
 
+    pub fn is_quota_exhausted(&self) -> bool {
+        !self.state.lock().get_quota_delay().is_zero()
+    }
+
     pub fn set_quota(&self, quota: Quota) {
         let mut state = self.state.lock();
         state.quota = quota;

@@ -5,6 +5,7 @@ use super::admission::Admission;
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
 use super::expected_posts::ExpectedPosts;
+use super::grant_refresh::AppliedGrant;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use super::unreturned::UnreturnedStates;
@@ -28,9 +29,8 @@ pub(super) struct Context {
     pub client: Client,
     pub key: Ed25519SecretKey,
     pub app_id: AppId,
-    /// Of the grant in the app directory.
-    grant_serial_number: u64,
     is_single_round_trip: AtomicBool,
+    pub applied_grant: Mutex<AppliedGrant>,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
@@ -58,8 +58,8 @@ impl Context {
     pub fn new(client: Client, key: Ed25519SecretKey, grant: &AppGrant) -> Self {
         Self {
             app_id: key.app_id(),
-            grant_serial_number: grant.serial_number,
             is_single_round_trip: AtomicBool::new(false),
+            applied_grant: AppliedGrant::new(grant).into(),
             admission: Admission::new(grant.quota),
             observations: Mutex::default(),
             submissions: Submissions::new(),
@@ -86,13 +86,6 @@ impl Context {
 
     pub fn set_single_round_trip(&self, is_enabled: bool) {
         (self.is_single_round_trip).store(is_enabled, Ordering::Relaxed);
-    }
-
-    /// Follows a verified grant that the validators enforce in place of the writer's.
-    pub fn apply_grant(&self, grant: &AppGrant) {
-        if grant.serial_number > self.grant_serial_number {
-            self.admission.set_quota(grant.quota);
-        }
     }
 
     /// The local clock, corrected by the validators' reports.

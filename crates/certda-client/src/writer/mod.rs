@@ -18,6 +18,7 @@ mod error;
 mod expected_posts;
 mod first_attempt;
 mod flush;
+mod grant_refresh;
 mod log;
 mod pipeline;
 mod preparation;
@@ -152,6 +153,7 @@ impl Writer {
         sequence: Option<u64>,
         post: impl Future<Output = Result<Verified<Certificate>, WriteError>>,
     ) -> Result<Verified<Certificate>, WriteError> {
+        self.context.start_grant_refresh();
         let announced_post = sequence.map(|sequence| self.announce_post(sequence));
         let result = post.await;
         if let Some(announced_post) = announced_post {
@@ -162,6 +164,7 @@ impl Writer {
 
     /// Stores `bytes` and returns the blob certificate. Does not use the write-ahead log.
     pub async fn post_blob(&self, bytes: Bytes) -> Result<Verified<Certificate>, WriteError> {
+        self.context.start_grant_refresh();
         let deadline = self.context.compute_deadline();
         let size = self.context.check_blob_size(&bytes)?;
         let reservation = (self.context.admission).reserve_write(Some(size), None, deadline)?;

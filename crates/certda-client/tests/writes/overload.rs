@@ -69,13 +69,7 @@ async fn a_call_that_the_quota_cannot_admit_in_time_is_refused_at_once() {
     assert_eq!(cluster.list_signed_headers().len(), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_later_grant_at_the_validators_replaces_the_quota() {
-    let quota = Quota {
-        requests_per_second: 1,
-        ..Quota::default()
-    };
-    let cluster = Cluster::with_quota(Parameters::default(), quota);
+fn publish_default_quota(cluster: &Cluster) {
     let (admin_key, app_id) = (testing::create_admin_key(), cluster.key.app_id());
     let grant = AppGrant::sign(
         &admin_key,
@@ -88,6 +82,31 @@ async fn a_later_grant_at_the_validators_replaces_the_quota() {
     cluster.map_validators(ALL, |validator| {
         validator.app_state.grant = Some(grant.clone())
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_writer_follows_a_raised_quota() {
+    let quota = Quota {
+        requests_per_second: 1,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    let writer = cluster.start_writer().await;
+    publish_default_quota(&cluster);
+    let results = offer_blocks(&writer, false, 100, Duration::from_millis(200)).await;
+    for (result, latency) in &results[75..] {
+        assert!(result.is_ok() && *latency < 10 * ROUND_TRIP, "{latency:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_grant_at_the_validators_replaces_the_quota() {
+    let quota = Quota {
+        requests_per_second: 1,
+        ..Quota::default()
+    };
+    let cluster = Cluster::with_quota(Parameters::default(), quota);
+    publish_default_quota(&cluster);
     let results = offer_blocks(&cluster.start_writer().await, false, 50, Duration::ZERO).await;
     assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
