@@ -1,12 +1,19 @@
-# The documents promised that a timed-out post would be certified
+# A post that timed out was not in the log
 
 Found by an independent test of the clients.
 
-**Symptom.** A post exited with 3 in an outage. The next post took its sequence, although the documents said that it would finish the first one.
+**Symptom.** Block A was posted without a quorum, and exited with 3. After the outage, block B took A's sequence. The documents said that the next post finishes A first.
 
-**Cause.** A writer reads the head from a quorum before it builds a header, so a post that times out there logs nothing.
+**Cause.** A header is logged only after a quorum has confirmed its predecessor. The documents described only a post that gets that far.
 
-**Fix.** Only the documents changed: the outcome is unknown in both directions, and a retry decides it. Without a current head there is no header to log, and a process can
-be killed before its first write too. The post was never acknowledged.
+**Why no writer can keep that promise.**
 
-**Test.** `a_dropped_call_that_is_not_retried_is_a_gap_after_30_seconds` shows that such a call leaves its sequence free.
+- Exit code 3 also ends a post whose log write fails or times out, or whose directory another process has locked. Nothing can be stored then.
+- An app can time out any number of posts in an outage, and a log holds one window. Accepting all of them needs unbounded storage.
+- A writer without a quorum cannot know that its log is current. If it logs A after the logged head, and another copy of the app has used that sequence, it must drop A, or append it
+  to a state that A's root does not follow. If that copy posted A itself, appending certifies it twice.
+
+**Not chosen.** Logging the first window's posts without a view, and dropping them if the head has moved. A would appear more often, but the caller could still conclude nothing from
+exit code 3, and would have to retry exactly as now.
+
+**Result.** The code is unchanged, and the documents say that the state may never appear. A retry puts it in the chain once in either case.

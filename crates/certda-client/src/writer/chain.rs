@@ -18,6 +18,7 @@ use certda_core::{
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -201,6 +202,11 @@ impl Chain {
         if let Some(Progress::Certified(certified)) = progress {
             let (dispersal, certificate) = *certified;
             start_submission(dispersal, &certificate);
+            let sequence = Some(self.next_sequence());
+            let calls = self.calls.iter().filter(|call| call.sequence == sequence);
+            for content in calls.filter_map(|call| call.content.as_ref()) {
+                content.is_dispersed.store(true, Ordering::Relaxed);
+            }
             self.advance_head(certificate);
         }
     }

@@ -128,6 +128,12 @@ impl Context {
         Reader::new(self.client.clone().with_timeout(timeout))
     }
 
+    /// A reader for a check that precedes a write, and leaves it most of the time until `deadline`.
+    pub fn create_lookup_reader(&self, deadline: Instant) -> Reader {
+        let now = Instant::now();
+        self.create_reader(now + deadline.saturating_duration_since(now) / 4)
+    }
+
     /// Returns the size of `bytes`, if the network allows it.
     pub fn check_blob_size(&self, bytes: &Bytes) -> Result<u64, WriteError> {
         let size = bytes.len() as u64;

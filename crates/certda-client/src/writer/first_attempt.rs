@@ -41,9 +41,7 @@ async fn search_chain(
     end_sequence: u64,
     deadline: Instant,
 ) -> Result<Option<FirstAttempt>, WriteError> {
-    // Leaves time for the reads below, and for the post.
-    let remaining_time = deadline.saturating_duration_since(Instant::now());
-    let reader = context.create_reader(deadline - remaining_time * 3 / 4);
+    let reader = context.create_lookup_reader(deadline);
     let lookup_result = reader.get_blob(content.0).await.map(drop);
     if let Err(ReadError::NotFound) = lookup_result {
         return Ok(None);

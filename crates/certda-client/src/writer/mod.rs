@@ -24,6 +24,7 @@ mod pipeline;
 mod preparation;
 mod recovery;
 mod replacement;
+mod restoration;
 mod send_order;
 mod state_post;
 mod submission;
@@ -247,6 +248,7 @@ impl Writer {
             source: BlobSource::Certified(subject.blob_id(), blob_certificate.timestamp),
             state_root,
             reservation: Some(reservation.into()),
+            is_dispersed: Arc::default(),
         };
         // The chain prepares one call at a time, so the waiting ones retrieve their blobs themselves.
         let mut post = std::pin::pin!(self.chain.post_state(content, sequence, deadline));
@@ -288,6 +290,7 @@ impl Writer {
             source: BlobSource::New { size },
             state_root,
             reservation: Some(reservation.into()),
+            is_dispersed: Arc::default(),
         };
         self.chain.post_state(content, sequence, deadline).await
     }

@@ -8,9 +8,11 @@ use super::admission::Reservation;
 use super::chain::Chain;
 use super::context::Context;
 use super::log::{LOG_STAGE, WriteAheadLog};
+use super::restoration::restore_blob;
 use super::unreturned::PendingReturn;
 use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Timestamp, Verified};
 use futures::future::{BoxFuture, Shared};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout_at};
@@ -29,6 +31,8 @@ pub(super) struct Content {
     pub state_root: StateRoot,
     /// `None` once the call has started.
     pub reservation: Option<Arc<Reservation>>,
+    /// The writer collected the state's votes while the call waited.
+    pub is_dispersed: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +125,7 @@ impl ChainHandle {
         deadline: Instant,
     ) -> Result<Verified<Certificate>, WriteError> {
         let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
+        let is_dispersed = content.is_dispersed.clone();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
         let (sequence, certificate) = answer.await?;
         let certificate = match certificate {
@@ -131,14 +136,17 @@ impl ChainHandle {
             }
         };
         let blob_id = match source {
-            BlobSource::New { .. } => blob.await?.blob_id(),
             BlobSource::Certified(blob_id, _) => blob_id,
+            BlobSource::New { .. } => blob.clone().await?.blob_id(),
         };
         if let Subject::State(existing) = certificate.subject
             && (existing.blob_id, existing.state_root) != (blob_id, state_root)
         {
             let existing = Box::new(existing);
             return Err(WriteError::Conflict { existing });
+        }
+        if matches!(source, BlobSource::New { .. }) && !is_dispersed.load(Ordering::Relaxed) {
+            restore_blob(&self.context, &certificate, blob.await?, deadline).await?;
         }
         let unreturned = &self.context.unreturned;
         let pending_return = unreturned.lock().begin_return(sequence);

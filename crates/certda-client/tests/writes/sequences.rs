@@ -222,3 +222,18 @@ async fn a_grant_of_another_app_or_admin_is_refused() {
         assert_matches!(result.err(), Some(WriteError::InvalidGrant { .. }));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_post_uploads_its_block_only_if_that_is_not_retrievable() {
+    for (loss_count, expected_upload_count) in [(4, 0), (5, 1)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        cluster.map_validators(0..loss_count, |validator| validator.fragments.clear());
+        cluster.clear_requests();
+        let post = writer.post_block(create_block(0), ROOT, Some(0));
+        assert_eq!(get_header(post.await).sequence, 0);
+        writer.flush().await;
+        let upload_counts = cluster.map_validators(ALL, |validator| validator.count_uploads());
+        assert_eq!(upload_counts, [expected_upload_count; 7]);
+    }
+}
