@@ -7,6 +7,6 @@
 **Cause.** The fence is the denial's timestamp, which the standby chooses. The lost header's timestamp is later, so a validator that denied the sequence votes for that
 header's completion. The test shows that a difference of 4 s, within the clock allowance, is enough.
 
-**Open.** The planned fix is [rounds](failover-revives-replaced-header.md), which use no clock.
+**Fix.** The standby finishes the lost header from its [intent](../intents.md). If that has none, a validator that accepts the replacement's intent refuses the lost header at any timestamp.
 
-**Test.** `known_issue_a_chain_continues_after_a_failover_to_a_slower_clock`, which is expected to fail.
+**Test.** `a_chain_continues_after_a_failover_to_a_slower_clock`, for both cases.

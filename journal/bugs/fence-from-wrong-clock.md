@@ -7,6 +7,7 @@ With f others down, the chain halts until the fence's time.
 
 **Cause.** A validator checks a denial's timestamp only against its own clock, and its fence never falls. No timestamp is then both above the fence and in the vote window.
 
-**Open.** The planned fix is [rounds](failover-revives-replaced-header.md), which use no clock.
+**Fix.** A validator ignores a fence that is more than the clock allowance ahead of its clock, which covers stored fences too. With [intents](../intents.md), a failover asks for no
+denials in the first place.
 
-**Test.** `known_issue_a_validator_votes_again_once_its_clock_is_corrected`, which is expected to fail.
+**Test.** `a_validator_votes_again_once_its_clock_is_corrected`.

@@ -19,6 +19,8 @@ This is an argument, and was not run. [Two related forks](../replacement-review.
 **Fix for acknowledged writes.** B's certificate ends the wait wherever it is submitted. So the writer acknowledges a replacement only once q validators have synced its certificate,
 at one more round trip for each. Syncing it to the app's log instead was rejected: the state would stay unreadable until that app returned, with a directory that it has just shown it can lose.
 
-**Open.** A writer that crashes between the votes and that submission has acknowledged nothing, but its chain is blocked in the same way. So is that of an app which hides the certificate.
+With [intents](../intents.md) the successor finishes A, so there is no B.
+
+**Open** where A has no intent. A writer that crashes between the votes and that submission has acknowledged nothing, but its chain is blocked in the same way. So is that of an app which hides the certificate.
 
 **Tests.** `a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate`. `known_issue_a_hidden_replacement_is_completed_after_a_signer_loses_its_disk` is expected to fail.

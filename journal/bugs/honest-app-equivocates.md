@@ -1,13 +1,15 @@
 # An honest app with an incomplete log got an equivocation finding
 
-Found by the [fault tests](../fault-tests.md) for a lost directory, and by an independent test of the clients for a damaged log. **Partly fixed.**
+Found by the [fault tests](../fault-tests.md) for a lost directory, and by an independent test of the clients for a damaged log. Fixed, except for the write in one round trip.
 
 **Symptom.** A header reaches one validator, and its log record is then lost. That validator is slow or unreachable when the app restarts, so the writer signs
 an ordinary rival header. `audit replay` exits with 5 for ever.
 
 **Cause.** The writer signs replacements only if it has evidence of a lost log. Its only evidence was a view that the log disagreed with.
 
-**Fix.** The log now gives evidence too. The next 64 states are replacements if:
+**Fix.** A writer learns every header that may be signed from a quorum's [intents](../intents.md), and finishes it. Equivocation proofs keep their format and meaning.
+
+For headers without intents, the log gives evidence. The next 64 states are replacements if:
 
 | Evidence | Catches |
 |---|---|
@@ -16,9 +18,9 @@ an ordinary rival header. `audit replay` exits with 5 for ever.
 | The log is empty, and the `new-app` file that was created with the key is gone | A directory or log that is lost during the first state. That case failed `killed_apps_neither_equivocate_nor_block_their_sequence` once, on a busy machine |
 | A file's modification time differs from its change time | A restore in place that preserves times, and also `chmod` and `chown` |
 
-**Cost.** After each of these, and so after moving a directory to another host, 64 states take three round trips each and are [not pipelined](replacements-are-not-pipelined.md).
+Those 64 states take four round trips each and are [not pipelined](replacements-are-not-pipelined.md).
 
-**What remains.** Two cases leave no evidence: a snapshot rollback (a restored `new-app` file is one), and an appended
+**What remains.** For an app that writes in one round trip, two cases leave no evidence: a snapshot rollback (a restored `new-app` file is one), and an appended
 record whose magic is destroyed.
 
 | Attempt | Result |
@@ -28,7 +30,7 @@ record whose magic is destroyed.
 | Collect the 64 denials at the start | Not built. A denial of a later sequence fences the earlier ones, and each `certda post` would cost every validator 64 votes |
 | Sign first states as replacements with empty denials | Rejected. A dishonest app could then equivocate without a finding |
 
-A full fix needs a round number that each start takes once, with only headers of one round counting as a proof. That changes the protocol.
+A round in each proposal, with only headers of one round counting as a proof, would cover those two. It would also let a dishonest app avoid every finding.
 
-**Tests.** `a_flipped_bit_in_the_latest_record_causes_no_equivocation`, `a_restored_or_incomplete_app_directory_causes_no_equivocation`,
-`a_log_that_is_lost_during_the_first_state_causes_no_equivocation`, and two `known_issue_` tests in `certda-client/tests/writes/stale_logs.rs`.
+**Tests.** `a_snapshot_rollback_of_the_log_causes_no_equivocation`, `an_appended_record_without_its_magic_causes_no_equivocation`, and the tests in `certda-client/tests/writes/stale_logs.rs`.
+Two tests named `known_issue_without_intents_*` are expected to fail.

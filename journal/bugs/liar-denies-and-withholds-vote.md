@@ -6,7 +6,7 @@
 
 **Cause.** The liar's denial completes the quorum that lets the app sign a replacement. The lost header's holder never votes for a rival (S3), so the replacement needs the liar's vote.
 
-**Fix.** A writer [stores the blob first](../blob-before-header.md), so the successor finishes the header and needs no denials. A rule by which the holder votes for the
+**Fix.** A writer [stores the blob first](../blob-before-header.md) and [announces the header](../intents.md), so the successor finishes it and needs no denials, even if its holder is silent. A rule by which the holder votes for the
 replacement was built and withdrawn, because two states could be certified at one sequence through it.
 
 **Test.** `a_chain_continues_if_a_liar_denies_and_does_not_vote`.

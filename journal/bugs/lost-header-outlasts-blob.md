@@ -7,7 +7,13 @@
 
 **Cause.** Fragments expire and locks do not (S13). The holders refuse the denial, and nobody can vote for the header without its blob.
 
-**Open.** No safe fix is known, and [storing the blob first](lost-header-with-silent-validator.md) does not help. The header may have a hidden certificate, so a lock that expired would permit a second state at
-its sequence.
+**Open.** Neither [storing the blob first](../blob-before-header.md) nor [intents](../intents.md) help. Every quorum includes a holder, so the chain continues only in one of two ways:
+
+| Way | Why it is unsafe |
+|---|---|
+| A holder votes for another header | The lost one may have a hidden certificate, which verifies for ever. After the expiry, a quorum's denial of the blob no longer rules that out |
+| Validators certify the header without its blob, as expired | Nothing that they keep shows that the blob was ever retrievable. A dishonest app and f liars give one correct validator a fragment, wait for the retention, and have a certified state whose block no auditor could ever read |
+
+On at most f validators, the header is replaced.
 
 **Test.** `known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires`, which is expected to fail.

@@ -1,9 +1,9 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, LOCK_WINDOW, Lock,
-    LockKind, Locks, Record, StateHeader, StateProposal, Timestamp, UnresolvedVotes,
-    ValidatorIndex, Verified,
+    AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, Intent, Intents,
+    LOCK_WINDOW, Lock, LockKind, Locks, Record, RoundPromise, StateHeader, StateProposal,
+    Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
@@ -29,6 +29,9 @@ pub struct AppState {
     /// Never sent. The store encodes it after `attested`.
     #[borsh(skip)]
     pub debt: Option<Debt>,
+    /// Sent only on request. The store encodes it after `debt`.
+    #[borsh(skip)]
+    pub intents: Intents,
 }
 
 /// Applies a verified record, and returns the app whose state it may have changed.
@@ -54,6 +57,7 @@ impl AppState {
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
         debt: None,
+        intents: Intents::EMPTY,
     };
 
     /// A copy of what readers and peers are told.
@@ -65,7 +69,15 @@ impl AppState {
             unresolved: UnresolvedVotes::EMPTY,
             attested: AttestedHeaders::EMPTY,
             debt: None,
+            intents: Intents::EMPTY,
             ..*self
+        }
+    }
+
+    pub fn create_round_promise(&self) -> RoundPromise {
+        RoundPromise {
+            head: self.head.clone(),
+            intents: self.intents.clone(),
         }
     }
 
@@ -107,6 +119,23 @@ impl AppState {
         };
         (reported.iter().map(adopt))
             .filter(|lock| self.is_new_lock(lock) || is_new_saturation(lock.header().sequence))
+            .collect()
+    }
+
+    /// Whether [`Self::apply_record`] would store `intent`.
+    pub(crate) fn is_new_intent(&self, intent: &Intent) -> bool {
+        self.is_in_window(intent.header.sequence) && self.intents.is_new_intent(intent)
+    }
+
+    /// The unverified round and intents that a peer's `reported` ones add. The caller has merged its head.
+    pub fn list_intent_records(&self, reported: &Intents) -> Vec<Record> {
+        let round = (reported.round).filter(|round| self.intents.round < Some(*round));
+        let intents = (reported.accepted.iter()).filter(|intent| self.is_new_intent(intent));
+        let intents = intents.cloned().map(Record::Intent);
+        round
+            .map(Record::Round)
+            .into_iter()
+            .chain(intents)
             .collect()
     }
 
@@ -188,6 +217,10 @@ impl AppState {
                 self.attested.insert_header(attested)
             }
             Record::Debt { debt, .. } => self.debt = Some(*debt),
+            Record::Round(round) => self.intents.raise_round(*round),
+            Record::Intent(intent) if self.is_new_intent(intent) => {
+                self.intents.insert_intent(intent);
+            }
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
             Record::Settlement { subject, timestamp } => {
                 self.unresolved.apply_settlement(subject, *timestamp);
@@ -228,6 +261,7 @@ impl AppState {
         if let Some(header) = certificate.subject.state_header()
             && self.head_header() == Some(header)
         {
+            self.intents.remove_below(self.next_sequence());
             let attested = self.take_attested_ancestors(header.sequence, certificate.timestamp);
             let covered = self.locks.apply_head(header).into_iter();
             let votes = covered.filter(|lock| lock.is_binding());

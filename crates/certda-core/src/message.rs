@@ -4,7 +4,8 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
     BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion,
-    Denial, Fragment, Proposal, Refusal, SignatureHint, Timestamp, ValidatorStatus, Vote,
+    Denial, Fragment, Intent, Intents, Proposal, Refusal, RoundPromise, SignatureHint, Timestamp,
+    ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -123,6 +124,15 @@ pub enum Request {
     /// `Promises`, with a timestamp if the validator must keep the blob, or has recently accepted a
     /// proof about it. Needs a validator's authentication.
     GetAdmission { blob_id: BlobId },
+    /// `RoundPromise`, for `round` or a higher one, once that is synced. Needs the app's authentication.
+    PromiseRound {
+        app_id: AppId,
+        round: Option<WriterRound>,
+    },
+    /// `Done` once it is synced. Needs the app's authentication.
+    AcceptIntent(Box<Intent>),
+    /// `AppsWithIntents`. Otherwise like `CatchUp`.
+    CatchUpWithIntents { after: Option<AppId> },
 }
 
 impl Request {
@@ -167,6 +177,12 @@ pub enum Response {
     AttestedHeaders(List<AttestedHeader>),
     UncertifiedBlobs(UncertifiedPage),
     BlobProposal(BlobProposal),
+    RoundPromise(Box<RoundPromise>),
+    /// `intents` has an item for each app of `page`.
+    AppsWithIntents {
+        page: AppsPage,
+        intents: List<Intents>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

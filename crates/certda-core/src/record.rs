@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
-    Fragment, Lock, SignedHeader, Subject, Timestamp,
+    Fragment, Intent, Lock, SignedHeader, Subject, Timestamp, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -43,6 +43,9 @@ pub enum Record {
         app_id: AppId,
         debt: Debt,
     },
+    /// A promise to accept no intent of a lower round.
+    Round(WriterRound),
+    Intent(Intent),
 }
 
 impl Record {
@@ -56,6 +59,8 @@ impl Record {
             Self::Equivocation(proof) => Some(proof.first.header.app_id),
             Self::Lock(lock) => Some(lock.header().app_id),
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
+            Self::Round(round) => Some(round.app_id),
+            Self::Intent(intent) => Some(intent.header.app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),
             Self::Settlement { subject, .. } => Some(subject.app_id()),
@@ -67,6 +72,7 @@ impl Record {
         match self {
             Self::Certificate(certificate) => certificate.subject.state_header().is_some(),
             Self::LockV1(_) | Self::Lock(_) | Self::Grant(_) | Self::Equivocation(_) => true,
+            Self::Round(_) | Self::Intent(_) => true,
             _ => false,
         }
     }

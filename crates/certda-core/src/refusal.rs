@@ -1,6 +1,6 @@
 //! Why a validator did not carry out a request.
 
-use crate::{AppId, BlobId, Certificate, StateProposal, Timestamp};
+use crate::{AppId, BlobId, Certificate, StateProposal, Timestamp, WriterRound};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A refusal is one validator's word. Only the certificates and signed headers in it prove
@@ -59,6 +59,10 @@ pub enum Refusal {
         "{count} earlier proposals of the app have no certificate; retry once they are resolved"
     )]
     TooManyUnresolved { count: u32 },
+    #[error("another writer of the app has taken round {}", promised.number)]
+    StaleRound { promised: Box<WriterRound> },
+    #[error("the app has announced a replacement of this header")]
+    Replaced,
 }
 
 /// In bytes. Holds the message of an I/O error with its path.
@@ -106,6 +110,8 @@ impl Refusal {
             Self::ShuttingDown => "shutting_down",
             Self::Fenced { .. } => "fenced",
             Self::TooManyUnresolved { .. } => "too_many_unresolved",
+            Self::StaleRound { .. } => "stale_round",
+            Self::Replaced => "replaced",
         }
     }
 }

@@ -1,4 +1,5 @@
-//! The voting rule: which header a validator may vote for, and which sequence it may deny.
+//! The voting rule: which header a validator may vote for, which sequence it may deny, and which
+//! intent it may accept.
 //!
 //! A header gets a vote if it follows the head, directly or through a chain of the validator's own
 //! recent votes, and no header of that chain has a rival lock (S3, S14). Voting locks the header.
@@ -7,8 +8,8 @@
 //! decides on another request.
 
 use crate::{
-    AppState, Denial, Lock, LockKind, Parameters, Record, Refusal, StateHeader, StateProposal,
-    Timestamp, Verified,
+    AppState, Denial, Intent, Lock, LockKind, Parameters, Record, Refusal, StateHeader,
+    StateProposal, Timestamp, Verified, WriterRound,
 };
 
 /// Permission to vote. The vote may leave the process only after `record`, and every record before
@@ -62,7 +63,7 @@ impl AppState {
             return Ok(Accepted { record });
         }
         self.check_uncertified(header.sequence)?;
-        let fence = self.find_fence(header);
+        let fence = self.find_fence(header, now + parameters.clock_allowance);
         if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
@@ -71,6 +72,13 @@ impl AppState {
         let is_blocking = |rival: &&Lock| rival.is_binding() || proposal.denials.is_none();
         if let Some(rival) = self.locks.list_rivals(header).find(is_blocking) {
             return Err(refuse_locked(rival));
+        }
+        // A quorum of such intents keeps the replacement certifiable, whatever the clocks are.
+        let rival_intent = self.intents.find_rival(header);
+        if rival_intent.is_some_and(|rival| rival.denials.is_some())
+            && !self.locks.may_be_bound(header)
+        {
+            return Err(Refusal::Replaced);
         }
         let lock = Lock {
             proposal: StateProposal::clone(proposal),
@@ -106,10 +114,45 @@ impl AppState {
         })
     }
 
-    /// A fence that follows a vote for `header` is for a higher sequence, which earlier releases denied.
-    fn find_fence(&self, header: &StateHeader) -> Option<Timestamp> {
+    /// Decides on a promise of the verified `round`. The answer names a higher one, if that is promised.
+    pub fn handle_round(&self, round: WriterRound) -> Accepted {
+        Accepted {
+            record: (self.intents.round < Some(round)).then_some(Record::Round(round)),
+        }
+    }
+
+    /// Decides on the verified `intent`.
+    pub fn handle_intent(&self, intent: &Intent) -> Result<Accepted, Refusal> {
+        if let Some(promised) = (self.intents.round).filter(|promised| *promised > intent.round) {
+            let promised = Box::new(promised);
+            return Err(Refusal::StaleRound { promised });
+        }
+        let (header, next_sequence) = (&intent.header, self.next_sequence());
+        if self.head_header() == Some(header) {
+            return Ok(Accepted { record: None });
+        }
+        self.check_uncertified(header.sequence)?;
+        if !self.is_in_window(header.sequence) {
+            return Err(Refusal::MissingPredecessor { next_sequence });
+        }
+        if let Some(rival) = self
+            .locks
+            .list_rivals(header)
+            .find(|lock| lock.is_binding())
+        {
+            return Err(refuse_locked(rival));
+        }
+        Ok(Accepted {
+            record: (self.is_new_intent(intent)).then(|| Record::Intent(intent.clone())),
+        })
+    }
+
+    /// A fence after `max_timestamp` was accepted with a wrong clock. One that follows a vote for
+    /// `header` is for a higher sequence, which earlier releases denied.
+    fn find_fence(&self, header: &StateHeader, max_timestamp: Timestamp) -> Option<Timestamp> {
         let vote = (self.locks.find_lock(header)).filter(|lock| lock.kind == LockKind::Own);
-        (self.fence).filter(|fence| vote.is_none_or(|vote| vote.proposal.timestamp() > *fence))
+        let fence = self.fence.filter(|fence| *fence <= max_timestamp);
+        fence.filter(|fence| vote.is_none_or(|vote| vote.proposal.timestamp() > *fence))
     }
 
     fn check_uncertified(&self, sequence: u64) -> Result<(), Refusal> {

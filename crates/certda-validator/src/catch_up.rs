@@ -3,10 +3,10 @@
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppState, BootId, CatchUp, LockKind, Record, Refusal, Request, Response, Timestamp,
-    ValidatorIndex,
+    AppId, AppState, AppsPage, BootId, CatchUp, LockKind, Record, Refusal, Request, Response,
+    Timestamp, ValidatorIndex,
 };
-use certda_net::JobClass;
+use certda_net::{CallError, JobClass};
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeSet;
@@ -243,10 +243,7 @@ impl Validator {
     ) -> Result<BootId, PeerError> {
         let mut first_boot_id = None;
         loop {
-            let Response::Apps(page) = self.call_peer(peer, &Request::CatchUp { after }).await?
-            else {
-                return Err(PeerError::UnexpectedResponse);
-            };
+            let page = self.fetch_apps_page(peer, after, kind).await?;
             let mut apps = page.apps.0;
             let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
             let is_ascending = [after]
@@ -278,6 +275,34 @@ impl Validator {
                 self.log.write(&[]).await?;
                 return Ok(page.boot_id);
             }
+        }
+    }
+
+    /// After a loss, the states have the peer's rounds and intents too (S18).
+    async fn fetch_apps_page(
+        &self,
+        peer: ValidatorIndex,
+        after: Option<AppId>,
+        kind: LockKind,
+    ) -> Result<AppsPage, PeerError> {
+        let request = match kind {
+            LockKind::Restart => Request::CatchUp { after },
+            _ => Request::CatchUpWithIntents { after },
+        };
+        let mut result = self.call_peer(peer, &request).await;
+        // A peer of an earlier release has no intents.
+        if let Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))) = result {
+            result = self.call_peer(peer, &Request::CatchUp { after }).await;
+        }
+        match result? {
+            Response::Apps(page) => Ok(page),
+            Response::AppsWithIntents { mut page, intents } => {
+                for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
+                    state.intents = intents;
+                }
+                Ok(page)
+            }
+            _ => Err(PeerError::UnexpectedResponse),
         }
     }
 
@@ -335,6 +360,10 @@ impl Validator {
                 Record::Grant(grant) => grant.verify(&network).is_ok(),
                 Record::Lock(lock) => lock.proposal.clone().verify(&network).is_ok(),
                 Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
+                Record::Round(round) => round.is_signed_by(round.app_id, network.id()),
+                Record::Intent(intent) => {
+                    intent.is_signed_by(intent.header.app_id, network.id(), None)
+                }
                 _ => false,
             });
             is_valid
@@ -350,7 +379,7 @@ impl Validator {
     }
 }
 
-/// The unverified grant, locks and equivocation proof that `reported` adds to `own`.
+/// The unverified grant, locks, intents and equivocation proof that `reported` adds to `own`.
 fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<Record> {
     let grant = reported
         .grant
@@ -361,6 +390,7 @@ fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<
         .filter(|proof| own.equivocation.is_none() && proof.is_fork_attempt());
     (grant.cloned().map(Record::Grant))
         .chain(locks.into_iter().map(Record::Lock))
+        .chain(own.list_intent_records(&reported.intents))
         .chain(equivocation.map(Record::Equivocation))
         .collect()
 }

@@ -18,6 +18,7 @@ mod disk_monitor;
 mod expiry;
 mod forced_recovery;
 mod group_commit;
+mod intents;
 mod log;
 mod maintenance;
 mod metrics;

@@ -133,7 +133,7 @@ impl Validator {
         })))
     }
 
-    pub(crate) fn list_apps(&self, after: Option<AppId>) -> Response {
+    pub(crate) fn list_apps(&self, after: Option<AppId>, has_intents: bool) -> Response {
         let is_current = self.can_vote();
         let apps = self.log.lock_apps();
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -141,28 +141,43 @@ impl Validator {
         // and a peer rejects a whole answer that has an app with no proof of admission.
         let mut remaining = (apps.range((start, Bound::Unbounded)))
             .filter(|(_, state)| state.grant.is_some() || state.head.is_some());
-        let (mut page, mut byte_count) = (Vec::new(), 0);
+        let (mut page, mut intents, mut byte_count) = (Vec::new(), Vec::new(), 0);
         while page.len() < MAX_LIST_LENGTH
             && byte_count < APPS_PAGE_BYTES
             && let Some((app_id, state)) = remaining.next()
         {
             byte_count += borsh::object_length(state).unwrap_or(APPS_PAGE_BYTES);
             page.push((*app_id, state.create_report()));
+            if has_intents {
+                byte_count += borsh::object_length(&state.intents).unwrap_or(APPS_PAGE_BYTES);
+                intents.push(state.intents.clone());
+            }
         }
-        Response::Apps(AppsPage {
+        let page = AppsPage {
             boot_id: self.boot_id,
             apps: List(page),
             has_more: remaining.next().is_some(),
             is_current,
-        })
+        };
+        match has_intents {
+            true => Response::AppsWithIntents {
+                page,
+                intents: List(intents),
+            },
+            false => Response::Apps(page),
+        }
     }
 
     /// A validator whose own locks may be incomplete must not count toward a peer's catch-up (S10).
-    pub(crate) fn answer_catch_up(&self, after: Option<AppId>) -> Result<Response, Refusal> {
+    pub(crate) fn answer_catch_up(
+        &self,
+        after: Option<AppId>,
+        has_intents: bool,
+    ) -> Result<Response, Refusal> {
         if self.catch_up.borrow().has_lost_locks {
             return Err(Refusal::CatchingUp);
         }
-        Ok(self.list_apps(after))
+        Ok(self.list_apps(after, has_intents))
     }
 
     /// A peer's comparison starts at the root, and must find every committed certificate: that is

@@ -243,6 +243,14 @@ impl ValidatorSession {
                     .await)
                     .map(Response::Vote)
             }
+            Request::PromiseRound { app_id, round } => {
+                let account = self.get_account(app_id).await?;
+                validator.promise_round(&account, round).await
+            }
+            Request::AcceptIntent(intent) => {
+                let account = self.get_account(intent.header.app_id).await?;
+                validator.accept_intent(&account, &intent).await
+            }
             Request::Complete(completion) => {
                 (validator.handle_completion(self.get_peer().await?, *completion, None)).await
             }
@@ -311,6 +319,7 @@ impl ValidatorSession {
                     | Request::ListApps { .. }
                     | Request::GetStatus
                     | Request::CatchUp { .. }
+                    | Request::CatchUpWithIntents { .. }
                     | Request::GetAttestedHeaders { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
                 };
@@ -347,7 +356,7 @@ impl ValidatorSession {
                 from,
                 count,
             } => validator.read_states(app_id, from, count).await,
-            Request::ListApps { after } => Ok(validator.list_apps(after)),
+            Request::ListApps { after } => Ok(validator.list_apps(after, false)),
             Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
             Request::GetUnresolvedAge => validator.read_unresolved_age().await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
@@ -364,7 +373,8 @@ impl ValidatorSession {
             _ => {
                 self.get_peer().await?;
                 match *request {
-                    Request::CatchUp { after } => validator.answer_catch_up(after),
+                    Request::CatchUp { after } => validator.answer_catch_up(after, false),
+                    Request::CatchUpWithIntents { after } => validator.answer_catch_up(after, true),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)
                     }

@@ -198,7 +198,7 @@ impl Validator {
 
     /// With proposals always in flight, a validator that missed one could otherwise never rejoin the
     /// chain: each proposal arrives before its predecessor has a certificate.
-    async fn wait_for_predecessor(
+    pub(crate) async fn wait_for_predecessor(
         &self,
         account: &AppAccount,
         decide: impl Fn(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,

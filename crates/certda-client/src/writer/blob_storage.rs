@@ -67,7 +67,7 @@ impl Chain {
             return None;
         }
         let is_due = |entry: &&mut Entry| {
-            matches!(entry.progress, Progress::Unsent)
+            matches!(entry.progress, Progress::Unsent | Progress::Announced)
                 && matches!(entry.storage, BlobStorage::Unknown)
                 && entry.blob.is_some()
         };

@@ -14,7 +14,8 @@ use super::submission::start_submission;
 use super::unreturned::ReturnStatus;
 use super::vote_request::VoteRequests;
 use certda_core::{
-    Certificate, Denials, EncodedBlob, LOCK_WINDOW, StateHeader, StateProposal, Verified,
+    Certificate, Denials, EncodedBlob, Intents, LOCK_WINDOW, StateHeader, StateProposal, Verified,
+    WriterRound,
 };
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -36,19 +37,28 @@ pub(super) struct Chain {
     pub head: Option<Verified<Certificate>>,
     /// Consecutive headers, the first of which follows `head`.
     pub window: VecDeque<Entry>,
-    /// A lost log may have signed headers below this sequence, so new ones there are replacements.
+    /// A lost log may have signed headers without intents below this sequence, so new ones there are
+    /// replacements.
     pub replacement_end: u64,
     /// When the validators last confirmed `head`. `None` if they must be asked.
     pub confirmed_at: Option<Instant>,
     /// The validators' locks above `head`; of one sequence, the most widely locked first.
     pub locks: Vec<StateProposal>,
+    /// The highest known round, the intents that the promises for `round` showed, and its own.
+    pub intents: Intents,
+    /// The latest round that a quorum has promised to this writer.
+    pub round: Option<WriterRound>,
+    /// A sequence needs a second intent, and a round permits only one.
+    pub is_round_used_up: bool,
+    /// A head that one validator has reported, and that the next view may lack.
+    pub reported_head: Option<Verified<Certificate>>,
     pub contention: Contention,
 }
 
 /// What recovery has found out about the next sequence.
 #[derive(Default)]
 pub(super) struct Contention {
-    /// It has chosen among the headers in `Chain::locks`.
+    /// It has chosen among the headers in `Chain::intents` and `Chain::locks`.
     pub is_resolved: bool,
     /// The locked header that it chose and could not retrieve.
     pub lost_header: Option<StateHeader>,
@@ -77,6 +87,10 @@ pub(super) struct Entry {
 
 pub(super) enum Progress {
     Unsent,
+    /// Its intent is in flight.
+    Announcing(VoteRequests),
+    /// It may be signed after the earlier entries.
+    Announced,
     InFlight(VoteRequests),
     /// Waits for the certificates of the earlier entries.
     Certified(Box<(Dispersal, Verified<Certificate>)>),
@@ -121,6 +135,10 @@ impl Chain {
             replacement_end: 0,
             confirmed_at: None,
             locks: Vec::new(),
+            intents: Intents::EMPTY,
+            round: None,
+            is_round_used_up: false,
+            reported_head: None,
             contention: Contention::default(),
         }
     }
@@ -215,6 +233,7 @@ impl Chain {
         self.head = Some(certificate);
         let next_sequence = self.next_sequence();
         (self.locks).retain(|lock| lock.header().sequence >= next_sequence);
+        self.intents.remove_below(next_sequence);
         self.contention = Contention::default();
         self.answer_calls();
     }
@@ -223,7 +242,7 @@ impl Chain {
     pub fn suspend_entries(&mut self) {
         for entry in &mut self.window {
             entry.permits = None;
-            if let Progress::InFlight(_) = entry.progress {
+            if !matches!(entry.progress, Progress::Certified(_)) {
                 entry.progress = Progress::Unsent;
             }
             if let BlobStorage::InFlight(_) = entry.storage {

@@ -9,6 +9,7 @@ use super::grant_refresh::AppliedGrant;
 use super::send_order::ResponseTimes;
 use super::submission::Submissions;
 use super::unreturned::UnreturnedStates;
+use super::vote_request::FIRST_BACKOFF;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
@@ -81,7 +82,10 @@ impl Context {
 
     /// The round trips from the start of a state post to its certificate.
     pub fn count_round_trips(&self, has_upload: bool) -> u32 {
-        1 + u32::from(has_upload && !self.is_single_round_trip())
+        match self.is_single_round_trip() {
+            true => 1,
+            false => 2 + u32::from(has_upload),
+        }
     }
 
     pub fn set_single_round_trip(&self, is_enabled: bool) {
@@ -120,6 +124,12 @@ impl Context {
     /// The deadline of a call that starts now. `sleep` caps a timeout that would overflow.
     pub fn compute_deadline(&self) -> Instant {
         sleep(self.client.timeout).deadline()
+    }
+
+    /// Until when answers to requests that are sent now may be counted together (S4).
+    pub fn compute_vote_deadline(&self) -> Instant {
+        let vote_window = self.client.network.parameters().vote_window;
+        sleep(FIRST_BACKOFF.max(vote_window / 4 * 3)).deadline()
     }
 
     /// A reader whose next call ends by `deadline`.

@@ -38,7 +38,7 @@ pub(super) enum Upload {
     OnRequest,
 }
 
-type Answer = (ValidatorIndex, u32, Result<Response, CallError>);
+pub(super) type Answer = (ValidatorIndex, u32, Result<Response, CallError>);
 
 /// What the app can ask the validators to vote for.
 pub(super) trait VoteSubject: Statement + Send + Sync + 'static {
@@ -127,13 +127,12 @@ impl<S: VoteSubject> Round<S> {
         let timestamp = timestamp.max(after_denials.unwrap_or_default());
         let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
         aggregator.mark_suspects(suspects.iter().copied());
-        let duration = FIRST_BACKOFF.max(network.parameters().vote_window / 4 * 3);
         Self {
             aggregator: Arc::new(Mutex::new(aggregator)),
             suspects,
             request: subject.create_request(context, timestamp, denials),
             started_at: Instant::now(),
-            ends_at: tokio::time::sleep(duration).deadline(),
+            ends_at: context.compute_vote_deadline(),
             suspect_check_at: None,
             answers: FuturesUnordered::new(),
             clock_offset: ClockOffset::from_times(context.client.environment.now(), timestamp),
@@ -235,7 +234,7 @@ impl<S: VoteSubject> Dispersal<S> {
                     .for_each(VoteRequest::handle_quorum);
                 return Ok(certificate);
             }
-            let (now, reason_code) = (Instant::now(), self.find_permanent_refusal());
+            let (now, reason_code) = (Instant::now(), self.requests.find_permanent_refusal());
             if reason_code.is_some() || now >= deadline {
                 return Err(self.requests.create_error(reason_code));
             }
@@ -436,18 +435,6 @@ impl<S: VoteSubject> Dispersal<S> {
             request.handle_new_timestamp(now);
         }
     }
-
-    /// A reason that no retry changes, if more than `f` validators, and so an honest one, gave it.
-    fn find_permanent_refusal(&self) -> Option<&'static str> {
-        let requests = self.requests.lock();
-        let refusals = requests.iter().filter_map(VoteRequest::get_refusal);
-        let mut counts = BTreeMap::<_, usize>::new();
-        refusals.filter_map(get_permanent_reason).find(|reason| {
-            let count = counts.entry(*reason).or_default();
-            *count += 1;
-            *count > self.context.thresholds().max_faulty()
-        })
-    }
 }
 
 /// Checks the new votes off the async threads, and updates the suspects.
@@ -466,21 +453,4 @@ pub(super) async fn verify_votes<S: VoteSubject>(
         suspects.retain(|validator| !certificate.signers.contains(*validator));
     }
     certificate
-}
-
-fn get_permanent_reason(refusal: &Refusal) -> Option<&'static str> {
-    match refusal {
-        Refusal::Locked { .. } | Refusal::SequenceCertified { .. } | Refusal::WrongPredecessor => {
-            Some(CONTENDED_REASON_CODE)
-        }
-        Refusal::MalformedRequest { .. }
-        | Refusal::InvalidGrant { .. }
-        | Refusal::InvalidAuthentication
-        | Refusal::UnknownApp { .. }
-        | Refusal::InvalidAppSignature { .. }
-        | Refusal::BlobTooLarge { .. }
-        | Refusal::InvalidFragment { .. }
-        | Refusal::InvalidCertificate { .. } => Some(refusal.reason_code()),
-        _ => None,
-    }
 }

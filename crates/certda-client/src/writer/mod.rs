@@ -2,10 +2,10 @@
 //!
 //! One block passes through these files: `state_post` queues its call, `preparation` takes it
 //! through `admission` and gives it a sequence, `log` syncs it while `blob_storage` has a quorum
-//! store its blob, `dispersal` collects a quorum of votes for its header, and `submission` hands the
-//! certificate to the validators after the call has returned.
+//! store its blob, `intent` announces its header, `dispersal` collects a quorum of votes for that,
+//! and `submission` hands the certificate to the validators after the call has returned.
 //! `pipeline` overlaps these steps for a window of blocks, which `chain` holds. `recovery` runs
-//! first after a restart or a failed call.
+//! first after a restart or a failed call, and takes a `round`.
 
 mod admission;
 mod blob_cache;
@@ -19,12 +19,15 @@ mod expected_posts;
 mod first_attempt;
 mod flush;
 mod grant_refresh;
+mod intent;
 mod log;
 mod pipeline;
 mod preparation;
+mod quorum_call;
 mod recovery;
 mod replacement;
 mod restoration;
+mod round;
 mod send_order;
 mod state_post;
 mod submission;
@@ -116,10 +119,10 @@ impl Writer {
         })
     }
 
-    /// Sends each header with its blob's fragments, instead of after a quorum has stored them. Applies
-    /// to every clone of this writer.
+    /// Sends each header with its blob's fragments, instead of after a quorum has stored them and its
+    /// intent. Applies to every clone of this writer.
     ///
-    /// This saves [`Self::post_block`] a round trip, and each validator a vote and a sync. It is off
+    /// This saves [`Self::post_block`] two round trips, and each validator a vote and two syncs. It is off
     /// because an app that then loses its directory can leave a locked header whose blob nobody has,
     /// which blocks its chain until it posts the same bytes. Turn it on only for an app that keeps its
     /// blocks elsewhere. See journal/blob-before-header.md.

@@ -9,7 +9,8 @@ use super::log::LOG_STAGE;
 use super::preparation::Preparation;
 use super::replacement::store_on_quorum;
 use super::state_post::Call;
-use certda_core::{Certificate, Refusal, Subject, Verified};
+use super::vote_request::VoteRequests;
+use certda_core::{Certificate, Refusal, StateHeader, Subject, Verified};
 use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use futures::stream::FuturesUnordered;
@@ -53,8 +54,10 @@ impl Chain {
         let mut log_write: Option<BoxFuture<'static, _>> = None;
         let mut dispersals = FuturesUnordered::new();
         let mut blob_dispersals = FuturesUnordered::new();
+        let mut intents = FuturesUnordered::new();
         let mut appended_at = None;
         loop {
+            intents.extend(std::iter::from_fn(|| self.send_next_intent()));
             while let Some(mut dispersal) = self.create_next_dispersal() {
                 // The first requests are queued here, so that each validator gets them in order.
                 dispersal.send_due_requests().await;
@@ -92,6 +95,7 @@ impl Chain {
             tokio::select! {
                 biased;
                 Some(result) = dispersals.next() => self.handle_dispersal_result(result)?,
+                Some(result) = intents.next() => self.handle_intent_result(result)?,
                 Some((header, dispersal, result)) = blob_dispersals.next() => {
                     self.handle_blob_result(&header, dispersal, result)?;
                 }
@@ -115,20 +119,17 @@ impl Chain {
         }
     }
 
-    /// Signs the first unsent entry, once it is logged. It waits behind a replacement, and a header
-    /// with a known rival waits for recovery to choose it.
+    /// Signs the first unsigned entry, once it is announced.
     fn create_next_dispersal(&mut self) -> Option<Dispersal> {
-        let mut entries = self.window.iter();
-        let index = entries.position(|entry| matches!(entry.progress, Progress::Unsent))?;
-        let entry = &self.window[index];
-        let is_chosen = index == 0 && self.contention.is_resolved;
-        if !entry.is_logged
-            || (self.window.range(..index)).any(|earlier| earlier.denials.is_some())
-            || (self.has_rival_lock(&entry.header) && !is_chosen)
+        let index = (self.window.iter()).position(|entry| {
+            !matches!(
+                entry.progress,
+                Progress::InFlight(_) | Progress::Certified(_)
+            )
+        })?;
+        if !matches!(self.window[index].progress, Progress::Announced)
+            || !self.check_blob_storage(index)
         {
-            return None;
-        }
-        if !self.check_blob_storage(index) {
             return None;
         }
         let upload = self.window[index].take_upload();
@@ -154,19 +155,35 @@ impl Chain {
                 self.confirmed_at = Some(Instant::now());
                 self.release_certified_entries();
             }
-            // Validators hold another header, or have completed this one and a later one themselves.
-            Err(WriteError::Refused {
+            Err(error) => {
+                let header = entry.header;
+                return self.handle_refusal(header, &dispersal.requests, error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves `header` to recovery if validators hold another one, or have completed this one and a
+    /// later one themselves.
+    pub fn handle_refusal(
+        &mut self,
+        header: StateHeader,
+        requests: &VoteRequests,
+        error: WriteError,
+    ) -> Result<(), WriteError> {
+        if !matches!(
+            error,
+            WriteError::Refused {
                 reason_code: CONTENDED_REASON_CODE,
                 ..
-            }) => {
-                let is_locked = |refusal: &Refusal| matches!(refusal, Refusal::Locked { .. });
-                if dispersal.requests.has_honest_refusal(is_locked) {
-                    self.contention.refused_headers.insert(entry.header);
-                }
-                self.confirmed_at = None;
             }
-            Err(error) => return Err(error.mark_pending()),
+        ) {
+            return Err(error.mark_pending());
         }
+        if requests.has_honest_refusal(|refusal| matches!(refusal, Refusal::Locked { .. })) {
+            self.contention.refused_headers.insert(header);
+        }
+        self.confirmed_at = None;
         Ok(())
     }
 
@@ -198,7 +215,7 @@ impl Chain {
         // Recovery takes over the headers of a lost window one at a time.
         let last_header = self.window.back().map(|entry| &entry.header);
         let has_locked_successor = last_header.is_some()
-            && (self.locks.iter()).any(|lock| lock.header().is_successor_of(last_header));
+            && (self.list_known_headers()).any(|header| header.is_successor_of(last_header));
         let has_gap =
             self.find_next_call().is_none() && !self.is_recovery_due() && !has_locked_successor;
         let is_after_gap = move |call: &Call| has_gap && call.sequence > Some(next_sequence);
@@ -253,7 +270,10 @@ impl Chain {
     /// Names what the first entry waits for, which every call then waits for too.
     fn create_timeout_error(&self) -> WriteError {
         let stage = match (self.window.front()).map(|entry| (&entry.progress, &entry.storage)) {
-            Some((Progress::InFlight(requests), _) | (_, BlobStorage::InFlight(requests))) => {
+            Some(
+                (Progress::Announcing(requests) | Progress::InFlight(requests), _)
+                | (_, BlobStorage::InFlight(requests)),
+            ) => {
                 return requests.create_error(None);
             }
             Some(_) => LOG_STAGE,

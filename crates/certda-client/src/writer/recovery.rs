@@ -6,6 +6,7 @@
 //! | Log's header | Validators               | Action                                              |
 //! |--------------|--------------------------|-----------------------------------------------------|
 //! | any          | certified at or after it | adopt that head                                     |
+//! | any          | an intent for `Q`        | finish `Q`, or replace it if its blob has expired   |
 //! | `P`          | no other lock            | finish `P`                                          |
 //! | none         | locked `Q`               | finish `Q`, or replace it if its blob is lost       |
 //! | `P`          | locked `Q`               | finish the latest replacement, or the most widely locked |
@@ -17,33 +18,45 @@ use super::WriteError;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
 use super::log::LOG_STAGE;
-use super::replacement::{describe_denial_error, prepare_replacement};
+use super::replacement::{describe_denial_error, prepare_replacement, store_on_quorum};
+use super::round::collect_promises;
 use super::state_post::CallId;
 use super::submission::submit_certificate;
 use super::unreturned::ReturnStatus;
 use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
-use certda_core::{BlobId, Denials, EncodedBlob, StateHeader, StateProposal, Verified};
-use futures::future::{FutureExt, join_all};
+use certda_core::{
+    BlobId, Certificate, Denials, EncodedBlob, Intent, StateHeader, StateProposal, Verified,
+};
+use futures::future::{FutureExt, TryFutureExt, join, join_all};
+use futures::stream::{FuturesOrdered, Stream, StreamExt};
 use std::cmp::Reverse;
+use std::iter::successors;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// After this long without a certificate, a failover to another copy of the app is plausible, and
 /// asking the validators first is worth a round trip.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(30);
 /// How long a writer with a missing or stale log waits for the validators beyond the quorum.
 const STALE_LOG_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// How long a logged header waits for the retrieval of its certified blob.
+/// How long the window waits for the retrieval of a blob that it can start without.
 const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Chain {
     pub fn is_recovery_due(&self) -> bool {
-        let is_untried = |lock: &StateProposal| {
-            lock.header().is_successor_of(self.head_header()) && !self.has_entry(lock.header())
+        let is_untried = |header: &StateHeader| {
+            header.is_successor_of(self.head_header()) && !self.has_entry(header)
         };
         self.confirmed_at.is_none()
-            || (!self.contention.is_resolved && self.locks.iter().any(is_untried))
+            || self.get_current_round().is_none()
+            || (!self.contention.is_resolved && self.list_known_headers().any(is_untried))
+    }
+
+    /// The headers above the head that validators have accepted or locked.
+    pub fn list_known_headers(&self) -> impl Iterator<Item = &StateHeader> {
+        let intended = self.intents.accepted.iter().map(|intent| &intent.header);
+        intended.chain(self.locks.iter().map(StateProposal::header))
     }
 
     pub fn list_rival_locks(&self, header: &StateHeader) -> impl Iterator<Item = &StateProposal> {
@@ -53,8 +66,8 @@ impl Chain {
         })
     }
 
-    pub fn has_rival_lock(&self, header: &StateHeader) -> bool {
-        self.list_rival_locks(header).next().is_some()
+    pub fn has_rival(&self, header: &StateHeader) -> bool {
+        self.intents.find_rival(header).is_some() || self.list_rival_locks(header).next().is_some()
     }
 
     /// Returns once the head is current, and the window starts with the header to finish, if any.
@@ -68,7 +81,9 @@ impl Chain {
             if self.contention.is_denial_refused || !self.contention.refused_headers.is_empty() {
                 tokio::time::sleep(FIRST_BACKOFF).await;
             }
-            if (self.confirmed_at).is_none_or(|time| time.elapsed() > MAX_VIEW_AGE) {
+            if (self.confirmed_at).is_none_or(|time| time.elapsed() > MAX_VIEW_AGE)
+                || self.get_current_round().is_none()
+            {
                 self.refresh_view(deadline).await?;
             }
             self.retrieve_unlogged_blobs(deadline).await;
@@ -98,7 +113,7 @@ impl Chain {
     }
 
     async fn load_log(&mut self, deadline: Instant) -> Result<(), WriteError> {
-        let state = tokio::time::timeout_at(deadline, self.log.read_state()).await;
+        let state = timeout_at(deadline, self.log.read_state()).await;
         let state = state.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })??;
         let mut entries = Vec::new();
         for logged in &state.entries {
@@ -119,18 +134,32 @@ impl Chain {
 
     /// A quorum's view is enough if it agrees with the log. Otherwise another copy of the app may
     /// have left a lock on a few validators only, so it waits for all responsive ones.
-    async fn refresh_view(&mut self, deadline: Instant) -> Result<(), WriteError> {
+    async fn read_view(&mut self, deadline: Instant) -> Result<(), WriteError> {
         let app_id = self.context.app_id;
         let mut is_log_current = self.end_sequence() > 0;
         if is_log_current {
             let view = self.context.create_reader(deadline).get_app(app_id).await?;
-            is_log_current = self.merge_view(view);
+            is_log_current = self.adopt_view(view, deadline).await?;
         }
         if !is_log_current {
             let reader = self.context.create_reader(deadline);
             let view = reader.get_app_with_grace_period(app_id, STALE_LOG_GRACE_PERIOD);
-            self.merge_view(view.await?);
+            self.adopt_view(view.await?, deadline).await?;
         }
+        Ok(())
+    }
+
+    async fn refresh_view(&mut self, deadline: Instant) -> Result<(), WriteError> {
+        let (context, reported_head) = (self.context.clone(), self.reported_head.take());
+        self.adopt_head(reported_head, deadline).await?;
+        let promises = collect_promises(&context, self.round, self.head.clone(), deadline);
+        let (view_result, promises) = join(self.read_view(deadline), promises).await;
+        view_result?;
+        let result = async { self.take_round(promises?, deadline).await }.await;
+        result.map_err(|error| match self.window.is_empty() {
+            true => error,
+            false => error.mark_pending(),
+        })?;
         // The process that obtained the head may have ended while it was submitting it.
         if let Some(head) = &self.head {
             submit_certificate(&self.context, head);
@@ -142,7 +171,31 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns whether the log has every header that `view` shows.
+    pub async fn adopt_head(
+        &mut self,
+        head: Option<Verified<Certificate>>,
+        deadline: Instant,
+    ) -> Result<(), WriteError> {
+        let view = AppView {
+            head,
+            ..AppView::default()
+        };
+        self.adopt_view(view, deadline).await.map(drop)
+    }
+
+    /// A new head answers calls and may be a replacement, so a quorum stores it first.
+    async fn adopt_view(&mut self, view: AppView, deadline: Instant) -> Result<bool, WriteError> {
+        if let Some(head) = &view.head
+            && view.next_sequence() > self.next_sequence()
+        {
+            let stage = "a quorum that stores the app's head";
+            let result = timeout_at(deadline, store_on_quorum(&self.context, head)).await;
+            result.map_err(|_| WriteError::Timeout { stage })?;
+        }
+        Ok(self.merge_view(view))
+    }
+
+    /// Returns whether the writer knew every header that `view` shows.
     fn merge_view(&mut self, view: AppView) -> bool {
         if let Some(grant) = &view.grant {
             self.context.apply_grant(grant);
@@ -151,11 +204,12 @@ impl Chain {
         let new_header =
             (view.head_header().copied()).filter(|header| header.sequence >= self.next_sequence());
         if let Some((header, head)) = new_header.zip(view.head) {
-            is_log_current = self.has_entry(&header);
+            let has_entry = self.has_entry(&header);
+            is_log_current = has_entry || self.has_intent(&header);
             while self.has_entry(&header) {
                 self.remove_first_entry();
             }
-            if !is_log_current {
+            if !has_entry {
                 self.window.clear();
                 (self.context.unreturned.lock())
                     .insert_unlogged_head(&header, self.next_sequence());
@@ -169,7 +223,7 @@ impl Chain {
             let is_successor = |previous| lock.header().is_successor_of(previous);
             if is_successor(self.head_header()) || earlier_headers.any(is_successor) {
                 self.context.raise_min_timestamp(lock.timestamp());
-                is_log_current &= self.has_entry(lock.header());
+                is_log_current &= self.has_entry(lock.header()) || self.has_intent(lock.header());
                 locks.push(lock);
             }
         }
@@ -202,7 +256,7 @@ impl Chain {
         .await;
     }
 
-    /// The signed headers at the next sequence, in the order in which they are tried.
+    /// The headers at the next sequence, in the order in which they are tried.
     fn list_candidates(&self) -> Vec<(StateHeader, Option<Denials>)> {
         let locks = (self.locks.iter())
             .filter(|lock| lock.header().is_successor_of(self.head_header()))
@@ -210,7 +264,16 @@ impl Chain {
         let logged = (self.window.front()).map(|entry| (entry.header, entry.denials.clone()));
         let mut candidates: Vec<_> = locks.chain(logged).collect();
         candidates.sort_by_key(|(_, denials)| Reverse(denials.as_ref().map(|own| own.timestamp)));
+        if let Some(intent) = self.find_next_intent(self.head_header()) {
+            candidates.insert(0, (intent.header, intent.denials.as_deref().cloned()));
+        }
         candidates
+    }
+
+    fn find_next_intent(&self, previous: Option<&StateHeader>) -> Option<&Intent> {
+        let sequence = previous.map_or(0, |previous| previous.sequence.saturating_add(1));
+        (self.intents.get_at_sequence(sequence))
+            .filter(|next| next.header.is_successor_of(previous))
     }
 
     async fn choose_next_header(&mut self, deadline: Instant) -> Result<(), WriteError> {
@@ -229,6 +292,17 @@ impl Chain {
             entry.is_logged &= entry.denials == denials;
             entry.denials = denials;
             return Ok(());
+        }
+        if self.has_intent(&header) {
+            let mut retrievals = self.retrieve_successors(self.head_header(), deadline);
+            match retrievals.next().await {
+                // A quorum has stored the blob, so it is lost only if it has expired.
+                None | Some(Err(WriteError::Read(ReadError::NotFound))) => {}
+                Some(first) => {
+                    self.take_over_entries(first?, retrievals).await;
+                    return Ok(());
+                }
+            }
         }
         let retrieval = self.find_blob(header.blob_id, deadline).boxed().shared();
         // A header's holders never vote for its replacement, so a slow retrieval is worth waiting for.
@@ -249,10 +323,10 @@ impl Chain {
         }
         match retrieval.await {
             Ok(blob) => {
-                self.clear_window();
-                let entry = Entry::new(header, denials, Some(blob));
-                // Its signer may have returned a certificate that no validator has received.
-                self.append_entry(entry, CallId::new(), ReturnStatus::Unknown);
+                let deadline = deadline.min(Instant::now() + RETRIEVAL_TIMEOUT);
+                let later = self.retrieve_successors(Some(&header), deadline);
+                let first = Entry::new(header, denials, Some(blob));
+                self.take_over_entries(first, later).await;
                 Ok(())
             }
             Err(WriteError::Read(cause)) => Err(WriteError::PendingUnrecoverable {
@@ -265,6 +339,44 @@ impl Chain {
         }
     }
 
+    /// Makes `first` and `later` the window, up to the first failed retrieval.
+    async fn take_over_entries(
+        &mut self,
+        first: Entry,
+        mut later: impl Stream<Item = Result<Entry, WriteError>> + Unpin,
+    ) {
+        self.clear_window();
+        let mut next = Some(first);
+        while let Some(entry) = next {
+            // Its signer may have returned a certificate that no validator has received.
+            self.append_entry(entry, CallId::new(), ReturnStatus::Unknown);
+            next = later.next().await.and_then(Result::ok);
+        }
+    }
+
+    /// Starts to retrieve the blobs of the chain after `previous`: of each intent, or else of a lock
+    /// without a rival.
+    fn retrieve_successors(
+        &self,
+        previous: Option<&StateHeader>,
+        deadline: Instant,
+    ) -> impl Stream<Item = Result<Entry, WriteError>> + Unpin + use<> {
+        let find_successor = |previous: Option<&StateHeader>| {
+            let intent = (self.find_next_intent(previous)).map(|next| (next.header, &next.denials));
+            let lock = (self.locks.iter()).find(|lock| lock.header().is_successor_of(previous));
+            let lock = lock.filter(|lock| !self.has_rival(lock.header()));
+            intent.or(lock.map(|lock| (*lock.header(), &lock.denials)))
+        };
+        let headers = successors(find_successor(previous), |(header, _)| {
+            find_successor(Some(header))
+        });
+        FuturesOrdered::from_iter(headers.map(|(header, denials)| {
+            let denials = denials.as_deref().cloned();
+            (self.find_blob(header.blob_id, deadline))
+                .map_ok(move |blob| Entry::new(header, denials, Some(blob)))
+        }))
+    }
+
     /// Collects denials of `Contention::lost_header`, and makes the logged header, if there is one,
     /// its replacement. Without them it may be certified, so no call may be told the next sequence.
     async fn deny_lost_header(&mut self, deadline: Instant) -> Result<(), WriteError> {
@@ -272,6 +384,7 @@ impl Chain {
         let blob = self.window.front().and_then(|entry| entry.blob.clone());
         match prepare_replacement(&self.context, sequence, blob, deadline).await {
             Ok(denials) => {
+                self.replacement_end = self.replacement_end.max(sequence.saturating_add(1));
                 if let Some(entry) = self.window.front_mut() {
                     (entry.denials, entry.is_logged) = (Some(denials), false);
                 }
@@ -301,7 +414,7 @@ impl Chain {
                 return Ok(blob);
             }
             if let Some(blob) = posted_blob
-                && let Ok(Ok(blob)) = tokio::time::timeout_at(deadline, blob).await
+                && let Ok(Ok(blob)) = timeout_at(deadline, blob).await
                 && blob.blob_id() == blob_id
             {
                 return Ok(blob);

@@ -85,6 +85,10 @@ impl Submissions {
         is_predecessor.then(|| submitted.clone())
     }
 
+    pub fn get_last_submitted_state(&self) -> Option<Certificate> {
+        self.state.lock().last_submitted_state.clone()
+    }
+
     pub fn record_proposal(&self, request: &Request, now: Instant) {
         if let Request::Propose(proposal) = request
             && proposal.body.subject().state_header().is_some()

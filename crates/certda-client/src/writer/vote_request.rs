@@ -1,10 +1,12 @@
 //! When to ask one validator for its vote again, and what to attach.
 
 use super::WriteError;
+use super::dispersal::CONTENDED_REASON_CODE;
 use crate::failures::{NO_RESPONSE, describe_call_error};
 use certda_core::{Refusal, Thresholds};
 use certda_net::CallError;
 use parking_lot::{Mutex, MutexGuard};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -79,6 +81,18 @@ impl VoteRequests {
         let requests = self.lock();
         let refusals = requests.iter().filter_map(VoteRequest::get_refusal);
         refusals.filter(|refusal| is_counted(refusal)).count() > self.thresholds.max_faulty()
+    }
+
+    /// A reason that no retry changes, if more than `f` validators, and so an honest one, gave it.
+    pub fn find_permanent_refusal(&self) -> Option<&'static str> {
+        let requests = self.lock();
+        let refusals = requests.iter().filter_map(VoteRequest::get_refusal);
+        let mut counts = BTreeMap::<_, usize>::new();
+        refusals.filter_map(get_permanent_reason).find(|reason| {
+            let count = counts.entry(*reason).or_default();
+            *count += 1;
+            *count > self.thresholds.max_faulty()
+        })
     }
 
     pub fn create_error(&self, reason_code: Option<&'static str>) -> WriteError {
@@ -266,4 +280,22 @@ fn is_overload(error: &CallError) -> bool {
         CallError::QueueFull
             | CallError::Refused(Refusal::Overloaded | Refusal::QuotaExceeded { .. })
     )
+}
+
+fn get_permanent_reason(refusal: &Refusal) -> Option<&'static str> {
+    match refusal {
+        Refusal::Locked { .. }
+        | Refusal::SequenceCertified { .. }
+        | Refusal::WrongPredecessor
+        | Refusal::Replaced => Some(CONTENDED_REASON_CODE),
+        Refusal::MalformedRequest { .. }
+        | Refusal::InvalidGrant { .. }
+        | Refusal::InvalidAuthentication
+        | Refusal::UnknownApp { .. }
+        | Refusal::InvalidAppSignature { .. }
+        | Refusal::BlobTooLarge { .. }
+        | Refusal::InvalidFragment { .. }
+        | Refusal::InvalidCertificate { .. } => Some(refusal.reason_code()),
+        _ => None,
+    }
 }

@@ -42,7 +42,10 @@ async fn validators_with_wrong_clocks_do_not_delay_a_slow_quorum() {
         cluster.get_validator(6).round_trip = TIMEOUT / 4;
         let started_at = Instant::now();
         post_block(&writer, 0).await.unwrap();
-        assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * TIMEOUT / 4);
+        // An intent has no timestamp, so its quorum does not need the slow validator.
+        let intent_count = STATE_ROUND_TRIPS - 1;
+        let expected = (BLOCK_ROUND_TRIPS - intent_count) * TIMEOUT / 4 + intent_count * ROUND_TRIP;
+        assert_eq!(started_at.elapsed(), expected);
     }
 }
 

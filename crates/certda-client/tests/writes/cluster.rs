@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub const ALL: Range<usize> = 0..7;
 pub const ROUND_TRIP: Duration = Duration::from_millis(4);
 /// The round trips of `post_state`, and of `post_block`.
-pub const STATE_ROUND_TRIPS: u32 = 1;
+pub const STATE_ROUND_TRIPS: u32 = 1 + !IS_SINGLE_ROUND_TRIP as u32;
 pub const BLOCK_ROUND_TRIPS: u32 = STATE_ROUND_TRIPS + !IS_SINGLE_ROUND_TRIP as u32;
 /// The proposals that `post_block` sends to a validator.
 pub const BLOCK_PROPOSAL_COUNT: usize = 1 + !IS_SINGLE_ROUND_TRIP as usize;
@@ -69,6 +69,7 @@ impl Cluster {
         let create_validator = |index| Validator {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
+            has_intents: true,
             round_trip: ROUND_TRIP,
             download_duration: Duration::ZERO,
             clock_skew_ms: 0,
@@ -200,6 +201,13 @@ impl Cluster {
 
     pub fn clear_faults(&self) {
         self.map_validators(ALL, |validator| validator.fault = None);
+    }
+
+    /// As if the writers so far had been of a release without rounds.
+    pub fn clear_intents(&self) {
+        self.map_validators(ALL, |validator| {
+            validator.app_state.intents = Intents::EMPTY
+        });
     }
 
     pub fn clear_requests(&self) {

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster;
 mod dispersal;
 mod final_errors;
+mod intents;
 mod log_format;
 mod overload;
 mod recovery;

@@ -72,6 +72,7 @@ async fn a_logged_header_yields_to_one_that_validators_have_locked_or_certified(
         let writer = start_writer_with_one_state(&cluster, &log).await;
         crash_during_posts(&cluster, writer, 1..2, 0..0).await;
         cluster.clear_requests();
+        cluster.clear_intents();
         let other_copy = cluster.start_writer().await;
         if is_certified {
             post_block(&other_copy, 2).await.unwrap();
@@ -121,6 +122,7 @@ async fn split_locks_are_reported_and_blobs_still_certify() {
     let locks = cluster.map_validators(0..3, |validator| {
         std::mem::take(&mut validator.app_state.locks)
     });
+    cluster.clear_intents();
     crash_during_posts(&cluster, cluster.start_writer().await, 2..3, 3..7).await;
     cluster.map_validators(0..3, |validator| {
         validator.app_state.locks = locks[0].clone()

@@ -78,7 +78,7 @@ async fn a_restart_keeps_the_denials_and_a_successor_waits_for_the_replacement()
     crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
     let writer = cluster.open_writer(&log);
     writer.synchronize().await.unwrap();
-    crash_during_uploads(&cluster, writer, 2..5, 0..0).await;
+    crash_during_posts(&cluster, writer, 2..5, 0..0).await;
     let sent = cluster
         .get_validator(6)
         .list_state_proposals()
@@ -233,21 +233,6 @@ async fn synchronize_waits_for_an_undenied_header_and_does_not_delay_the_post_of
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the states after a lost log are not pipelined")]
-async fn known_issue_a_full_window_after_a_lost_log_times_out_on_a_distant_network() {
-    let cluster = Cluster::new();
-    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    let writer = cluster.start_writer().await;
-    cluster.set_round_trip(Duration::from_millis(150));
-    let results = offer_blocks(&writer, false, 64, Duration::from_millis(33)).await;
-    assert!(results[0].0.is_ok());
-    assert!(
-        results.iter().all(|(result, _)| result.is_ok()),
-        "known issue: the states after a lost log are not pipelined"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
@@ -259,4 +244,21 @@ async fn a_replacement_is_acknowledged_only_once_a_quorum_has_its_certificate() 
         |index: &usize| cluster.get_validator(*index).app_state.head_header() == Some(&header);
     let holder_count = (0..7).filter(has_head).count();
     assert!(holder_count >= 5, "{holder_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_is_answered_from_an_adopted_head_only_once_a_quorum_has_it() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let writer = start_writer_with_one_state(&cluster, &log).await;
+    crash_during_posts(&cluster, writer, 1..2, ALL).await;
+    let state = cluster.get_validator(0).app_state.clone();
+    cluster.complete_header(*state.locks[0].header());
+    cluster.map_validators(1..7, |validator| validator.app_state = state.clone());
+    cluster.get_validator(0).round_trip = ROUND_TRIP / 4;
+    cluster.set_fault(1..7, Fault::DropsStates);
+    let writer = cluster.open_writer(&log);
+    let retry_post = || writer.post_block(create_block(1), ROOT, Some(1));
+    assert_matches!(retry_post().await, Err(WriteError::Timeout { .. }));
+    cluster.clear_faults();
+    assert_eq!(get_header(retry_post().await), *state.locks[0].header());
 }

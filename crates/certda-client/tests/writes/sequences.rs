@@ -69,7 +69,7 @@ async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
         }
         let duration = started_at.elapsed();
         assert!(
-            duration <= Duration::from_secs(5),
+            duration <= 10 * BLOCK_ROUND_TRIPS * Duration::from_millis(250),
             "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
         );
     }

@@ -1,5 +1,6 @@
 //! Logs that lack a signed header, which only an unreachable validator holds.
 
+use crate::IS_SINGLE_ROUND_TRIP;
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_client::*;
@@ -10,10 +11,17 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 use tokio::time::{sleep, timeout};
 
-/// Posts other bytes at `sequence`, while the holder of the lost header is unreachable.
+/// Posts other bytes, while the holder of the lost header at `sequence` is unreachable. That header
+/// is finished first if it has an intent, and replaced otherwise.
 async fn post_rival_block(cluster: &Cluster, writer: Writer, sequence: u64) {
     cluster.set_fault(0..1, Fault::Unreachable);
-    assert_eq!(get_header(post_block(&writer, 99).await).sequence, sequence);
+    let expected = sequence + u64::from(!IS_SINGLE_ROUND_TRIP);
+    assert_eq!(get_header(post_block(&writer, 99).await).sequence, expected);
+}
+
+async fn open_directory(cluster: &Arc<Cluster>, path: &Path) -> Writer {
+    let writer = Writer::open(cluster.create_client(), path).await;
+    writer.unwrap().with_single_round_trip(IS_SINGLE_ROUND_TRIP)
 }
 
 /// Applies `damage` to the latest record, and returns that record's offset.
@@ -85,8 +93,8 @@ async fn a_restored_or_incomplete_app_directory_causes_no_equivocation() {
     for change_file in [replace_file, overwrite_file, remove_changed_file] {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
         cluster.write_app_directory(directory.path());
-        let open_writer = || Writer::open(cluster.create_client(), directory.path());
-        let writer = open_writer().await.unwrap();
+        let open_writer = || open_directory(&cluster, directory.path());
+        let writer = open_writer().await;
         post_block(&writer, 0).await.unwrap();
         writer.flush().await;
         let paths = LOG_FILES
@@ -98,7 +106,7 @@ async fn a_restored_or_incomplete_app_directory_causes_no_equivocation() {
         for [backup, path] in &paths {
             change_file(backup, path);
         }
-        post_rival_block(&cluster, open_writer().await.unwrap(), 1).await;
+        post_rival_block(&cluster, open_writer().await, 1).await;
         cluster.assert_no_fork_attempt();
     }
 }
@@ -127,8 +135,8 @@ async fn a_renamed_app_directory_keeps_its_log_and_needs_no_denials() {
 async fn a_log_that_is_lost_during_the_first_state_causes_no_equivocation() {
     let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
     cluster.write_app_directory(directory.path());
-    let open_writer = || Writer::open(cluster.create_client(), directory.path());
-    let writer = open_writer().await.unwrap();
+    let open_writer = || open_directory(&cluster, directory.path());
+    let writer = open_writer().await;
     writer.synchronize().await.unwrap();
     crash_during_posts(&cluster, writer, 0..1, 0..1).await;
     assert_eq!(
@@ -138,28 +146,23 @@ async fn a_log_that_is_lost_during_the_first_state_causes_no_equivocation() {
     for name in LOG_FILES {
         fs::remove_file(directory.path().join(name)).unwrap();
     }
-    post_rival_block(&cluster, open_writer().await.unwrap(), 0).await;
+    post_rival_block(&cluster, open_writer().await, 0).await;
     assert_eq!(cluster.list_signed_headers().len(), 2);
     cluster.assert_no_fork_attempt();
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: equivocation after a snapshot rollback")]
-async fn known_issue_a_snapshot_rollback_of_the_log_causes_an_equivocation() {
+/// Without intents, the writer has no sign of this loss. So each test crate has its own assertion.
+pub async fn post_after_snapshot_rollback() -> Arc<Cluster> {
     let (cluster, log) = (Cluster::new(), MemoryLog::default());
     let writer = start_writer_with_one_state(&cluster, &log).await;
     let snapshot = log.create_copy();
     crash_during_posts(&cluster, writer, 1..2, 0..1).await;
     post_rival_block(&cluster, cluster.open_writer(&snapshot), 1).await;
-    assert!(
-        !cluster.has_fork_attempt(),
-        "known issue: equivocation after a snapshot rollback"
-    );
+    cluster
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: equivocation after the loss of a record's magic")]
-async fn known_issue_an_appended_record_without_its_magic_causes_an_equivocation() {
+/// Like [`post_after_snapshot_rollback`], for an appended record.
+pub async fn post_after_loss_of_record_magic() -> Arc<Cluster> {
     let cluster = Cluster::new();
     let mut log = crash_with_records(&cluster, 3).await;
     assert_ne!(
@@ -167,8 +170,5 @@ async fn known_issue_an_appended_record_without_its_magic_causes_an_equivocation
         0
     );
     post_rival_block(&cluster, cluster.open_writer(&log), 3).await;
-    assert!(
-        !cluster.has_fork_attempt(),
-        "known issue: equivocation after the loss of a record's magic"
-    );
+    cluster
 }

@@ -11,6 +11,8 @@ pub enum Fault {
     Silent,
     /// Drops state proposals and certificates, and answers other requests.
     DropsStates,
+    #[allow(dead_code, reason = "one of the two test crates sends no intents")]
+    DropsIntents,
     Unreachable,
     /// Handles state proposals, and drops the responses.
     LosesVotes,
@@ -25,6 +27,8 @@ pub enum Fault {
 pub struct Validator {
     pub keys: ValidatorKeys,
     pub fault: Option<Fault>,
+    /// `false` for an earlier release.
+    pub has_intents: bool,
     pub round_trip: Duration,
     /// Added to the round trip of a request for fragments.
     pub download_duration: Duration,
@@ -61,6 +65,7 @@ impl Validator {
             (Some(Fault::Silent), _) => return None,
             (Some(Fault::DropsStates), Request::SubmitCertificate { .. }) => return None,
             (Some(Fault::DropsStates), _) if is_state_proposal => return None,
+            (Some(Fault::DropsIntents), Request::AcceptIntent(_)) => return None,
             (Some(Fault::Unreachable), _) => Err(CallError::Unreachable {
                 cause: format!("{}: refused", self.keys.identity_key.public_key()),
             }),
@@ -87,6 +92,26 @@ impl Validator {
                 decision
                     .map(|accepted| self.apply_decision(accepted))
                     .map(|()| Response::Vote(vote))
+                    .map_err(CallError::from)
+            }
+            (_, Request::PromiseRound { .. } | Request::AcceptIntent(_)) if !self.has_intents => {
+                let cause = "unknown request".to_owned();
+                Err(Refusal::MalformedRequest { cause }.into())
+            }
+            (_, &Request::PromiseRound { round, .. }) => {
+                if let Some(round) = round {
+                    assert!(round.is_signed_by(round.app_id, network.id()));
+                    self.apply_decision(self.app_state.handle_round(round));
+                }
+                Ok(Response::RoundPromise(Box::new(
+                    self.app_state.create_round_promise(),
+                )))
+            }
+            (_, Request::AcceptIntent(intent)) => {
+                assert!(intent.is_signed_by(intent.header.app_id, network.id(), None));
+                (self.app_state.handle_intent(intent))
+                    .map(|accepted| self.apply_decision(accepted))
+                    .map(|()| Response::Done)
                     .map_err(CallError::from)
             }
             (_, Request::SubmitCertificate { certificate, .. }) => {

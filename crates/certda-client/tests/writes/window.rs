@@ -136,7 +136,7 @@ async fn a_certificate_waits_for_that_of_its_predecessor() {
     let writer = cluster.start_writer().await;
     cluster.set_fault(ALL, Fault::LosesVotes);
     let post_second = async {
-        sleep(ROUND_TRIP).await;
+        sleep(BLOCK_ROUND_TRIPS * ROUND_TRIP).await;
         cluster.clear_faults();
         post_block(&writer, 1).await.unwrap();
         Instant::now()

@@ -3,9 +3,10 @@
 //! A header is named by its path from sequence 0: `"aa"` and `"ab"` both follow `"a"`.
 
 use certda_core::{
-    AppId, AppState, BlobId, BlsSignature, Certificate, Denial, Ed25519Signature, Lock, LockKind,
-    Locks, Record, SignedHeader, SignerBitmap, StateHeader, StateProposal, StateRoot, Subject,
-    Timestamp, Verified,
+    AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate, Denial,
+    Ed25519Signature, Intent, Lock, LockKind, Locks, Record, SignedHeader, SignerBitmap,
+    StateHeader, StateProposal, StateRoot, Subject, Timestamp, Verified, WriterRound,
+    remove_attestations,
 };
 
 /// Its state root is the start of `path`, for traces.
@@ -65,6 +66,26 @@ pub fn create_proposal(
     })
 }
 
+pub fn create_round(number: u8) -> WriterRound {
+    WriterRound {
+        app_id: AppId::ZERO,
+        number: number.into(),
+        replacement_end: 0,
+        nonce: [0; 16],
+        signature: Ed25519Signature::ZERO,
+    }
+}
+
+pub fn create_intent(path: &str, round_number: u8, is_replacement: bool) -> Intent {
+    let proposal = create_proposal(path, Timestamp(0), is_replacement).into_inner();
+    Intent {
+        round: create_round(round_number),
+        header: *proposal.header(),
+        denials: proposal.denials,
+        signature: Ed25519Signature::ZERO,
+    }
+}
+
 pub fn create_lock(path: &str, kind: LockKind) -> Lock {
     let proposal = create_proposal(path, Timestamp(0), false).into_inner();
     Lock { proposal, kind }
@@ -85,10 +106,40 @@ pub fn merge_answer(
         state.apply_record(&Record::Certificate(head.clone()));
     }
     let locks = state.list_adoptable_locks(&answer.locks, kind);
+    let intent_records = state.list_intent_records(&answer.intents);
     if let Some(record) = concurrent_record {
         state.apply_record(record);
     }
-    for lock in locks {
-        state.apply_record(&Record::Lock(lock));
+    for record in locks.into_iter().map(Record::Lock).chain(intent_records) {
+        state.apply_record(&record);
     }
+}
+
+/// Collects the attested headers of `peer`, as the end of a recovery does. It gives its own votes `attestation`.
+pub fn merge_attestations(state: &mut AppState, peer: &AppState, attestation: Attestation) {
+    for sequence in Vec::from_iter(state.locks.iter().map(|lock| lock.header().sequence)) {
+        let mut headers = peer.attested.get_at_sequence(sequence).to_vec();
+        if let Some(proposal) = peer.find_attestable_vote(sequence) {
+            remove_attestations(&mut headers, attestation.voter);
+            headers.push(AttestedHeader {
+                proposal: proposal.clone(),
+                attestations: vec![attestation],
+            });
+        }
+        headers.retain(|attested| state.locks.may_be_bound(attested.proposal.header()));
+        for attested in headers {
+            state.apply_record(&Record::AttestedHeader(attested));
+        }
+    }
+}
+
+/// Every set of `peer_count` indexes below `node_count`, without `index`.
+pub fn list_peer_sets(
+    node_count: usize,
+    index: usize,
+    peer_count: usize,
+) -> impl Iterator<Item = Vec<usize>> {
+    (0..1_u32 << node_count)
+        .map(move |bits| Vec::from_iter((0..node_count).filter(|peer| bits >> peer & 1 == 1)))
+        .filter(move |peers| peers.len() == peer_count && !peers.contains(&index))
 }

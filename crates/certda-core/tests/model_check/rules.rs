@@ -3,8 +3,8 @@
 use crate::fixtures::*;
 use certda_core::LockKind::{Loss, Own, Restart};
 use certda_core::{
-    AppState, BootId, CatchUp, LOCK_WINDOW, LockKind, Parameters, RESTART_GRACE_PERIOD, Record,
-    Refusal, Subject, Thresholds, Timestamp, ValidatorIndex, Verified,
+    AppState, BootId, CatchUp, Intent, LOCK_WINDOW, LockKind, Parameters, RESTART_GRACE_PERIOD,
+    Record, Refusal, Subject, Thresholds, Timestamp, ValidatorIndex, Verified,
 };
 use std::time::Duration;
 
@@ -314,4 +314,38 @@ fn each_validator_keeps_one_attested_header_until_a_certificate_covers_it() {
     );
     state.apply_record(&create_head_record("a"));
     assert_eq!(state.attested.get_at_sequence(0), []);
+}
+
+fn accept_intent(state: &mut AppState, intent: &Intent) -> Result<(), Refusal> {
+    let accepted = state.handle_intent(intent)?;
+    (accepted.record.iter()).for_each(|record| state.apply_record(record));
+    Ok(())
+}
+
+#[test]
+fn intents_are_kept_only_in_the_lock_window() {
+    let (mut state, path) = (AppState::default(), "a".repeat(129));
+    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
+    let [first, last] = ["a", &path].map(|path| create_intent(path, 0, false));
+    assert_eq!(accept_intent(&mut state, &first), Ok(()));
+    assert_eq!(accept_intent(&mut state, &last), Err(refusal));
+    state.apply_record(&create_head_record("a"));
+    assert_eq!(accept_intent(&mut state, &first), Ok(()));
+    assert_eq!(accept_intent(&mut state, &last), Ok(()));
+    assert_eq!(state.intents.accepted, [last]);
+}
+
+#[test]
+fn only_the_intent_of_a_replacement_refuses_a_vote() {
+    let mut state = AppState::default();
+    assert_eq!(
+        accept_intent(&mut state, &create_intent("b", 0, true)),
+        Ok(())
+    );
+    assert_eq!(cast_vote(&mut state, "a"), Err(Refusal::Replaced));
+    assert_eq!(
+        accept_intent(&mut state, &create_intent("c", 1, false)),
+        Ok(())
+    );
+    assert_eq!(cast_vote(&mut state, "a"), Ok(()));
 }

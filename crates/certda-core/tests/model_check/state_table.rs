@@ -1,7 +1,10 @@
 //! Numbers each distinct `AppState`, and caches what the product's rules do with each input.
 
 use crate::fixtures::*;
-use certda_core::{AppState, Lock, LockKind, Parameters, StateHeader, Timestamp};
+use certda_core::{
+    AppState, Attestation, Ed25519Signature, Lock, LockKind, Parameters, RoundPromise, StateHeader,
+    Timestamp, ValidatorIndex,
+};
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -16,6 +19,21 @@ pub struct Path([u8; 8]);
 impl Path {
     pub fn new(path: &str) -> Self {
         path.bytes().fold(Self::default(), Self::append_letter)
+    }
+
+    pub fn from_header(header: &StateHeader) -> Self {
+        Self(
+            *header
+                .state_root
+                .0
+                .first_chunk()
+                .expect("a state root has 32 bytes"),
+        )
+    }
+
+    pub fn truncate_to(mut self, length: usize) -> Self {
+        self.0[length..].fill(0);
+        self
     }
 
     pub fn append_letter(mut self, letter: u8) -> Self {
@@ -59,13 +77,30 @@ pub struct SignedPath {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct IntendedPath {
+    pub path: Path,
+    pub round: u8,
+    pub is_replacement: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
+    Round(u8),
+    Intent(IntendedPath),
+    /// A writer merges the promise of a validator with this state.
+    Promise(StateId),
     Proposal(SignedPath),
     Denial {
         sequence: usize,
         timestamp: u8,
     },
     Certificate(Path),
+    /// See [`merge_attestations`].
+    Attestations {
+        peer: StateId,
+        voter: u8,
+        timestamp: u8,
+    },
     /// See [`merge_answer`].
     Answer {
         answer: StateId,
@@ -138,13 +173,47 @@ impl StateTable {
                 let result = state.handle_denial(denial, timestamp, &parameters, NOW);
                 result.ok()?.record
             }
+            Input::Round(number) => state.handle_round(create_round(number)).record,
+            Input::Intent(intended) => {
+                let path = intended.path.as_str();
+                let intent = create_intent(path, intended.round, intended.is_replacement);
+                state.handle_intent(&intent).ok()?.record
+            }
+            Input::Promise(validator) => {
+                let RoundPromise { head, intents } =
+                    self.get_state(validator).create_round_promise();
+                let answer = AppState {
+                    head,
+                    intents,
+                    ..AppState::EMPTY
+                };
+                merge_answer(&mut state, &answer, LockKind::Loss, None);
+                None
+            }
+            Input::Attestations {
+                peer,
+                voter,
+                timestamp,
+            } => {
+                let attestation = Attestation {
+                    voter: ValidatorIndex(voter.into()),
+                    timestamp: Timestamp(timestamp.into()),
+                    signature: Ed25519Signature::ZERO,
+                };
+                merge_attestations(&mut state, self.get_state(peer), attestation);
+                None
+            }
             Input::Certificate(path) => Some(create_head_record(path.as_str())),
             Input::Answer {
                 answer,
                 kind,
                 concurrent_head,
             } => {
-                let answer = self.get_state(answer).create_report();
+                let peer = self.get_state(answer);
+                let mut answer = peer.create_report();
+                if kind == LockKind::Loss {
+                    answer.intents = peer.intents.clone();
+                }
                 let record = concurrent_head.map(|path| create_head_record(path.as_str()));
                 merge_answer(&mut state, &answer, kind, record.as_ref());
                 None
@@ -163,9 +232,15 @@ impl StateTable {
         let locks = (state.locks.iter())
             .map(|lock| format!("{:?} {}", lock.kind, format_header(lock.header())));
         let fence = (state.fence.iter()).map(|fence| format!("fence {}", fence.0));
-        format!(
-            "[{}]",
-            Vec::from_iter(head.chain(locks).chain(fence)).join(", ")
-        )
+        let round = (state.intents.round.iter()).map(|round| format!("round {}", round.number));
+        let intents = (state.intents.accepted.iter()).map(|intent| {
+            format!(
+                "intent {} in {}",
+                format_header(&intent.header),
+                intent.round.number
+            )
+        });
+        let items = head.chain(locks).chain(fence).chain(round).chain(intents);
+        format!("[{}]", Vec::from_iter(items).join(", "))
     }
 }

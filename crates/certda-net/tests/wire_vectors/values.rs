@@ -17,6 +17,13 @@ pub const DENIAL: Denial = Denial {
     app_id: APP_ID,
     sequence: 258,
 };
+pub const ROUND: WriterRound = WriterRound {
+    app_id: APP_ID,
+    number: 5,
+    replacement_end: 322,
+    nonce: [0xb3; 16],
+    signature: Ed25519Signature([0xe5; 64]),
+};
 pub const BLOB_HEADER: BlobHeader = BlobHeader {
     app_id: APP_ID,
     size: 7,
@@ -57,6 +64,22 @@ pub fn create_replacement() -> StateProposal {
     }
 }
 
+pub fn create_intent() -> Intent {
+    Intent {
+        round: ROUND,
+        header: *create_replacement().header(),
+        denials: create_replacement().denials,
+        signature: Ed25519Signature([0xe6; 64]),
+    }
+}
+
+pub fn create_intents() -> Intents {
+    Intents {
+        round: Some(ROUND),
+        accepted: vec![create_intent()],
+    }
+}
+
 pub fn create_certificate() -> Certificate {
     Certificate {
         subject: BLOB_SUBJECT,
@@ -91,6 +114,7 @@ pub fn create_grant() -> AppGrant {
 pub fn create_app_state() -> AppState {
     AppState {
         debt: None,
+        intents: Intents::EMPTY,
         grant: Some(create_grant()),
         head: Some(create_certificate()),
         locks: Locks::from_iter([Lock {

@@ -117,6 +117,14 @@ pub fn list_requests() -> Vec<Request> {
             blob_id: BLOB_ID,
         },
         Request::GetAdmission { blob_id: BLOB_ID },
+        Request::PromiseRound {
+            app_id: APP_ID,
+            round: Some(ROUND),
+        },
+        Request::AcceptIntent(Box::new(create_intent())),
+        Request::CatchUpWithIntents {
+            after: Some(APP_ID),
+        },
     ]
 }
 
@@ -178,6 +186,19 @@ pub fn list_responses() -> Vec<Response> {
             timestamp: TIMESTAMP,
             authorization: Authorization::Blob(Ed25519Signature([0xe4; 64])),
         }),
+        Response::RoundPromise(Box::new(RoundPromise {
+            head: Some(create_certificate()),
+            intents: create_intents(),
+        })),
+        Response::AppsWithIntents {
+            page: AppsPage {
+                boot_id: BOOT_ID,
+                apps: List(vec![(APP_ID, AppState::EMPTY)]),
+                has_more: false,
+                is_current: true,
+            },
+            intents: List(vec![create_intents()]),
+        },
     ]
 }
 
@@ -222,6 +243,10 @@ pub fn list_refusals() -> Vec<Refusal> {
         Refusal::ShuttingDown,
         Refusal::Fenced { fence: TIMESTAMP },
         Refusal::TooManyUnresolved { count: 128 },
+        Refusal::StaleRound {
+            promised: Box::new(ROUND),
+        },
+        Refusal::Replaced,
     ]
 }
 

@@ -21,7 +21,7 @@ use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, AppState, AttestedHeaders, Bucket, Record, Timestamp, apply_to_apps};
+use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
 use checks::PendingChecks;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,15 +83,16 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
         .ok_or_else(|| report_corrupt_index(format_args!("{name} is damaged")))
 }
 
-/// An entry that has not changed since version 2 lacks the attested headers and the debt.
+/// An entry that has not changed since version 2 lacks the fields after the unresolved votes.
 fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
     let name = "an app's state";
-    let ((app_id, mut state, unresolved), attested, debt): ((_, AppState, _), _, _) =
+    let ((app_id, mut state, unresolved), later_fields): ((_, AppState, _), _) =
         match unseal_value(bytes, name)? {
             Some(entry) => entry,
-            None => (unseal_entry(bytes, name)?, AttestedHeaders::EMPTY, None),
+            None => (unseal_entry(bytes, name)?, Default::default()),
         };
-    (state.unresolved, state.attested, state.debt) = (unresolved, attested, debt);
+    state.unresolved = unresolved;
+    (state.attested, state.debt, state.intents) = later_fields;
     Ok((app_id, state))
 }
 
@@ -315,6 +316,7 @@ impl Index {
                         &state.unresolved,
                         &state.attested,
                         state.debt,
+                        &state.intents,
                     )),
                 );
             }

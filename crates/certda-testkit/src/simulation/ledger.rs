@@ -170,11 +170,13 @@ impl Ledger {
     }
 
     /// Whether `vote` is for a header that the app signed no later than a denial of this validator.
-    pub fn is_fenced(&self, vote: &ObservedVote) -> bool {
+    /// A denial after `max_fence` is from a wrong clock.
+    pub fn is_fenced(&self, vote: &ObservedVote, max_fence: Timestamp) -> bool {
         let fences = self.fences.get(&(vote.validator, vote.subject.app_id()));
         (vote.subject.state_header()).is_some_and(|header| !self.is_final(header))
-            && (fences.into_iter().flatten())
-                .any(|(fence, sent_at)| vote.signed_at <= *fence && *sent_at < vote.arrived_at)
+            && (fences.into_iter().flatten()).any(|(fence, sent_at)| {
+                (vote.signed_at..=max_fence).contains(fence) && *sent_at < vote.arrived_at
+            })
     }
 
     pub fn add_vote(

@@ -66,7 +66,10 @@ impl World {
                 .iter()
                 .all(|behavior| behavior.falsifies_app_states())
         });
-        let is_catch_up = matches!(request, Request::CatchUp { .. });
+        let is_catch_up = matches!(
+            request,
+            Request::CatchUp { .. } | Request::CatchUpWithIntents { .. }
+        );
         let create_vote = |body: &ProposalBody, timestamp| ObservedVote {
             validator,
             subject: body.subject(),
@@ -188,7 +191,8 @@ impl World {
         let now = self.read_true_time();
         let has_intact_disk = !self.cluster.lock().has_ever_lost_data(vote.validator);
         let mut ledger = self.ledger.lock();
-        if has_intact_disk && ledger.is_fenced(&vote) {
+        let max_fence = now + 2 * self.network.parameters().clock_allowance;
+        if has_intact_disk && ledger.is_fenced(&vote, max_fence) {
             self.report_violation("vote_despite_fence", format!("{vote:?}"));
         }
         if let Err((check, detail)) = ledger.add_vote(vote, receipt_signers, now) {

@@ -226,7 +226,9 @@ impl Session for ByzantineSession {
         // The real validator refuses `CatchUp` once a certificate holds a vote that the adversary
         // signed without it. `ListApps` returns the same page, and is not refused.
         let forwarded_request = match request {
-            Request::CatchUp { after } if behavior.falsifies_app_states() => {
+            Request::CatchUp { after } | Request::CatchUpWithIntents { after }
+                if behavior.falsifies_app_states() =>
+            {
                 Request::ListApps { after }
             }
             _ => request.clone(),

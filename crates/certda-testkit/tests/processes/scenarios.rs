@@ -5,7 +5,7 @@ use crate::{parse_success, read_history, run_testkit};
 use certda_testkit::checker::{list_posts, list_tallies};
 use certda_testkit::history::{InventoryKind, Operation, PostResult};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Output;
 use tempfile::{TempDir, tempdir};
 
@@ -184,5 +184,7 @@ fn lost_directories_neither_block_a_chain_nor_cause_a_finding() {
     assert!(kills["pipelined_kills"].as_u64() > Some(0), "{report}");
     assert!(kills["validator_restarts"].as_u64() > Some(0), "{report}");
     let events = read_history(directory.path());
-    assert!(list_tallies(&events).any(|tally| tally.denials.is_some()));
+    let headers = BTreeSet::from_iter(list_tallies(&events).map(|tally| tally.header.0));
+    let sequences = BTreeSet::from_iter(headers.iter().map(|own| (own.app_id, own.sequence)));
+    assert_eq!(headers.len(), sequences.len());
 }

@@ -32,6 +32,8 @@ const INITIAL_TOTAL_PERIOD: Duration = Duration::from_secs(120);
 const MIN_RECORDED_DEBT: Duration = Duration::from_secs(1);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
+/// A writer that starts for each post sends two requests for its round, and one intent.
+const INTENT_RATE_FACTOR: u64 = 4;
 /// Enough for the votes whose certificates are on their way.
 const CACHED_MESSAGE_COUNT: u64 = LOCK_WINDOW;
 
@@ -59,6 +61,7 @@ struct AccountState {
     total_requests: Allowance,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
+    intent_requests: RateLimiter,
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
@@ -111,6 +114,7 @@ impl AppAccount {
             total_requests: create_allowance(),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
+            intent_requests: RateLimiter::new(0, REQUEST_BURST),
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
         };
@@ -168,6 +172,8 @@ impl AppAccount {
         (state.total_bytes).set_rate(quota.bytes_per_second.saturating_mul(TOTAL_RATE_FACTOR));
         (state.total_requests).set_rate(TOTAL_RATE_FACTOR * u64::from(quota.requests_per_second));
         (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
+        let intent_rate = INTENT_RATE_FACTOR * u64::from(quota.requests_per_second.max(1));
+        state.intent_requests.set_rate(intent_rate);
         // A writer that exits submits its last certificates a second time, for an acknowledgement.
         state
             .certificates
@@ -200,6 +206,14 @@ impl AppAccount {
         let (mut state, now) = (self.state.lock(), Instant::now());
         check_delay(state.certificates.get_delay(now), Duration::ZERO)?;
         state.certificates.charge(1, now);
+        Ok(())
+    }
+
+    /// Limits rounds and intents, which are not charged to the quota.
+    pub fn reserve_intent_request(&self) -> Result<(), Refusal> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        check_delay(state.intent_requests.get_delay(now), Duration::ZERO)?;
+        state.intent_requests.charge(1, now);
         Ok(())
     }
 

@@ -125,7 +125,7 @@ impl Transport for Host {
             status.time = status.time + self.started_at.elapsed();
             return ready(Ok(Response::Status(Box::new(status)))).boxed();
         }
-        let Request::CatchUp { after } = request else {
+        let (Request::CatchUp { after } | Request::CatchUpWithIntents { after }) = request else {
             return pending().boxed();
         };
         let apps = self.peer_apps.lock().clone().into_iter();

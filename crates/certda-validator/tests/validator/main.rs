@@ -8,6 +8,7 @@ mod commit_pacing;
 mod fixture;
 mod frames;
 mod health;
+mod intents;
 mod inventory;
 mod proofs;
 mod quotas;

@@ -12,6 +12,8 @@ pub struct Knowledge {
     deniable: HeaderSet,
     /// The node keeps these for a completion.
     pub kept: HeaderSet,
+    /// The node would keep these once a certificate covers them.
+    attested: HeaderSet,
 }
 
 fn require_invariant(is_true: bool, invariant: &'static str) -> Result<(), &'static str> {
@@ -37,6 +39,9 @@ impl Chains {
                 bit * u16::from(state.create_report().may_have_voted(&header));
             knowledge.deniable |= bit * u16::from(is_deniable);
             knowledge.kept |= bit * u16::from(is_kept);
+            let mut attested = state.attested.get_at_sequence(header.sequence).iter();
+            let is_attested = attested.any(|attested| *attested.proposal.header() == header);
+            knowledge.attested |= bit * u16::from(is_attested && state.locks.may_be_bound(&header));
         }
         self.knowledge.insert(id, knowledge);
         knowledge
@@ -94,6 +99,13 @@ impl Chains {
             require_invariant(
                 state.submitted & bit != 0 || holders.count() + fault_count >= quorum,
                 "a final header has a submitted certificate, or q validators less the faults keep it",
+            )?;
+            let is_known = knowledge
+                .iter()
+                .any(|node| (node.kept | node.attested) & bit != 0);
+            require_invariant(
+                !self.scenario.has_attestations || state.submitted & bit != 0 || is_known,
+                "with attestations, a final header has a submitted certificate or stays known",
             )?;
         }
         Ok(())

@@ -7,7 +7,7 @@
 mod invariants;
 mod scenarios;
 
-use crate::fixtures::create_locks;
+use crate::fixtures::{create_locks, list_peer_sets};
 use crate::search::System;
 use crate::state_table::{Input, Path, SignedPath, StateId, StateTable};
 use certda_core::{AppState, Lock, LockKind, Thresholds};
@@ -35,12 +35,16 @@ struct Scenario {
     has_snapshot: bool,
     /// Whether a certificate can arrive between the listing and the merging of an answer's locks.
     has_concurrent_heads: bool,
+    /// Whether a recovery collects the correct peers' attestations.
+    has_attestations: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     state: StateId,
     snapshot: StateId,
+    /// The same for all nodes in a scenario without attestations.
+    voter: u8,
     /// Votes for uncertified headers, which further votes can still join.
     open_votes: HeaderSet,
     /// The headers whose first certificate has this node's vote.
@@ -206,7 +210,33 @@ impl Chains {
             passes.sort_unstable();
             passes.dedup();
         }
-        Vec::from_iter(passes.into_iter().map(|(id, submitted, _)| (id, submitted)))
+        let mut recoveries = Vec::new();
+        for (id, submitted, _) in passes {
+            let ids = self.list_attested_states(state, index, id);
+            recoveries.extend(ids.into_iter().map(|id| (id, submitted)));
+        }
+        recoveries
+    }
+
+    /// The peers that answer need not be those of the full pass. The Byzantine ones report nothing.
+    fn list_attested_states(&mut self, state: &State, index: usize, id: StateId) -> Vec<StateId> {
+        if !self.scenario.has_attestations {
+            return vec![id];
+        }
+        let peer_count = self.thresholds.full_pass_peer_count() - self.scenario.byzantine_count;
+        let mut merge_peer = |id, peer: usize| {
+            let Node {
+                state: peer, voter, ..
+            } = state.nodes[peer];
+            let input = Input::Attestations {
+                peer,
+                voter,
+                timestamp: state.loss_count,
+            };
+            (self.table.apply_input(id, input)).expect("no attestation is refused")
+        };
+        let peer_sets = list_peer_sets(state.nodes.len(), index, peer_count);
+        Vec::from_iter(peer_sets.map(|peers| peers.into_iter().fold(id, &mut merge_peer)))
     }
 
     fn list_node_steps(&mut self, state: &State, index: usize, steps: &mut Vec<(Action, State)>) {
@@ -248,7 +278,9 @@ impl Chains {
                 next.end_vote_window();
             });
         }
-        let can_lose_disk = state.loss_count < scenario.loss_count;
+        // Attestations cover the time until a submission, after which the ancestors are completed.
+        let can_lose_disk = state.loss_count < scenario.loss_count
+            && !(scenario.has_attestations && state.submitted != 0);
         let has_rollbacks = state.rollback_count < scenario.rollback_count;
         if node.state == StateId::default() || !(can_lose_disk || has_rollbacks) {
             return;

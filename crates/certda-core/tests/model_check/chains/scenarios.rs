@@ -13,12 +13,17 @@ const FOUR_WITH_A_LIAR: Scenario = Scenario {
     restart_count: 0,
     has_snapshot: false,
     has_concurrent_heads: false,
+    has_attestations: false,
 };
 
 /// Also checks that every header can be certified in a run with every fault.
 fn check_scenario(scenario: Scenario) -> Graph<Chains> {
+    let nodes = (0..).map(|index| Node {
+        voter: index * u8::from(scenario.has_attestations),
+        ..Node::default()
+    });
     let initial_state = State {
-        nodes: vec![Node::default(); scenario.validator_count - scenario.byzantine_count],
+        nodes: Vec::from_iter(nodes.take(scenario.validator_count - scenario.byzantine_count)),
         ..State::default()
     };
     let graph = Graph::explore_states(Chains::new(scenario), initial_state);
@@ -96,6 +101,29 @@ fn saturation_by_siblings_through_three_wipes() {
         paths: &["a", "b", "aa"],
         reported_paths: &["b", "c", "d"],
         loss_count: 3,
+        ..FOUR_WITH_A_LIAR
+    });
+}
+
+#[test]
+fn attestations_keep_a_final_header_that_saturation_discards() {
+    check_saturating_scenario(Scenario {
+        paths: &["a", "b", "aa"],
+        reported_paths: &["b", "c", "d"],
+        loss_count: 2,
+        has_attestations: true,
+        ..FOUR_WITH_A_LIAR
+    });
+}
+
+#[test]
+#[ignore = "takes minutes of CPU time"]
+fn attestations_outlast_the_disks_of_all_voters() {
+    check_saturating_scenario(Scenario {
+        paths: &["a", "aa"],
+        reported_paths: &["b", "c", "d"],
+        loss_count: 3,
+        has_attestations: true,
         ..FOUR_WITH_A_LIAR
     });
 }

@@ -5,7 +5,7 @@ use super::super::process::Host;
 use super::*;
 use bytes::Bytes;
 use certda_client::WriteError;
-use certda_core::{AppGrant, AppState, Credential, Ed25519SecretKey, LockKind};
+use certda_core::{AppGrant, AppState, Credential, Ed25519SecretKey, LockKind, StateHeader};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::future::BoxFuture;
 
@@ -17,6 +17,7 @@ pub(super) enum WriteFlow {
     SingleRoundTrip,
     OneCall,
     TwoCalls,
+    TwoCallsWithoutIntent,
 }
 
 pub(super) struct AppHost {
@@ -61,12 +62,24 @@ impl FailoverApp {
         AppHost::new(&self.world)
     }
 
-    /// Starts a post whose headers reach only `voters`, and kills it once they have all voted.
-    pub async fn interrupt_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) {
-        let (process, writer) = self.start_writer(host, to_indexes(voters));
-        let writer = writer.with_single_round_trip(matches!(flow, WriteFlow::SingleRoundTrip));
+    /// Starts a post whose headers reach only `voters`.
+    pub fn start_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) -> Arc<Process> {
+        let recipients = to_indexes(voters);
+        let (process, writer) = self.start_writer(host, move |validator, request| {
+            find_proposed_header(request).is_none() || recipients.contains(&validator)
+        });
+        let writer = writer.with_single_round_trip(matches!(
+            flow,
+            WriteFlow::SingleRoundTrip | WriteFlow::TwoCallsWithoutIntent
+        ));
         let state_root = StateRoot(self.world.random.draw_bytes());
         process.spawn(async move { drop(post_state(&writer, flow, state_root).await) });
+        process
+    }
+
+    /// Kills the process of [`Self::start_post`] once all `voters` have voted.
+    pub async fn interrupt_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) {
+        let process = self.start_post(host, flow, voters);
         let check_votes = async || {
             let states = self.list_states().await;
             let has_voted = |voter: &u16| {
@@ -82,8 +95,7 @@ impl FailoverApp {
 
     /// Posts a new state, with retries for [`PROGRESS_TIMEOUT`]. Returns its sequence, or the last error.
     pub async fn continue_chain(&self, host: &AppHost) -> Result<u64, WriteError> {
-        let validators = self.world.scenario.thresholds.validator_indexes();
-        let (process, writer) = self.start_writer(host, validators.collect());
+        let (process, writer) = self.start_writer(host, |_, _| true);
         let state_root = StateRoot(self.world.random.draw_bytes());
         let deadline = Instant::now() + PROGRESS_TIMEOUT;
         let result = loop {
@@ -102,22 +114,26 @@ impl FailoverApp {
         list_app_states(&self.world, self.grant.app_id).await
     }
 
-    fn start_writer(
+    /// The writer's requests reach a validator only if `is_delivered` accepts them.
+    pub fn start_writer(
         &self,
         host: &AppHost,
-        recipients: Vec<ValidatorIndex>,
+        is_delivered: impl Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static,
     ) -> (Arc<Process>, Writer) {
         let process = Process::start(&self.world, host.host);
         let mut client = self.world.create_client(&process, None);
         let inner = client.transport;
-        client.transport = Arc::new(HeaderFilter { inner, recipients });
+        client.transport = Arc::new(RequestFilter {
+            inner,
+            is_delivered,
+        });
         let (key, grant) = (self.key.clone(), self.grant.clone());
         let writer = Writer::with_log(client, key, grant, host.log.clone());
         (process, writer.unwrap())
     }
 }
 
-async fn post_state(
+pub(super) async fn post_state(
     writer: &Writer,
     flow: WriteFlow,
     state_root: StateRoot,
@@ -127,7 +143,7 @@ async fn post_state(
         WriteFlow::SingleRoundTrip | WriteFlow::OneCall => {
             writer.post_block(block, state_root, None).await?
         }
-        WriteFlow::TwoCalls => {
+        WriteFlow::TwoCalls | WriteFlow::TwoCallsWithoutIntent => {
             let blob_certificate = writer.post_blob(block).await?;
             (writer.post_state(&blob_certificate, state_root, None)).await?
         }
@@ -135,22 +151,21 @@ async fn post_state(
     Ok(certificate.subject.state_header().unwrap().sequence)
 }
 
-/// Delivers state proposals only to `recipients`, and all other requests to every validator.
-struct HeaderFilter {
-    inner: SharedTransport,
-    recipients: Vec<ValidatorIndex>,
-}
-
-impl HeaderFilter {
-    fn is_delivered(&self, validator: ValidatorIndex, request: &Request) -> bool {
-        let Request::Propose(proposal) = request else {
-            return true;
-        };
-        proposal.body.subject().state_header().is_none() || self.recipients.contains(&validator)
+pub(super) fn find_proposed_header(request: &Request) -> Option<StateHeader> {
+    match request {
+        Request::Propose(proposal) => proposal.body.subject().state_header().copied(),
+        _ => None,
     }
 }
 
-impl Transport for HeaderFilter {
+struct RequestFilter<F> {
+    inner: SharedTransport,
+    is_delivered: F,
+}
+
+impl<F: Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static> Transport
+    for RequestFilter<F>
+{
     fn add_credential(&self, credential: Credential) {
         self.inner.add_credential(credential);
     }
@@ -160,14 +175,14 @@ impl Transport for HeaderFilter {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
-        match self.is_delivered(validator, request) {
+        match (self.is_delivered)(validator, request) {
             true => self.inner.call(validator, request),
             false => Box::pin(std::future::pending()),
         }
     }
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
-        if self.is_delivered(validator, request) {
+        if (self.is_delivered)(validator, request) {
             self.inner.notify(validator, request);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Each `known_issue_` test asserts that promise in a case that breaks it. See journal/bugs/.
 
-use super::failover_app::WriteFlow::{OneCall, SingleRoundTrip, TwoCalls};
+use super::failover_app::WriteFlow::{OneCall, SingleRoundTrip, TwoCalls, TwoCallsWithoutIntent};
 use super::failover_app::{AppHost, FailoverApp};
 use super::*;
 use certda_core::{ProposalBody, Record, SignedHeader};
@@ -13,7 +13,7 @@ const PAUSE_DURATION: Duration = Duration::from_secs(1);
 /// Longer than [`RETENTION`], and than the time for which a header can then be completed.
 const EXPIRY_DURATION: Duration = Duration::from_secs(700);
 
-async fn start_app(
+pub(super) async fn start_app(
     validator_count: u16,
     byzantine: &[(u16, ValidatorBehavior)],
     retention: Option<Duration>,
@@ -71,44 +71,55 @@ async fn assert_chain_continues(app: &FailoverApp, host: &AppHost, issue: &str) 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a replaced header is signed again")]
-async fn known_issue_a_chain_continues_after_two_interrupted_failovers() {
-    let (world, app) = start_app(4, &[], None).await;
-    let [second, third] = [(); 2].map(|()| app.add_host());
-    app.interrupt_post(&app.primary, TwoCalls, &[0]).await;
-    run_during_pause(&world, 0, app.interrupt_post(&second, TwoCalls, &[1])).await;
-    run_during_pause(&world, 1, app.interrupt_post(&third, TwoCalls, &[2])).await;
-    // The restarted writer's first quorum then includes validator 1, which has the replacement.
-    world.set_added_latency(third.host, to_indexes(&[0]), Duration::from_millis(50));
-    assert_chain_continues(&app, &third, "a replaced header is signed again").await;
+async fn a_chain_continues_after_two_interrupted_failovers() {
+    for flow in [TwoCalls, TwoCallsWithoutIntent] {
+        let (world, app) = start_app(4, &[], None).await;
+        let [second, third] = [(); 2].map(|()| app.add_host());
+        app.interrupt_post(&app.primary, flow, &[0]).await;
+        run_during_pause(&world, 0, app.interrupt_post(&second, TwoCalls, &[1])).await;
+        // A replacement has no quorum during this pause, so validator 2 need not vote.
+        let process = app.start_post(&third, TwoCalls, &[2]);
+        run_during_pause(&world, 1, std::future::ready(())).await;
+        process.kill();
+        // The restarted writer's first quorum then includes validator 1, which has any replacement.
+        world.set_added_latency(third.host, to_indexes(&[0]), Duration::from_millis(50));
+        assert_eq!(app.continue_chain(&third).await.unwrap(), 2);
+        finish_test(&world);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a lost header passes the fence")]
-async fn known_issue_a_chain_continues_after_a_failover_to_a_slower_clock() {
-    let (world, app) = start_app(4, &[], None).await;
-    let standby = app.add_host();
-    // Within the clock allowance, and longer than the failover takes.
-    world.set_clock_offset(app.primary.host, Duration::from_secs(4));
-    app.interrupt_post(&app.primary, TwoCalls, &[0]).await;
-    run_during_pause(&world, 0, app.interrupt_post(&standby, TwoCalls, &[1, 2])).await;
-    // Validator 3 gets the completion of the lost header before that of the replacement.
-    let partition_duration = Duration::from_secs(30);
-    world.block_links(&[1, 2], &[3], partition_duration);
-    sleep(partition_duration).await;
-    assert_chain_continues(&app, &standby, "a lost header passes the fence").await;
+async fn a_chain_continues_after_a_failover_to_a_slower_clock() {
+    for flow in [TwoCalls, TwoCallsWithoutIntent] {
+        let (world, app) = start_app(4, &[], None).await;
+        let standby = app.add_host();
+        // Within the clock allowance, and longer than the failover takes.
+        world.set_clock_offset(app.primary.host, Duration::from_secs(4));
+        app.interrupt_post(&app.primary, flow, &[0]).await;
+        run_during_pause(&world, 0, app.interrupt_post(&standby, TwoCalls, &[1, 2])).await;
+        // Validator 3 gets the completion of the lost header before that of any replacement.
+        let partition_duration = Duration::from_secs(30);
+        world.block_links(&[1, 2], &[3], partition_duration);
+        sleep(partition_duration).await;
+        assert_eq!(app.continue_chain(&standby).await.unwrap(), 2);
+        finish_test(&world);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a fence stays in the future")]
-async fn known_issue_a_validator_votes_again_once_its_clock_is_corrected() {
+async fn a_validator_votes_again_once_its_clock_is_corrected() {
     let (world, app) = start_app(4, &[], None).await;
+    // After a writer without intents, the standby asks for denials.
+    let (_process, writer) = app.start_writer(&app.primary, |_, _| true);
+    let writer = writer.with_single_round_trip(true);
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
     let standby = app.add_host();
     let set_offset = |offset| [0, standby.host].map(|host| world.set_clock_offset(host, offset));
     let clock_error = Duration::from_secs(8 * 3600);
     set_offset(clock_error);
     assert_eq!(app.continue_chain(&standby).await.unwrap(), 1);
     set_offset(Duration::ZERO);
+    assert!(app.list_states().await[0].fence > Some(world.read_true_time() + clock_error / 2));
     // The simulation's check of the vote window assumes correct clocks.
     let failed_check = world.take_results().0.map(|violation| violation.check);
     assert!(matches!(failed_check, None | Some("vote_outside_window")));
@@ -120,7 +131,8 @@ async fn known_issue_a_validator_votes_again_once_its_clock_is_corrected() {
         ValidatorIndex(3),
         clock_error
     ));
-    assert_chain_continues(&app, &standby, "a fence stays in the future").await;
+    assert_eq!(app.continue_chain(&standby).await.unwrap(), 2);
+    finish_test(&world);
 }
 
 #[tokio::test(start_paused = true)]

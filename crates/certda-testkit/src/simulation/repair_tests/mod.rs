@@ -13,6 +13,7 @@ mod failovers;
 mod forced_recoveries;
 mod forged_completions;
 mod future_votes;
+mod intents;
 mod invalid_uploads;
 mod late_completions;
 mod lost_fragments;

@@ -40,7 +40,9 @@ fn report_locks(app: &ScriptedApp, proposals: Vec<StateProposal>, voter: Validat
         is_current: true,
     };
     script_responses(world, LIAR, move |request| match request {
-        Request::CatchUp { after: None } => Some(Response::Apps(page.clone())),
+        Request::CatchUp { after: None } | Request::CatchUpWithIntents { after: None } => {
+            Some(Response::Apps(page.clone()))
+        }
         Request::GetAttestedHeaders { .. } => {
             Some(Response::AttestedHeaders(List(vec![attested.clone()])))
         }

@@ -1,0 +1,236 @@
+//! Successive writers of one app agree on each header before it is signed.
+
+use crate::cluster::*;
+use crate::stale_logs::{post_after_loss_of_record_magic, post_after_snapshot_rollback};
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::*;
+use certda_core::*;
+use futures::future::join;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+fn has_requested_denials(cluster: &Cluster) -> bool {
+    let is_denial = |request: &Request| matches!(request, Request::Deny { .. });
+    cluster.get_validator(6).requests.iter().any(is_denial)
+}
+
+/// The sequence that a writer with an empty log gives to a new block.
+async fn post_after_failover(cluster: &Arc<Cluster>) -> u64 {
+    get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 100).await).sequence
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_only_silent_validators_have_locked_is_finished_at_once() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..65, 0..2).await;
+    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 64);
+    cluster.set_fault(0..2, Fault::Silent);
+    let (round_trip, started_at) = (Duration::from_millis(300), Instant::now());
+    cluster.set_round_trip(round_trip);
+    assert_eq!(post_after_failover(&cluster).await, 65);
+    assert!(
+        started_at.elapsed() < 20 * round_trip,
+        "{:?}",
+        started_at.elapsed()
+    );
+    cluster.assert_no_equivocation();
+    assert!(!has_requested_denials(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_header_is_not_signed_before_a_quorum_accepts_its_intent() {
+    // The successor finishes the intent only if an acceptor answers.
+    for (silent, expected_sequence) in [(0..2, 1), (5..7, 2)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        cluster.set_fault(2..7, Fault::DropsIntents);
+        let result = post_block(&writer, 1).await;
+        assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 2, .. }));
+        assert_eq!(cluster.list_signed_headers().len(), 1);
+        cluster.kill_writers();
+        cluster.clear_faults();
+        cluster.set_fault(silent, Fault::Silent);
+        assert_eq!(post_after_failover(&cluster).await, expected_sequence);
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn acceptances_from_different_vote_windows_do_not_add_up() {
+    let vote_window = TIMEOUT / 4;
+    let cluster = Cluster::with_parameters(Parameters {
+        vote_window,
+        clock_allowance: vote_window / 4,
+        ..Parameters::default()
+    });
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(4..7, Fault::DropsIntents);
+    let exchange_validators = async {
+        sleep(vote_window / 2).await;
+        cluster.set_fault(0..3, Fault::DropsIntents);
+        sleep(vote_window / 2).await;
+        cluster.map_validators(4..7, |validator| validator.fault = None);
+    };
+    let (result, ()) = join(post_block(&writer, 0), exchange_validators).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 4, .. }));
+    assert_eq!(cluster.list_signed_headers(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preempted_writer_finishes_the_header_of_the_other_one() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let other_writer = cluster.start_writer().await;
+    cluster.set_fault(1..7, Fault::DropsStates);
+    timeout(10 * ROUND_TRIP, post_block(&other_writer, 1))
+        .await
+        .unwrap_err();
+    cluster.clear_faults();
+    cluster.set_fault(0..1, Fault::Silent);
+    assert_matches!(
+        writer.post_block(create_block(2), ROOT, Some(1)).await,
+        Err(WriteError::Conflict { existing }) if existing.blob_id == cluster.compute_blob_id(1)
+    );
+    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
+    cluster.assert_no_equivocation();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_higher_round_on_one_needed_validator_is_exceeded() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let round = WriterRound::sign(&cluster.key, cluster.network.id(), 9, 0, [0; 16]);
+    cluster.get_validator(0).app_state.intents.round = Some(round);
+    cluster.set_fault(5..7, Fault::Silent);
+    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
+    assert_eq!(
+        cluster
+            .get_validator(0)
+            .app_state
+            .intents
+            .round
+            .unwrap()
+            .number,
+        10
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_rounds_and_intents_are_ignored() {
+    let cluster = Cluster::new();
+    let head = get_header(post_block(&cluster.start_writer().await, 0).await);
+    let (key, network_id) = (Ed25519SecretKey::from_seed([7; 32]), cluster.network.id());
+    let header = StateHeader::new_successor(head.app_id, Some(&head), head.blob_id, ROOT);
+    for (index, app_id) in [head.app_id, key.app_id()].into_iter().enumerate() {
+        let round = WriterRound {
+            app_id,
+            ..WriterRound::sign(&key, network_id, u64::MAX, 0, [0; 16])
+        };
+        let intent = Intent::sign(&key, network_id, round, header, None);
+        cluster
+            .get_validator(index)
+            .app_state
+            .intents
+            .insert_intent(&intent);
+        cluster.get_validator(index).round_trip = ROUND_TRIP / 2;
+    }
+    assert_eq!(post_after_failover(&cluster).await, 1);
+    assert_eq!(
+        cluster
+            .get_validator(6)
+            .app_state
+            .intents
+            .round
+            .unwrap()
+            .number,
+        1
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intent_is_replaced_only_if_a_quorum_denies_its_blob() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..3, 0..1).await;
+    cluster.map_validators(ALL, |validator| validator.download_duration = 2 * TIMEOUT);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let result = post_block(&writer, 3).await;
+    assert_matches!(result, Err(WriteError::Read(ReadError::Unavailable { .. })));
+    assert!(!has_requested_denials(&cluster));
+    cluster.map_validators(ALL, |validator| {
+        validator.download_duration = Duration::ZERO;
+        validator.fragments.clear();
+    });
+    for (block_number, expected_sequence) in [(3, 1), (4, 2)] {
+        assert_eq!(
+            get_header(post_block(&writer, block_number).await).sequence,
+            expected_sequence
+        );
+    }
+    cluster.assert_no_fork_attempt();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_needed_validator_that_is_a_lock_window_behind_is_sent_the_head() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(0..1, Fault::Unreachable);
+    offer_blocks(&writer, false, 130, ROUND_TRIP).await;
+    writer.flush().await;
+    cluster.clear_faults();
+    cluster.set_fault(5..7, Fault::Silent);
+    assert_eq!(get_header(post_block(&writer, 0).await).sequence, 130);
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_validators_of_an_earlier_release_a_lost_header_is_replaced() {
+    for earlier_validators in [2..7, ALL] {
+        let cluster = Cluster::new();
+        cluster.map_validators(earlier_validators, |validator| {
+            validator.has_intents = false
+        });
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+        cluster.get_validator(1).app_state.intents.accepted.clear();
+        cluster.set_fault(0..1, Fault::Unreachable);
+        assert_eq!(post_after_failover(&cluster).await, 1);
+        cluster.assert_no_fork_attempt();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_without_intents_are_still_expected_after_a_second_failover() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
+    cluster.set_fault(0..1, Fault::Unreachable);
+    cluster.start_writer().await;
+    assert_eq!(post_after_failover(&cluster).await, 1);
+    assert_eq!(cluster.list_signed_headers().len(), 3);
+    cluster.assert_no_fork_attempt();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_window_after_a_lost_log_is_pipelined_on_a_distant_network() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let (writer, round_trip) = (cluster.start_writer().await, Duration::from_millis(150));
+    cluster.set_round_trip(round_trip);
+    for (result, latency) in offer_blocks(&writer, false, 64, Duration::from_millis(33)).await {
+        result.unwrap();
+        assert_eq!(latency, BLOCK_ROUND_TRIPS * round_trip);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_rollback_of_the_log_causes_no_equivocation() {
+    (post_after_snapshot_rollback().await).assert_no_equivocation();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_appended_record_without_its_magic_causes_no_equivocation() {
+    (post_after_loss_of_record_magic().await).assert_no_equivocation();
+}

@@ -1,0 +1,103 @@
+//! An honest app's writers sign one header for each sequence, whatever they lose (S18).
+
+use super::failover_app::WriteFlow::{OneCall, TwoCalls};
+use super::failover_app::{find_proposed_header, post_state};
+use super::failovers::start_app;
+use super::proof_retention::replace_disks;
+use super::*;
+use certda_core::StateHeader;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// Every writer has an empty log and a wrong clock, and cannot reach `f` validators. Two of three
+/// are killed after a number of requests that covers each step of a failover and of two posts.
+#[tokio::test(start_paused = true)]
+async fn writers_that_are_killed_at_every_step_sign_one_chain() {
+    for validator_count in [4, 5, 7] {
+        let (world, app) = start_app(validator_count, &[], None).await;
+        let (validator_count, max_faulty) = (
+            usize::from(validator_count),
+            world.scenario.thresholds.max_faulty(),
+        );
+        let headers = Arc::new(Mutex::new(BTreeSet::<StateHeader>::new()));
+        let max_request_count = 14 * validator_count;
+        let request_limits =
+            (0..max_request_count).flat_map(|limit| [limit, max_request_count - limit, usize::MAX]);
+        for (index, request_limit) in request_limits.enumerate() {
+            let (host, signed_headers) = (app.add_host(), headers.clone());
+            world.set_clock_offset(host.host, Duration::from_secs(index as u64 % 5));
+            let request_count = AtomicUsize::new(0);
+            let (process, writer) = app.start_writer(&host, move |validator, request| {
+                signed_headers.lock().extend(find_proposed_header(request));
+                request_count.fetch_add(1, Ordering::Relaxed) < request_limit
+                    && (validator.to_usize() + index) % validator_count >= max_faulty
+            });
+            let post = |flow| post_state(&writer, flow, StateRoot(world.random.draw_bytes()));
+            let posts = join_all([OneCall, TwoCalls].map(post));
+            if request_limit == usize::MAX {
+                let results = posts.await;
+                assert!(results.iter().all(Result::is_ok), "{results:?}");
+            } else {
+                let _ = tokio::time::timeout(Duration::from_secs(3), posts).await;
+            }
+            process.kill();
+        }
+        let sequences = Vec::from_iter(headers.lock().iter().map(|header| header.sequence));
+        assert_eq!(sequences, Vec::from_iter(1..=sequences.len() as u64));
+        finish_test(&world);
+    }
+}
+
+/// The signed header reaches no validator, so no lock tells the successor of it.
+#[tokio::test(start_paused = true)]
+async fn an_intent_outlasts_the_disks_of_all_validators() {
+    let (world, app) = start_app(4, &[], None).await;
+    let (process, writer) = app.start_writer(&app.primary, |_, request| {
+        find_proposed_header(request).is_none()
+    });
+    let state_root = StateRoot([1; 32]);
+    post_state(&writer, OneCall, state_root).await.unwrap_err();
+    process.kill();
+    replace_disks(&world, &[0, 1, 2, 3]).await;
+    assert_eq!(app.continue_chain(&app.add_host()).await.unwrap(), 2);
+    let state = create_reader(&world).get_state(app.grant.app_id, 1).await;
+    assert_eq!(
+        state.unwrap().subject.state_header().unwrap().state_root,
+        state_root
+    );
+    finish_test(&world);
+}
+
+/// One signer stops, so the completion needs the validator that has only promised the new round.
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_died() {
+    let (world, app) = start_app(4, &[], None).await;
+    let (process, writer) = app.start_writer(&app.primary, |validator, request| {
+        validator.0 != 3 && !matches!(request, Request::SubmitCertificate { .. })
+    });
+    assert_eq!(
+        post_state(&writer, OneCall, StateRoot([1; 32]))
+            .await
+            .unwrap(),
+        1
+    );
+    process.kill();
+    (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(3600));
+    let promise_count = Arc::new(AtomicUsize::new(0));
+    let counter = promise_count.clone();
+    let (process, writer) = app.start_writer(&app.add_host(), move |_, request| {
+        let is_new_round = matches!(request, Request::PromiseRound { round: Some(_), .. });
+        counter.fetch_add(is_new_round.into(), Ordering::Relaxed);
+        !matches!(request, Request::Propose(_) | Request::AcceptIntent(_))
+    });
+    tokio::time::timeout(Duration::from_secs(1), writer.synchronize())
+        .await
+        .unwrap_err();
+    process.kill();
+    assert!(promise_count.load(Ordering::Relaxed) >= 4);
+    let head = create_reader(&world).get_head(app.grant.app_id).await;
+    assert_eq!(head.unwrap().subject.state_header().unwrap().sequence, 1);
+    finish_test(&world);
+}
