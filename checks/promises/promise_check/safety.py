@@ -187,6 +187,12 @@ def check_heads(history: History) -> Iterator[Violation]:
         head = history.get_certificate(read)
         for entries in maxima[read.app_id].values():
             index = bisect_right(entries, head.sequence if head else -1, key=lambda item: item[0])
+            # Expired locks make a head expired, which only a retained state contradicts.
+            while read.outcome == "expired" and index < len(entries):
+                timestamp_ms = history.certificates[entries[index][1].artifact].timestamp_ms
+                if read.end_ms < timestamp_ms + history.retention_ms - CLOCK_ERROR_MS:
+                    break
+                index += 1
             if index < len(entries) and history.is_earlier(entries[index][1], read):
                 sequence, call = entries[index]
                 yield Violation(f"{call.client} held sequence {sequence} at {call.end_ms}", read)

@@ -206,7 +206,10 @@ impl ChainCursor {
         let read = |attempt| self.reader.read_states(self.app_id, from, count, attempt);
         match retry_read(self.reader.client().timeout, read).await {
             Ok(range) => Ok(self.append_range(range)),
-            Err(ReadError::NotFound) => {
+            // The app can still finish an expired header, and a follower then finds its certificate.
+            Err(error @ (ReadError::NotFound | ReadError::Expired { .. }))
+                if self.options.follow || matches!(error, ReadError::NotFound) =>
+            {
                 self.locked_end_sequence = from;
                 Ok(Vec::new())
             }

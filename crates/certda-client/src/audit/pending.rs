@@ -84,6 +84,7 @@ async fn wait_for_head(
         sequence = head.map_or(0, |head| head.sequence.saturating_add(1));
         match result {
             Err(ReadError::Pending) => view = reader.get_app(app_id).await?,
+            Err(ReadError::Expired { .. }) => return Ok((sequence, HeadStatus::Current)),
             result => return result.map(|()| (sequence, HeadStatus::Current)),
         }
     }

@@ -8,6 +8,7 @@
 //! they do not hold, and later proposals never raise the target.
 
 use super::claims::{Claim, ClaimVerifier, get_sequence};
+use super::expired_locks::LockedBlob;
 use super::poll::Poll;
 use super::retry::{Attempt, retry_read};
 use super::{ReadError, Reader};
@@ -16,6 +17,7 @@ use certda_core::{
     ValidatorIndex, Verified,
 };
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -23,7 +25,8 @@ impl Reader {
     /// The app's latest state, at least as recent as every write that returned before this call.
     ///
     /// Waits for the certificate of a locked header that may have one, and is `Pending` if none
-    /// arrives within the timeout. [`Self::get_app`] returns the head and the locks without waiting.
+    /// arrives within the timeout, or `Expired` once that header is.
+    /// [`Self::get_app`] returns the head and the locks without waiting.
     pub async fn get_head(&self, app_id: AppId) -> Result<Verified<Certificate>, ReadError> {
         let (result, head) = self.wait_for_target(app_id).await;
         result.and(head.ok_or(ReadError::NotFound))
@@ -78,11 +81,12 @@ impl Reader {
                 }
             }
         }
-        let evidence = evidence.lock();
-        Err(match evidence.has_quorum() {
-            true => ReadError::Pending,
-            false => poll.describe_missing_quorum(evidence.count_current_answers()),
-        })
+        if !evidence.lock().has_quorum() {
+            return Err(poll.describe_missing_quorum(evidence.lock().count_current_answers()));
+        }
+        let evidence = evidence.clone();
+        let list_blobs = move || evidence.lock().list_locked_blobs();
+        Err(self.explain_locks(list_blobs, attempt).await)
     }
 }
 
@@ -141,6 +145,33 @@ impl HeadEvidence {
         let min_holder_count = (self.locks.len() + 1).saturating_sub(self.quorum);
         let (verifier, locks) = (&mut self.verifier, &mut self.locks);
         find_highest_lock(verifier, self.app_id, head, locks, min_holder_count)
+    }
+
+    /// Those of the binding locks that [`Self::find_target`] left. `None` if one may have been discarded.
+    pub fn list_locked_blobs(&mut self) -> Option<Vec<LockedBlob>> {
+        let mut claims_by_header = BTreeMap::<_, Vec<Claim<_>>>::new();
+        for (&validator, locks) in &self.locks {
+            for lock in locks.iter().filter(|lock| lock.is_binding()) {
+                let claim = (validator, &lock.proposal);
+                if locks.may_have_discarded(lock.header().sequence)
+                    && (self.verifier.find_valid_proposal(self.app_id, &[claim])).is_some()
+                {
+                    return None;
+                }
+                claims_by_header
+                    .entry(lock.header())
+                    .or_default()
+                    .push(claim);
+            }
+        }
+        let blobs = claims_by_header.into_values().filter_map(|mut claims| {
+            claims.sort_by_key(|(_, proposal)| Reverse(proposal.timestamp()));
+            let proposal = self.verifier.find_valid_proposal(self.app_id, &claims)?;
+            Some((proposal.header().blob_id, proposal.timestamp()))
+        });
+        // An app and liars could make a reader verify and fetch a window for each liar.
+        let blobs = Vec::from_iter(blobs.zip(0..=LOCK_WINDOW).map(|(blob, _)| blob));
+        (blobs.len() as u64 <= LOCK_WINDOW).then_some(blobs)
     }
 }
 

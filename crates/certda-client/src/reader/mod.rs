@@ -9,7 +9,7 @@
 //! | [`ReadError::InvalidEncoding`] | `k` fragments that do not |
 //! | [`ReadError::NotFound`] | `q` denials from validators that have caught up |
 //! | [`ReadError::Pending`] | an app-signed header that `q` answers do not rule out, and no certificate within the timeout |
-//! | [`ReadError::Expired`] | a certificate's timestamp and the clocks of `q` validators |
+//! | [`ReadError::Expired`] | the clocks of `q` validators, and the timestamp of a certificate, or of a lock whose blob `q` deny |
 //! | [`ReadError::Unavailable`] | none of these within the client's timeout |
 
 mod app_list;
@@ -20,6 +20,7 @@ mod arrival;
 mod blob;
 mod blob_fetch;
 mod claims;
+mod expired_locks;
 mod fetch;
 mod fragment_check;
 mod head;

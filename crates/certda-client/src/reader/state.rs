@@ -121,7 +121,10 @@ impl Reader {
             Err(Inconclusive::TooFewAnswers { current_count }) => {
                 Err(poll.describe_missing_quorum(current_count))
             }
-            Err(Inconclusive::Locked) => Err(ReadError::Pending),
+            Err(Inconclusive::Locked) => {
+                let list_blobs = move || absence.lock().evidence.list_locked_blobs();
+                Err(self.explain_locks(list_blobs, attempt).await)
+            }
             Err(Inconclusive::BelowHead { head_sequence }) => Err(ReadError::Unavailable {
                 cause: format!(
                     "no validator served sequence {from} of app {app_id}, whose head is at \

@@ -1,6 +1,6 @@
 //! Current heads (S17): which locks a read waits for, and which it rules out.
 
-use crate::scripted_network::{ROUND_TRIP, ScriptedNetwork, TIMEOUT};
+use crate::scripted_network::{RETENTION, ROUND_TRIP, ScriptedNetwork, TIMEOUT};
 use crate::scripted_validator::{Behavior, FAULTS};
 use assert_matches::assert_matches;
 use certda_client::ReadError;
@@ -227,4 +227,27 @@ async fn head_survives_a_power_loss_between_two_answers_of_one_read() {
         network.set_behavior(0..3, Behavior::Honest);
     });
     assert_eq!(head.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_is_expired_only_once_a_quorum_denies_its_blob() {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let key = network.add_app();
+    let (app_id, reader) = (key.app_id(), network.create_reader());
+    let (blob_id, _) = network.store_blob(app_id, 100);
+    network.lock_header(0..4, &key, network.create_header(app_id, blob_id));
+    let other_key = network.add_app();
+    sleep(RETENTION).await;
+    network.lock_chain(0..4, &other_key, 1);
+    network.update_validators(0..2, |validator| validator.fragments.clear());
+    assert_matches!(reader.get_head(app_id).await, Err(ReadError::Pending));
+    network.update_all(|validator| validator.fragments.clear());
+    for result in [
+        reader.get_head(app_id).await,
+        reader.get_state(app_id, 0).await,
+    ] {
+        assert_matches!(result, Err(ReadError::Expired { .. }));
+    }
+    let result = reader.get_head(other_key.app_id()).await;
+    assert_matches!(result, Err(ReadError::Pending));
 }

@@ -138,6 +138,15 @@ pub(super) async fn check_head(
             return world.count_event("read/head");
         }
         Err(ReadError::NotFound) if state_count.is_none() => return,
+        Err(ReadError::Expired { timestamp })
+            if availability != Availability::Required
+                && (world.network.parameters()).is_expired(
+                    *timestamp,
+                    world.read_true_time() + world.network.parameters().clock_allowance,
+                ) =>
+        {
+            return world.count_event("read/expired");
+        }
         Err(ReadError::Pending) if availability != Availability::Required => {
             return world.count_event("read/pending");
         }

@@ -188,8 +188,7 @@ async fn known_issue_a_header_with_one_vote_is_replaced_after_the_upgrade() {
 
 /// Release 0.1.0 completed no proposal, so its validators keep a lock whose fragments have expired.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an expired version 1 lock stays pending")]
-async fn known_issue_a_head_is_readable_after_an_upgrade_with_an_expired_lock() {
+async fn a_head_reads_as_expired_after_an_upgrade_with_an_expired_lock() {
     let (world, app) = start_app(4, &[], RETENTION).await;
     let header = sign_next_header(&app, &[]).await;
     sleep(EXPIRY_DURATION).await;
@@ -198,8 +197,8 @@ async fn known_issue_a_head_is_readable_after_an_upgrade_with_an_expired_lock() 
     let result = create_reader(&world).get_head(app.grant.app_id).await;
     finish_test(&world);
     assert!(
-        matches!(result, Ok(_) | Err(ReadError::Expired { .. })),
-        "known issue: an expired version 1 lock stays pending: {result:?}"
+        matches!(result, Err(ReadError::Expired { timestamp }) if timestamp == header.timestamp),
+        "{result:?}"
     );
 }
 

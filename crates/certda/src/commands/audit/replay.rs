@@ -481,8 +481,23 @@ impl Replay {
 
     /// One app's failure does not end the replay of the others.
     fn handle_error(&mut self, app_id: AppId, error: ReplayError) {
-        self.summary.failed_app_count += 1;
         self.queue.remove_app(app_id);
+        if let Some(app) = self.apps.get_mut(&app_id)
+            && let ReplayError::Read {
+                cause: ReadError::Expired { timestamp },
+                ..
+            } = error
+            && self.arguments.from == Some(Start::Oldest)
+            && self.arguments.to.is_none()
+            && app.is_before_first_block
+            && (self.network.parameters())
+                .is_expired(timestamp, Timestamp(app.request.initial_time_ms))
+        {
+            // The initial gap extends over the locked headers at the end of the chain.
+            app.is_running = false;
+            return;
+        }
+        self.summary.failed_app_count += 1;
         if let Some(app) = self.apps.get_mut(&app_id) {
             app.has_failed = !matches!(
                 error,
