@@ -35,6 +35,7 @@ pub const LOAD_SAMPLE_TTL: Duration = Duration::from_secs(2);
 pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
 pub const PAUSE_FACTOR: u32 = 50;
 pub const MAX_BACKGROUND_PAUSE: Duration = Duration::from_secs(1);
+pub const MAX_REPAIR_PAUSE: Duration = Duration::from_millis(100);
 /// Maintenance runs often enough that a checkpoint covers about this many records, but no more often than the interval.
 pub const RECORDS_PER_MAINTENANCE: u64 = 12_000;
 pub const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);

@@ -4,7 +4,9 @@
 //! The validator refuses no write because of it: a queue makes batches cheap, and writers limit what
 //! they keep in flight. Background work yields instead, by bounded amounts, so that it never starves.
 
-use crate::tuning::{LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY};
+use crate::tuning::{
+    LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, MAX_REPAIR_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY,
+};
 use certda_core::to_milliseconds;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -69,17 +71,22 @@ impl LoadMonitor {
         self.read_load(|load| load.vote_delay).unwrap_or_default()
     }
 
-    /// How long a repair batch or a completion waits before it starts, so that these take only what
-    /// the votes leave.
+    /// How long a completion waits before it starts, so that it takes only what the votes leave.
     pub fn compute_background_pause(&self) -> Duration {
         let excess = self.get_vote_delay().saturating_sub(SLOW_VOTE_DELAY);
         MAX_BACKGROUND_PAUSE.min(PAUSE_FACTOR * excess)
     }
 
+    /// How long a repair batch waits. Votes can be slow for ever, and repair must still keep up with
+    /// the writes, so this stays below what a requester counts as a late or stalled batch.
+    pub fn compute_repair_pause(&self) -> Duration {
+        self.compute_background_pause().min(MAX_REPAIR_PAUSE)
+    }
+
     /// How long a repairer's read waits here. Repairers then turn to holders whose votes are
     /// prompt, and slow down if there are none.
     pub fn compute_read_pause(&self) -> Duration {
-        self.compute_background_pause() / 4
+        self.compute_repair_pause() / 4
     }
 }
 

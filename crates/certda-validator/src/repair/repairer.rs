@@ -232,7 +232,7 @@ impl Validator {
         let permit = repairer.batches.acquire().await;
         has_work(&mut blob_ids)?;
         let delay = repairer.rate.lock().get_delay(Instant::now());
-        sleep_unless_zero(delay.max(self.admission.load.compute_background_pause())).await;
+        sleep_unless_zero(delay.max(self.admission.load.compute_repair_pause())).await;
         has_work(&mut blob_ids)?;
 
         let mut recovering = repairer.list_recovering();

@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const INITIAL_BATCH_COUNT: f64 = 8.0;
+/// On a busy network most batches are late whatever repair does, and it must still keep up.
+const MIN_BATCH_COUNT: f64 = 4.0;
 const STEP: f64 = 0.5;
 /// A batch is late if it takes this much more than twice its repairer's best.
 const DELAY_MARGIN: Duration = Duration::from_millis(150);
@@ -49,7 +51,7 @@ impl Window {
     }
 
     fn resize_by(&mut self, step: f64) {
-        self.batch_count = (self.batch_count + step).clamp(1.0, self.max_batch_count);
+        self.batch_count = (self.batch_count + step).clamp(MIN_BATCH_COUNT, self.max_batch_count);
     }
 }
 
@@ -68,8 +70,8 @@ mod tests {
         (2..4).for_each(|index| {
             window.record_batch(ValidatorIndex(index), Duration::from_millis(10))
         });
-        // Every second late batch removes one from the window, down to one after 198.
-        for expected_count in (1..100).rev().chain([1]) {
+        // Every second late batch removes one from the window, down to four after 192.
+        for expected_count in (4..100).rev().chain([4]) {
             for index in [2, 3] {
                 window.record_batch(ValidatorIndex(index), Duration::from_millis(900));
             }

@@ -29,6 +29,7 @@ mod returning_apps;
 mod saturation;
 mod scripted_responses;
 mod slow_links;
+mod slow_votes;
 mod storage_faults;
 mod undecided_votes;
 mod unresolved_votes;
@@ -102,6 +103,15 @@ async fn start_network_with_parameters(
     byzantine: &[(u16, ValidatorBehavior)],
     parameters: Parameters,
 ) -> Arc<World> {
+    start_network_with_commit_delay(validator_count, byzantine, parameters, 2).await
+}
+
+async fn start_network_with_commit_delay(
+    validator_count: u16,
+    byzantine: &[(u16, ValidatorBehavior)],
+    parameters: Parameters,
+    max_commit_delay_ms: u64,
+) -> Arc<World> {
     let random = Random::new(0);
     let byzantine =
         (byzantine.iter()).map(|(index, behavior)| (ValidatorIndex(*index), vec![*behavior]));
@@ -113,7 +123,7 @@ async fn start_network_with_parameters(
         is_over_budget: false,
         fault_duration: Duration::ZERO,
         max_latency_ms: 5,
-        max_commit_delay_ms: 2,
+        max_commit_delay_ms,
         ..Scenario::draw(&random)
     };
     let world = World::from_scenario(scenario, random);
