@@ -10,7 +10,4 @@
 
 **Cost.** When every lookup takes over 1 s, half as many run at once.
 
-**Open.** An app whose pending blocks cannot be finished keeps their write memory, so four such apps can refuse the others' writes. The writer would have to drop
-those blocks and reload them from its log. `known_issue_a_blocked_app_keeps_its_write_memory` shows it.
-
 **Tests.** `stalled_lookups_of_two_apps_leave_the_budget_to_the_others`, `lookups_are_served_while_clients_keep_repeating_those_of_stalled_apps`.

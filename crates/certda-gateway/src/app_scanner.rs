@@ -4,7 +4,7 @@
 use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listing};
 use crate::context::GatewayContext;
-use crate::held_apps::{HeldApp, RecentBlobSizes};
+use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
 use crate::token_guard::TokenGuard;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -255,8 +255,10 @@ async fn open_app(
             share: context.write_budget.create_app_share(),
             blob_sizes: RecentBlobSizes::default(),
             order: Arc::default(),
-            log_bytes,
-            log_reservation: OnceCell::new(),
+            unloaded_log: (log_bytes > 0)
+                .then_some(UnloadedLog::Unread(log_bytes))
+                .into(),
+            is_stalled: false.into(),
             pending_reservations: Mutex::default(),
             synchronization_requests,
         };

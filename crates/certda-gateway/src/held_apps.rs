@@ -4,12 +4,13 @@ use crate::access::AppToken;
 use crate::budget::Reservation;
 use crate::sequence_order::SequenceOrder;
 use crate::write_budget::AppShare;
-use certda_client::Writer;
+use certda_client::{UnloadedBlobs, Writer};
 use certda_core::{AppId, BlobId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use tokio::sync::{OnceCell, mpsc};
+use std::sync::atomic::AtomicBool;
+use tokio::sync::mpsc;
 
 const MAX_RECENT_BLOB_COUNT: usize = 256;
 
@@ -20,13 +21,19 @@ pub struct HeldApp {
     pub share: AppShare,
     pub blob_sizes: RecentBlobSizes,
     pub order: Arc<SequenceOrder>,
-    /// The size of the larger file of the write-ahead log, when the app was opened.
-    pub log_bytes: u64,
-    /// Set once `log_bytes` have been added to `pending_reservations`.
-    pub log_reservation: OnceCell<()>,
+    /// Set while the writer's next call about states needs memory for its pending blobs.
+    pub unloaded_log: tokio::sync::Mutex<Option<UnloadedLog>>,
+    /// The pending blobs were unloaded, and no synchronization has succeeded since.
+    pub is_stalled: AtomicBool,
     /// For blobs that the writer has loaded itself. The next synchronization frees them.
     pub pending_reservations: Mutex<Vec<Reservation>>,
     pub synchronization_requests: mpsc::Sender<()>,
+}
+
+pub enum UnloadedLog {
+    /// With the size of the larger file of the write-ahead log, which is not 0.
+    Unread(u64),
+    Stalled(UnloadedBlobs),
 }
 
 /// The sizes of recent blobs, newest first.

@@ -1,8 +1,9 @@
 //! Finishes the states that a crash or a failed write left pending, without waiting for the app's
-//! next write. Their blobs occupy the write budget until then.
+//! next write. Their blobs occupy the write budget until then, unless other apps need it.
 
 use crate::context::GatewayContext;
 use crate::held_apps::HeldApp;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
@@ -19,10 +20,10 @@ pub async fn serve_synchronizations(
     mut requests: mpsc::Receiver<()>,
     permits: Arc<Semaphore>,
 ) {
-    let mut reservations = Vec::new();
     while let Some(held_app) = app.upgrade() {
         // Before the permit, whose holders thus never wait for memory.
         if context.reserve_log(&held_app).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
             continue;
         }
         drop(held_app);
@@ -30,14 +31,14 @@ pub async fn serve_synchronizations(
         let Some(held_app) = app.upgrade() else {
             return;
         };
-        reservations.append(&mut held_app.pending_reservations.lock());
+        let reservations = std::mem::take(&mut *held_app.pending_reservations.lock());
         let result = held_app.writer.synchronize().await;
-        let (app_id, order) = (held_app.writer.app_id(), held_app.order.clone());
-        drop((permit, held_app));
+        drop(permit);
         match result {
             Ok(next_sequence) => {
-                order.advance_to(next_sequence);
-                reservations.clear();
+                held_app.order.advance_to(next_sequence);
+                held_app.is_stalled.store(false, Ordering::Relaxed);
+                drop((reservations, held_app));
                 if requests.recv().await.is_none() {
                     return;
                 }
@@ -47,7 +48,11 @@ pub async fn serve_synchronizations(
                     true => RETRY_DELAY,
                     false => LONG_RETRY_DELAY,
                 };
+                let app_id = held_app.writer.app_id();
                 tracing::warn!(%app_id, %error, ?retry_delay, "cannot synchronize the app with the validators");
+                held_app.pending_reservations.lock().extend(reservations);
+                context.unload_log(&held_app).await;
+                drop(held_app);
                 tokio::time::sleep(retry_delay).await;
             }
         }

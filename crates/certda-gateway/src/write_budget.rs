@@ -9,7 +9,7 @@ use crate::error::{ApiError, Reason};
 use crate::memory::BudgetCapacities;
 use futures::FutureExt;
 use std::time::Duration;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
@@ -60,6 +60,8 @@ impl SizeClasses {
 
 pub struct WriteBudget {
     total: SizeClasses,
+    /// For the states of all stalled apps together.
+    pub stalled_share: AppShare,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
     pub queue_timeout: Duration,
@@ -71,6 +73,23 @@ pub struct AppShare {
     waiting_writes: [Semaphore; 2],
 }
 
+impl AppShare {
+    fn new(names: [&'static str; 2], capacities: [u64; 2], max_blob_bytes: u64) -> Self {
+        Self {
+            classes: SizeClasses::new(names, capacities, max_blob_bytes),
+            waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
+        }
+    }
+
+    pub fn admit_waiting_write(&self, kind: WriteKind) -> Result<SemaphorePermit<'_>, ApiError> {
+        self.waiting_writes[kind as usize].try_acquire().map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "{MAX_WAITING_WRITES_PER_APP} writes of this app are waiting for memory; retry later"
+            ))
+        })
+    }
+}
+
 impl WriteBudget {
     pub fn new(
         capacities: &BudgetCapacities,
@@ -80,9 +99,12 @@ impl WriteBudget {
         let (small_bytes, large_bytes) =
             (capacities.small_write_bytes, capacities.large_write_bytes);
         let names = ["small write", "large write"];
+        let share_capacities = [small_bytes / 4, large_bytes / 2];
+        let stalled_names = ["stalled apps' small write", "stalled apps' large write"];
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
-            share_capacities: [small_bytes / 4, large_bytes / 2],
+            stalled_share: AppShare::new(stalled_names, share_capacities, max_blob_bytes),
+            share_capacities,
             max_blob_bytes,
             queue_timeout,
         }
@@ -90,17 +112,30 @@ impl WriteBudget {
 
     /// Whether the cached blobs of the app with `share` may delay a write.
     pub fn needs_eviction(&self, share: &AppShare) -> bool {
-        self.total.small.is_half_full()
-            || self.total.large.is_half_full()
-            || share.classes.large.is_half_full()
+        self.is_half_full() || share.classes.large.is_half_full()
+    }
+
+    /// Whether the pending blobs of an app that cannot be synchronized may delay a write.
+    pub fn needs_unloading(&self) -> bool {
+        let stalled = &self.stalled_share.classes;
+        self.is_half_full() || stalled.small.is_half_full() || stalled.large.is_half_full()
+    }
+
+    fn is_half_full(&self) -> bool {
+        self.total.small.is_half_full() || self.total.large.is_half_full()
+    }
+
+    /// The largest reservation that fits a share.
+    pub fn get_max_reservation_bytes(&self) -> u64 {
+        match self.share_capacities[1] > MAX_SMALL_BODY_BYTES {
+            true => self.share_capacities[1].max(self.max_blob_bytes),
+            false => self.max_blob_bytes,
+        }
     }
 
     pub fn create_app_share(&self) -> AppShare {
         let names = ["app's small write", "app's large write"];
-        AppShare {
-            classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
-            waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
-        }
+        AppShare::new(names, self.share_capacities, self.max_blob_bytes)
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
@@ -114,12 +149,7 @@ impl WriteBudget {
         kind: WriteKind,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let permit = share.map(|share| share.waiting_writes[kind as usize].try_acquire());
-        let _permit = permit.transpose().map_err(|_| {
-            Reason::Overloaded.with_message(format!(
-                "{MAX_WAITING_WRITES_PER_APP} writes of this app are waiting for memory; retry later"
-            ))
-        })?;
+        let _permit = (share.map(|share| share.admit_waiting_write(kind))).transpose()?;
         let start = Instant::now();
         let mut reservations = Vec::new();
         for classes in (share.map(|share| &share.classes).into_iter()).chain([&self.total]) {

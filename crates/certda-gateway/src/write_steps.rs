@@ -4,7 +4,7 @@ use crate::access::AppToken;
 use crate::budget::Reservation;
 use crate::context::GatewayContext;
 use crate::error::{ApiError, Reason};
-use crate::held_apps::HeldApp;
+use crate::held_apps::{HeldApp, UnloadedLog};
 use crate::request_body::receive_body;
 use crate::sequence_order::OrderedWrite;
 use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteKind};
@@ -15,6 +15,7 @@ use certda_client::WriteError;
 use certda_core::{AppId, BlobId, Certificate, Verified};
 use certda_net::ConnectionOwner;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,6 +49,9 @@ impl GatewayContext {
         app: &HeldApp,
         sequence: u64,
     ) -> Result<OrderedWrite, ApiError> {
+        let is_stalled = app.is_stalled.load(Ordering::Relaxed);
+        let permit = is_stalled.then(|| app.share.admit_waiting_write(WriteKind::State));
+        let _permit = permit.transpose()?;
         self.reserve_log(app).await?;
         (app.order
             .wait_for_predecessor(sequence, self.write_budget.queue_timeout))
@@ -56,15 +60,36 @@ impl GatewayContext {
 
     /// Must precede the first call about states, which loads and encodes the blocks in the log.
     pub async fn reserve_log(&self, app: &HeldApp) -> Result<(), ApiError> {
-        let reserve = async || {
-            if app.log_bytes > 0 {
-                let size = app.log_bytes.min(self.get_max_blob_bytes());
-                let reservations = self.reserve_blob(app, size).await?;
-                app.pending_reservations.lock().extend(reservations);
-            }
+        let reserve = async {
+            let mut log = app.unloaded_log.lock().await;
+            let size = match &*log {
+                None => return Ok(()),
+                Some(UnloadedLog::Unread(size)) => self.get_max_blob_bytes().min(*size),
+                Some(UnloadedLog::Stalled(blobs)) => {
+                    (self.write_budget.get_max_reservation_bytes()).min(blobs.byte_count)
+                }
+            };
+            let reservations = self.reserve_blob(app, size).await?;
+            app.pending_reservations.lock().extend(reservations);
+            *log = None;
             Ok(())
         };
-        app.log_reservation.get_or_try_init(reserve).await.copied()
+        let timeout = self.write_budget.queue_timeout;
+        tokio::time::timeout(timeout, reserve).await.map_err(|_| {
+            Reason::Overloaded.with_message(format!(
+                "the app's pending blocks got no memory for {timeout:?}; retry later"
+            ))
+        })?
+    }
+
+    /// Frees the pending blobs of an app that cannot be synchronized, if others may need their memory.
+    pub async fn unload_log(&self, app: &HeldApp) {
+        if self.apps.count_apps() > 1 && self.write_budget.needs_unloading() {
+            let mut log = app.unloaded_log.lock().await;
+            app.is_stalled.store(true, Ordering::Relaxed);
+            *log = Some(UnloadedLog::Stalled(app.writer.unload_blobs().await));
+            app.pending_reservations.lock().clear();
+        }
     }
 
     pub async fn receive_body(
@@ -75,7 +100,7 @@ impl GatewayContext {
         max_size: u64,
         ordered_write: Option<&OrderedWrite>,
     ) -> Result<Bytes, ApiError> {
-        let (budget, share) = (&self.write_budget, self.select_share(app));
+        let (budget, share) = (&self.write_budget, self.select_share(app, kind));
         let timeout = self.limits.client_timeout;
         receive_body(
             request,
@@ -95,7 +120,7 @@ impl GatewayContext {
         app: &HeldApp,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let (budget, share) = (&self.write_budget, self.select_share(app));
+        let (budget, share) = (&self.write_budget, self.select_share(app, WriteKind::State));
         budget.reserve_body(share, WriteKind::State, size).await
     }
 
@@ -133,8 +158,12 @@ impl GatewayContext {
         Ok(certificate)
     }
 
-    fn select_share<'a>(&self, app: &'a HeldApp) -> Option<&'a AppShare> {
-        (self.apps.count_apps() > 1).then_some(&app.share)
+    fn select_share<'a>(&'a self, app: &'a HeldApp, kind: WriteKind) -> Option<&'a AppShare> {
+        let share = match kind == WriteKind::State && app.is_stalled.load(Ordering::Relaxed) {
+            true => &self.write_budget.stalled_share,
+            false => &app.share,
+        };
+        (self.apps.count_apps() > 1).then_some(share)
     }
 }
 
@@ -159,7 +188,9 @@ pub fn finish_state_write(
     result: &WriteResult,
 ) {
     match result {
-        Ok(_) | Err(WriteError::Conflict { .. }) => ordered_write.record_certificate(),
+        Ok(_) | Err(WriteError::Conflict { .. }) => {
+            ordered_write.record_certificate();
+        }
         Err(
             WriteError::SequenceGap { .. }
             | WriteError::Overloaded { .. }

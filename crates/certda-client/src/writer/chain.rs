@@ -73,6 +73,8 @@ pub(super) struct Entry {
     pub denials: Option<Denials>,
     /// `None` for a certified blob that is neither in the log nor retrieved.
     pub blob: Option<EncodedBlob>,
+    /// Set while `blob` is unloaded.
+    pub unloaded_size: Option<u64>,
     pub upload: Upload,
     /// A dispersal has offered the fragments to every validator.
     pub is_uploaded: bool,
@@ -102,6 +104,7 @@ impl Entry {
             header,
             denials,
             blob,
+            unloaded_size: None,
             upload: Upload::Eager,
             is_uploaded: false,
             storage: BlobStorage::Unknown,

@@ -31,6 +31,7 @@ mod round;
 mod send_order;
 mod state_post;
 mod submission;
+mod unloading;
 mod unreturned;
 mod vote_request;
 
@@ -40,6 +41,7 @@ pub use log::{
     LOG_FILES, LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog,
     UnreturnedState,
 };
+pub use unloading::UnloadedBlobs;
 
 use crate::{
     APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, SINGLE_ROUND_TRIP_FILE, read_grant_file,
@@ -204,6 +206,11 @@ impl Writer {
     /// Frees the encodings that have been cached for at least `min_age`.
     pub fn evict_cached_blobs(&self, min_age: Duration) {
         self.context.blob_cache.evict_blobs(min_age);
+    }
+
+    /// Waits for the calls about states to end, and frees the blobs of the states that stay pending.
+    pub async fn unload_blobs(&self) -> UnloadedBlobs {
+        self.chain.unload_blobs().await
     }
 
     /// [`Self::post_state`] for a caller that accounts for memory: the blob is retrieved only if

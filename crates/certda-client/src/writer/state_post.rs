@@ -9,6 +9,7 @@ use super::chain::Chain;
 use super::context::Context;
 use super::log::{LOG_STAGE, WriteAheadLog};
 use super::restoration::restore_blob;
+use super::unloading::UnloadedBlobs;
 use super::unreturned::PendingReturn;
 use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Timestamp, Verified};
 use futures::future::{BoxFuture, Shared};
@@ -67,6 +68,8 @@ pub(super) struct QueueState {
     pub new_calls: Vec<Call>,
     pub caller_count: usize,
     is_task_running: bool,
+    /// Of the latest [`UnloadedBlobs`].
+    unloading_token: Weak<()>,
 }
 
 #[derive(Clone)]
@@ -176,6 +179,21 @@ impl ChainHandle {
         self.chain.lock().await.log_returned_head().await
     }
 
+    pub async fn unload_blobs(&self) -> UnloadedBlobs {
+        let mut token = Arc::new(());
+        self.queue.state.send_modify(|state| {
+            token = state.unloading_token.upgrade().unwrap_or_default();
+            state.unloading_token = Arc::downgrade(&token);
+        });
+        let mut changes = self.queue.state.subscribe();
+        let _ = changes.wait_for(|state| !state.is_task_running).await;
+        let byte_count = self.chain.lock().await.unload_blobs();
+        UnloadedBlobs {
+            byte_count,
+            _token: token,
+        }
+    }
+
     async fn send_call(
         &self,
         call_token: &Arc<()>,
@@ -183,6 +201,10 @@ impl ChainHandle {
         sequence: Option<u64>,
         deadline: Instant,
     ) -> Answer {
+        if self.queue.state.borrow().unloading_token.strong_count() > 0 {
+            let cause = "the app's pending blocks are waiting for memory".to_owned();
+            return Err(WriteError::Overloaded { cause });
+        }
         // Dropped after `receiver`, so that the task finds the call closed when the guard wakes it.
         let _guard = CallerGuard(&self.queue);
         let (answer, receiver) = oneshot::channel();

@@ -9,6 +9,7 @@ mod dispersal;
 mod final_errors;
 mod intents;
 mod log_format;
+mod memory;
 mod overload;
 mod recovery;
 mod replacement;

@@ -81,8 +81,7 @@ async fn an_invalid_encoding_yields_a_proof_and_a_drop_verdict() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a blocked app keeps its write memory")]
-async fn known_issue_a_blocked_app_keeps_its_write_memory() {
+async fn a_blocked_app_frees_its_write_memory() {
     let network = TestNetwork::start();
     let (client, key) = connect_first_app(&network);
     let app_id = key.app_id();
@@ -126,13 +125,5 @@ async fn known_issue_a_blocked_app_keeps_its_write_memory() {
         .app_ids
         .iter()
         .find(|other| **other != app_id.to_string());
-    let status = put_blob(other_app_id.unwrap(), 1)
-        .send()
-        .await
-        .unwrap()
-        .status();
-    assert_ne!(
-        status, 429,
-        "known issue: a blocked app keeps its write memory"
-    );
+    expect_json(put_blob(other_app_id.unwrap(), 1)).await;
 }

@@ -16,7 +16,8 @@ pub use record::{LogEntry, LogRecord, LogRecordError, LogState, UnreturnedState}
 use super::WriteError;
 use super::chain::WINDOW_LENGTH;
 use super::context::Context;
-use certda_core::{AppId, NetworkId};
+use bytes::Bytes;
+use certda_core::{AppId, NetworkId, StateHeader};
 use certda_net::JobClass;
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -126,6 +127,23 @@ impl WriteAheadLog {
         let (network_id, app_id) = (self.context.client.network.id(), self.context.app_id);
         let mut slots = self.lock_slots().await?;
         let job = move || slots.read_state(network_id, app_id);
+        let result = self.run_log_job(job).await;
+        result.map_err(|cause| WriteError::Log { cause })
+    }
+
+    /// The blocks of all intact records.
+    pub async fn read_blocks(&self) -> Result<BTreeMap<StateHeader, Bytes>, WriteError> {
+        let mut slots = self.lock_slots().await?;
+        let job = move || {
+            let (mut records, _) = slots.read_records(LogSlot::First)?;
+            records.extend(slots.read_records(LogSlot::Second)?.0);
+            let entries = records
+                .into_iter()
+                .flat_map(|(record, _)| record.state.entries);
+            Ok(entries
+                .filter_map(|entry| Some((entry.header, entry.block?)))
+                .collect())
+        };
         let result = self.run_log_job(job).await;
         result.map_err(|cause| WriteError::Log { cause })
     }
