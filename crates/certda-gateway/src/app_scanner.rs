@@ -4,6 +4,7 @@
 use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listing};
 use crate::context::GatewayContext;
+use crate::creation_watcher::CreationWatcher;
 use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
 use crate::token_guard::TokenGuard;
@@ -35,6 +36,8 @@ pub struct AppScanner {
     context: Arc<GatewayContext>,
     sources: AppSources,
     token_guard: TokenGuard,
+    creation_watcher: Arc<Mutex<CreationWatcher>>,
+    watch_error: Option<std::io::Error>,
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
@@ -55,6 +58,8 @@ impl AppScanner {
             context,
             sources: config.apps.clone(),
             token_guard: TokenGuard::default(),
+            creation_watcher: Arc::default(),
+            watch_error: None,
             held_directories: BTreeMap::new(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
@@ -107,11 +112,24 @@ impl AppScanner {
     async fn list_directories(&mut self) -> (Listing, Option<StartError>) {
         let sources = self.sources.clone();
         let held_paths = self.held_directories.keys().cloned().collect();
-        let result = tokio::task::spawn_blocking(move || sources.list_directories(held_paths));
-        let (mut listing, error) =
-            (result.await).expect("listing the app directories does not panic");
         let is_absence_permissive = self.context.access.is_open(&AppToken::Absent);
-        (self.token_guard).check_listing(&mut listing, is_absence_permissive);
+        let watcher = self.creation_watcher.clone();
+        let result = tokio::task::spawn_blocking(move || {
+            let mut watcher = watcher.lock();
+            let parent = sources
+                .parent_directory
+                .as_ref()
+                .filter(|_| is_absence_permissive);
+            let watch_error = parent.and_then(|parent| watcher.watch_directory(parent).err());
+            // Forgets the directories that are gone before the listing starts.
+            watcher.list_created_paths();
+            let listing = sources.list_directories(held_paths);
+            (listing, watcher.list_created_paths(), watch_error)
+        });
+        let ((mut listing, error), created_paths, watch_error) =
+            (result.await).expect("listing the app directories does not panic");
+        self.watch_error = watch_error;
+        (self.token_guard).check_listing(&mut listing, &created_paths, is_absence_permissive);
         (listing, error)
     }
 
@@ -205,6 +223,10 @@ impl AppScanner {
         }
         if let Some(error) = listing_error {
             warnings.insert(error.to_string());
+        } else if let Some(error) = &self.watch_error {
+            warnings.insert(format!(
+                "cannot watch --apps-dir ({error}), so a copied app is open until its {APP_TOKEN_FILE} arrives"
+            ));
         } else if let Some(parent) = &self.sources.parent_directory
             && listing.is_empty()
         {

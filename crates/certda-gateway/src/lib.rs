@@ -14,6 +14,7 @@ mod body_digest;
 mod budget;
 mod config;
 mod context;
+mod creation_watcher;
 mod download;
 mod error;
 mod held_apps;

@@ -31,8 +31,14 @@ struct Observation {
 }
 
 impl TokenGuard {
-    /// Records a scan. In `listing`, makes the token of an app whose file has gone match nothing.
-    pub fn check_listing(&mut self, listing: &mut Listing, is_absence_permissive: bool) {
+    /// Records a scan. In `listing`, makes the token of an app match nothing if its file has gone,
+    /// or may still arrive because the directory is one of `created_paths`.
+    pub fn check_listing(
+        &mut self,
+        listing: &mut Listing,
+        created_paths: &BTreeSet<PathBuf>,
+        is_absence_permissive: bool,
+    ) {
         let mut observations = BTreeMap::new();
         for (path, directory) in listing {
             let previous = self.observations.as_ref().and_then(|all| all.get(path));
@@ -42,12 +48,13 @@ impl TokenGuard {
                 continue;
             };
             let is_open = is_absence_permissive && matches!(directory.token, AppToken::Absent);
-            if directory.has_token_file {
+            if directory.has_token_file || created_paths.contains(path) {
                 self.protected_apps.insert(identity.app_id);
-            } else if is_open && self.protected_apps.contains(&identity.app_id) {
+            }
+            if is_open && self.protected_apps.contains(&identity.app_id) {
                 directory.token = AppToken::Unusable(FileError::new(
                     &path.join(APP_TOKEN_FILE),
-                    "the file was removed, and only a restart opens the app to writes without a token",
+                    "the file was removed, or its directory was created instead of moved in, and only a restart opens the app to writes without a token",
                 ));
             }
             let changed_at = directory.changed_at;

@@ -161,6 +161,44 @@ async fn a_copied_app_is_not_open_while_its_token_file_may_still_arrive() {
     assert!(start.elapsed() > Duration::from_millis(1900));
 }
 
+/// Copies the first app to `served/a` up to its token file, and returns the status of a write.
+async fn write_during_copy(is_gateway_started_first: bool) -> u16 {
+    let network = TestNetwork::start();
+    let [first, _] = read_app_ids(&network);
+    std::fs::create_dir(network.get_path("served")).unwrap();
+    let copy_files = || {
+        std::fs::create_dir(network.get_path("served/a")).unwrap();
+        for name in ["grant.toml", "app.key"] {
+            let get_path = |directory| network.get_path(directory).join(name);
+            copy(get_path("apps/app-0"), get_path("served/a")).unwrap();
+        }
+    };
+    (!is_gateway_started_first).then(copy_files);
+    let gateway = network.start_gateway("--apps-dir served").await;
+    is_gateway_started_first.then(copy_files);
+    let get_status = async || put_blob(&gateway, &first).send().await.unwrap().status();
+    wait_until("the app", async || get_status().await != 403).await;
+    let status = get_status().await.as_u16();
+    write(network.get_path("served/a/gateway.token"), TOKENS[0]).unwrap();
+    wait_for_status(|| put_blob(&gateway, &first).bearer_auth(TOKENS[0]), 200).await;
+    status
+}
+
+#[tokio::test]
+async fn an_app_whose_copy_pauses_before_its_token_file_is_never_open() {
+    assert_eq!(write_during_copy(true).await, 401);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a half-copied app looks like one without a token")]
+async fn known_issue_a_gateway_that_starts_during_a_copy_opens_the_app() {
+    let status = write_during_copy(false).await;
+    assert_eq!(
+        status, 401,
+        "known issue: a half-copied app looks like one without a token"
+    );
+}
+
 #[tokio::test]
 async fn tokens_and_removals_apply_while_the_apps_directory_cannot_be_listed() {
     let network = TestNetwork::start();
