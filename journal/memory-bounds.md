@@ -62,7 +62,7 @@ Sizes are in MiB, for the default `max_blob_bytes` of 64 MiB.
 |---|---|---|---|
 | Connections | 368 | 368 | Each of `limits.max_connections` holds up to 56 KiB. Past 512 receive buffers of 64 KiB, sockets are read 4 KiB at a time |
 | Apps' small frames | 128 | 128 | For frames of up to 64 KiB. Connections are closed, by their owner's bytes times their own bytes times their lag. Proposals beyond two for each app and connection share 8 MiB, and wait for that |
-| Apps' larger frames | 128 | 128 | Frames wait. Connections that lag by 1 s are closed, except those with the oldest quarter of the pool. One app may have 16 MiB of frames, or one larger frame |
+| Apps' larger frames | 128 | 128 | Frames wait. Connections that lag by 1 s are closed, except the oldest of them, up to a quarter of the pool. One app may have 16 MiB of frames, or one larger frame |
 | Anonymous requests and small responses | 48 | 48 | For responses of up to 96 KiB. As for small frames |
 | Larger responses | 138 | 48 | Fragment lists become short, so only a larger fragment or metadata page waits. Otherwise as for larger frames |
 | Stored fragments being loaded | 64 | 64 | Fragments above 1 MiB wait in order |

@@ -31,7 +31,7 @@ Only the last was built.
 A connection lags while it moves less than a quarter of its buffered bytes a second, so holding memory costs
 bandwidth in proportion. Four details matter:
 
-- **The oldest quarter of a pool is never evicted**, so slow readers still finish, a few at a time.
+- **The oldest lagging buffers, up to a quarter of a pool, are never evicted**, so slow readers still finish, a few at a time.
 - **Lists shrink before anything waits.** The protocol allows any prefix, so under pressure a list is 32 KiB.
   Such responses have a pool of their own that evicts at once. With one pool, an attacker that refills it
   after each eviction would add a second to every read.
@@ -48,7 +48,7 @@ bandwidth in proportion. Four details matter:
 
 ## Still open
 
-- A reader of fragments above 96 KiB waits its turn among the addresses that want the pool: by calculation
+- A connection's first read of fragments above 96 KiB waits its turn among the addresses that want the pool: by calculation
   about 1 s for each 18 attacking addresses, with 2 MiB fragments. After 10 s it gets `overloaded`.
 
 Peers no longer send large frames: voters download a proof in lists of fragments ([large-proofs.md](large-proofs.md)).

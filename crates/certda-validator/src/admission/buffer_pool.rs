@@ -30,7 +30,8 @@ struct Ledger {
 pub(crate) struct BufferPermit {
     ledger: Arc<Mutex<Ledger>>,
     id: u64,
-    _permit: Option<OwnedSemaphorePermit>,
+    /// `None` for a small buffer.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Ledger {
@@ -49,7 +50,7 @@ impl Ledger {
         BufferPermit {
             ledger: shared.clone(),
             id,
-            _permit: permit,
+            permit,
         }
     }
 
@@ -63,7 +64,10 @@ impl Ledger {
 
 impl Drop for BufferPermit {
     fn drop(&mut self) {
-        self.ledger.lock().remove_buffer(self.id);
+        let connection = self.ledger.lock().remove_buffer(self.id);
+        if let Some((connection, permit)) = connection.zip(self.permit.as_ref()) {
+            connection.record_finished_buffer(permit.num_permits());
+        }
     }
 }
 
@@ -170,8 +174,8 @@ impl LargeBufferPool {
         }
     }
 
-    /// Spares the oldest quarter of the pool. Otherwise more slow clients than the pool holds would
-    /// evict each other, and none would finish.
+    /// Spares the oldest lagging buffers, up to a quarter of the pool. Otherwise more slow clients
+    /// than the pool holds would evict each other, and none would finish.
     pub fn evict_lagging_connections(&self) {
         let (mut next_eviction_at, now) = (self.next_eviction_at.lock(), Instant::now());
         if now < *next_eviction_at {
@@ -179,9 +183,14 @@ impl LargeBufferPool {
         }
         *next_eviction_at = now + EVICTION_INTERVAL;
         let mut older_bytes = 0;
-        for (holder, byte_count) in self.ledger.lock().buffers.values() {
+        let ledger = self.ledger.lock();
+        for (holder, byte_count) in ledger
+            .buffers
+            .values()
+            .filter(|(holder, _)| holder.get_lag() > MAX_LAG)
+        {
             older_bytes += byte_count;
-            if older_bytes > self.get_capacity() / 4 && holder.get_lag() > MAX_LAG {
+            if older_bytes > self.get_capacity() / 4 {
                 holder.evict();
             }
         }

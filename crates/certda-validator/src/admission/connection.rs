@@ -44,6 +44,8 @@ pub(crate) struct ConnectionAccount {
 struct State {
     buffered_bytes: usize,
     moved_bytes: u64,
+    /// Of the large buffers that the connection has released.
+    finished_bytes: usize,
     /// Up to `waiting_since`.
     lag: Duration,
     /// The time of the last report, if the connection has waited for its client since.
@@ -153,6 +155,16 @@ impl ConnectionAccount {
     /// The bytes that the client has sent and taken since it connected.
     pub(super) fn get_moved_bytes(&self) -> u64 {
         self.state.lock().moved_bytes
+    }
+
+    /// Whether the client has finished large buffers of `byte_count` in all, without an eviction.
+    pub(super) fn has_finished_buffers(&self, byte_count: usize) -> bool {
+        self.state.lock().finished_bytes >= byte_count
+    }
+
+    pub(super) fn record_finished_buffer(&self, byte_count: usize) {
+        let mut state = self.state.lock();
+        state.finished_bytes = state.finished_bytes.saturating_add(byte_count);
     }
 
     pub(super) fn add_buffer(&self, byte_count: usize) {

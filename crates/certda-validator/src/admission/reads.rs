@@ -267,8 +267,12 @@ impl Admission {
             return reservation.hold(peer.response_budget.acquire(byte_count).await);
         }
         reservation.hold(connection.large_responses.acquire(byte_count).await);
-        let (class, pool) = (WorkClass::ResponseBuffer, &self.large_responses);
-        let buffer = self.reserve_large_buffer(class, pool, connection, byte_count);
+        let class = match connection.has_finished_buffers(byte_count) {
+            true => WorkClass::RepeatedResponseBuffer,
+            false => WorkClass::ResponseBuffer,
+        };
+        let buffer =
+            self.reserve_large_buffer(class, &self.large_responses, connection, byte_count);
         reservation.hold_buffer(buffer.await);
     }
 }

@@ -35,6 +35,8 @@ pub(super) enum WorkClass {
     FrameBuffer,
     /// The wait for memory for a reader's large response.
     ResponseBuffer,
+    /// The same for a connection that has already taken as many bytes, which costs more than an address.
+    RepeatedResponseBuffer,
 }
 
 impl WorkClass {
@@ -47,7 +49,7 @@ impl WorkClass {
             // Half of the read threads, which start jobs in order.
             Self::Read(_) | Self::PeerRead(_) | Self::Excess => 8,
             // A pool serves its waiters in order, so the scheduler gives it one at a time.
-            Self::FrameBuffer | Self::ResponseBuffer => 1,
+            Self::FrameBuffer | Self::ResponseBuffer | Self::RepeatedResponseBuffer => 1,
         }
     }
 

@@ -147,17 +147,34 @@ async fn an_address_with_many_small_frames_evicts_only_its_own_connections() {
     assert!(!frames[0].0.is_evicted() && frames[1].0.is_evicted());
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: other apps' large uploads close a slow upload")]
-async fn known_issue_a_slow_upload_is_closed_beside_large_uploads() {
+/// Whether an upload of 8 s survives large posts, behind another that is in memory or as slow.
+async fn run_slow_upload(is_earlier_upload_slow: bool) -> bool {
     let admission = start_admission(4);
     let apps = [64, 65].map(|index| App::connect(&admission, index));
     let admit_frame = |index: usize| apps[index].admit_frame(&admission, MAX_FRAGMENT_BYTES);
     let _frames = (admit_frame(0).await, admit_frame(1).await);
     let _posts = spawn_large_posts(&admission);
-    let eviction = wait_for_eviction(&apps[1].connection, MAX_FRAGMENT_BYTES as u64 / 8);
+    let uploads = apps[usize::from(!is_earlier_upload_slow)..]
+        .iter()
+        .map(|app| {
+            let eviction = wait_for_eviction(&app.connection, MAX_FRAGMENT_BYTES as u64 / 8);
+            timeout(Duration::from_secs(8), eviction)
+        });
+    join_all(uploads).await;
+    assert!(!apps[0].connection.is_evicted());
+    !apps[1].connection.is_evicted()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_not_closed_beside_large_uploads() {
+    assert!(run_slow_upload(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a full pool spares one largest slow upload")]
+async fn known_issue_a_slow_upload_is_closed_behind_another_slow_upload() {
     assert!(
-        timeout(Duration::from_secs(8), eviction).await.is_err(),
-        "known issue: other apps' large uploads close a slow upload"
+        run_slow_upload(true).await,
+        "known issue: a full pool spares one largest slow upload"
     );
 }

@@ -247,13 +247,13 @@ async fn a_replay_at_the_address_of_a_flood_is_served_and_regains_the_rate_after
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: slow readers from many addresses starve a large read")]
-async fn known_issue_slow_readers_from_many_addresses_starve_a_large_read() {
-    let admission = create_admission();
-    let connection = open_connection(&admission, 0);
-    let read_fragment = || read_fragments(&admission, &connection, LARGE_FRAGMENT_BYTES);
-    assert!(read_fragment().await.is_ok());
+/// Reads five large fragments while 600 addresses read slowly.
+async fn count_failed_reads(
+    admission: &Arc<Admission>,
+    get_connection: impl Fn() -> Arc<ConnectionAccount>,
+) -> usize {
+    let read_fragment =
+        async || read_fragments(admission, &get_connection(), LARGE_FRAGMENT_BYTES).await;
     for host in 1..=600 {
         let admission = admission.clone();
         tokio::spawn(async move {
@@ -272,8 +272,29 @@ async fn known_issue_slow_readers_from_many_addresses_starve_a_large_read() {
     for _ in 0..5 {
         failure_count += usize::from(read_fragment().await.is_err());
     }
-    assert!(
-        failure_count == 0,
-        "known issue: slow readers from many addresses starve a large read"
+    failure_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_readers_from_many_addresses_starve_no_established_reader() {
+    let admission = create_admission();
+    let connection = open_connection(&admission, 0);
+    assert!((read_fragments(&admission, &connection, LARGE_FRAGMENT_BYTES).await).is_ok());
+    assert_eq!(
+        count_failed_reads(&admission, || connection.clone()).await,
+        0
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(
+    expected = "known issue: slow readers from many addresses starve a first large read"
+)]
+async fn known_issue_slow_readers_from_many_addresses_starve_a_first_large_read() {
+    let admission = create_admission();
+    let failure_count = count_failed_reads(&admission, || open_connection(&admission, 0)).await;
+    assert_eq!(
+        failure_count, 0,
+        "known issue: slow readers from many addresses starve a first large read"
     );
 }
