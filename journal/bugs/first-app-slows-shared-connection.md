@@ -10,8 +10,10 @@ other connections used the same account.
 **Fix.** Each app has two such accounts: one for connections with no other app, and one for shared connections. An account for each shared
 connection was rejected: two keys would then buy any number of budgets.
 
-**Still open.** A process that has the first app's key and a second one makes its connections shared too
-(`known_issue_two_colluding_apps_block_a_shared_connection`). A complete fix needs the app in the frame's header.
+**A second fix.** A process with the first app's key and a second one made its connections shared too. Now a shared connection whose account has another
+connection's buffers or refusals moves to an idle account of its other apps. Each key still buys two accounts. The first app still names the connection's
+turn in the scheduler and at the connection limit.
 
 **Tests.** `a_shared_connection_is_slowed_only_by_its_own_refused_requests` and
-`an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connection` fail without the fix.
+`an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connection` fail without the first fix, and `two_colluding_apps_do_not_block_a_shared_connection`
+without the second.

@@ -36,7 +36,7 @@ struct ValidatorSession {
 struct SessionState {
     apps: BTreeMap<AppId, Arc<AppAccount>>,
     first_app: Option<Arc<AppAccount>>,
-    /// Of `first_app`. The connection's buffers and refused requests are charged to it.
+    /// Of one of `apps`. The connection's buffers and refused requests are charged to it.
     owner_account: Option<Arc<FrameAccount>>,
     peer: Option<ValidatorIndex>,
     /// Explains later refusals better than "unknown app" does.
@@ -44,6 +44,24 @@ struct SessionState {
     /// The reservation of the frame that was admitted last. Only its permit owns it, because a
     /// payload that does not decode never reaches `handle_request`.
     reservation: Weak<Reservation>,
+}
+
+impl SessionState {
+    /// A shared connection leaves an account that other connections use, for that of another of its
+    /// apps. So only a holder of all its apps' keys can slow it from elsewhere.
+    fn select_frame_account(
+        &mut self,
+        connection: &ConnectionAccount,
+    ) -> Option<Arc<FrameAccount>> {
+        let account = self.owner_account.as_mut()?;
+        if self.apps.len() > 1 && !account.try_claim(connection) {
+            let mut accounts = self.apps.values().map(|app| app.get_frame_account(true));
+            if let Some(unused) = accounts.find(|other| other.try_claim(connection)) {
+                *account = unused.clone();
+            }
+        }
+        Some(account.clone())
+    }
 }
 
 impl Service for Validator {
@@ -103,7 +121,7 @@ impl Session for ValidatorSession {
                     self.validator.metrics.count_refusal(&refusal);
                     let state = self.state.lock();
                     if let Some(account) = &state.owner_account {
-                        account.charge_refusal(&refusal, reservation.frame_bytes);
+                        account.charge_refusal(&self.connection, &refusal, reservation.frame_bytes);
                     }
                     if let Some(peer) = state.peer.filter(|_| !is_completion) {
                         self.validator.admission.charge_peer_penalty(peer);
@@ -155,8 +173,8 @@ impl ValidatorSession {
     async fn reserve_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
         let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
         let (peer, owner_account) = {
-            let state = self.state.lock();
-            (state.peer, state.owner_account.clone())
+            let mut state = self.state.lock();
+            (state.peer, state.select_frame_account(&self.connection))
         };
         let frame_bytes = reservation.frame_bytes as u64;
         if let Some(peer) = peer {
@@ -434,7 +452,7 @@ impl ValidatorSession {
         state.owner_account = Some(owner_account.clone());
         if is_repeated {
             // Proving a key twice on one connection only uses up CPU.
-            owner_account.charge_refusal(&Refusal::InvalidAuthentication, 0);
+            owner_account.charge_refusal(&self.connection, &Refusal::InvalidAuthentication, 0);
         } else {
             self.reserved_frames.add_app();
         }

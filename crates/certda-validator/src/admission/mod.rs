@@ -227,6 +227,7 @@ impl Admission {
     ) -> Result<(), Refusal> {
         check_frame_size(reservation, self.max_app_frame_bytes)?;
         sleep_unless_zero(account.get_frame_delay()).await;
+        account.record_use(connection);
         let byte_count = reserve_sender_memory(&account.frame_budget, reservation).await;
         let frame_bytes = reservation.frame_bytes;
         reservation.hold_buffer(if frame_bytes > SMALL_FRAME_BYTES {

@@ -45,14 +45,25 @@ async fn an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connectio
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: shared connections with one first app share its budget")]
-async fn known_issue_two_colluding_apps_block_a_shared_connection() {
+async fn two_colluding_apps_do_not_block_a_shared_connection() {
     let fixture = Fixture::start(Parameters::default()).await;
     let (first_app, second_app) = connect_apps(&fixture).await;
     let accomplice = fixture.add_app(&first_app, 3).await;
-    let _permit = accomplice.session.admit_frame(16 << 20).await.unwrap();
-    assert!(
-        is_frame_admitted(&second_app),
-        "known issue: shared connections with one first app share its budget"
-    );
+    let _permit = accomplice
+        .session
+        .clone()
+        .admit_frame(16 << 20)
+        .await
+        .unwrap();
+    assert!(is_frame_admitted(&second_app));
+    assert!(!is_frame_admitted(&accomplice));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_requests_of_two_colluding_apps_do_not_slow_a_shared_connection() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (first_app, second_app) = connect_apps(&fixture).await;
+    assert!(is_frame_admitted(&second_app));
+    send_refused_requests(&fixture.add_app(&first_app, 3).await).await;
+    assert!(is_frame_admitted(&second_app));
 }
