@@ -19,7 +19,13 @@ certificate ends the completion, and repair brings the fragment. Without a quoru
 
 **Cost.** One poll for each completion that the quota cannot pay, charged to the completer like other polls.
 
-**Not covered.** Signed proposals that never got a certificate at their timestamp are still charged when a peer completes them.
+**A second fix.** Proposals that reached only the liar have no certificate, and still caused debt. An honest app paced them, so it left as much quota unused
+at the other validators. That quota now accumulates for up to 10 minutes, and completions spend it first. The average rate that an app and a liar can reach is
+unchanged, but after an idle time they can store those 10 minutes at once. A proposal younger than the burst does not need it.
+
+**Open.** A validator counts only from the app's first connection since its start, so a replay just after a restart can still cause up to 60 s of debt there
+(`known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt`). Counting from the start itself was tried: a new app then exceeded the
+limits of three quota tests.
 
 **Tests.** `certified_proposals_that_a_liar_replays_after_an_outage_cause_no_debt` and `..._during_a_partition_cause_no_debt` fail without the
-fix. The attacks in the simulation's `quotas.rs` keep their limits.
+fix, and `uncertified_proposals_that_a_liar_replays_cause_no_debt` without the second. The attacks in the simulation's `quotas.rs` keep their limits.

@@ -28,6 +28,8 @@ const MAX_QUOTA_DELAY: Duration = Duration::from_millis(500);
 const TOTAL_RATE_FACTOR: u64 = 2;
 /// What has accumulated when the validator starts.
 const INITIAL_TOTAL_PERIOD: Duration = Duration::from_secs(120);
+/// Completions first spend the quota that the app has left unused, which accumulates for this long.
+const UNUSED_QUOTA_PERIOD: Duration = Duration::from_secs(600);
 /// A smaller change of the debt is not written to the log.
 const MIN_RECORDED_DEBT: Duration = Duration::from_secs(1);
 /// An invalid certificate costs about as much CPU as this many proposals.
@@ -59,6 +61,8 @@ struct AccountState {
     prepaid_state_count: u64,
     total_bytes: Allowance,
     total_requests: Allowance,
+    unused_bytes: Allowance,
+    unused_requests: Allowance,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
     intent_requests: RateLimiter,
@@ -79,11 +83,13 @@ impl AccountState {
     fn charge_bytes(&mut self, size: u64, now: Instant) {
         self.bytes.charge(size, now);
         self.total_bytes.charge_units(size, now);
+        self.unused_bytes.charge_units(size, now);
     }
 
     fn charge_requests(&mut self, count: u64, now: Instant) {
         self.proposals.charge(count, now);
         self.total_requests.charge_units(count, now);
+        self.unused_requests.charge_units(count, now);
     }
 
     /// For bytes, and for requests.
@@ -112,6 +118,8 @@ impl AppAccount {
             prepaid_state_count: 0,
             total_bytes: create_allowance(),
             total_requests: create_allowance(),
+            unused_bytes: Allowance::new(Duration::ZERO, UNUSED_QUOTA_PERIOD),
+            unused_requests: Allowance::new(Duration::ZERO, UNUSED_QUOTA_PERIOD),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             intent_requests: RateLimiter::new(0, REQUEST_BURST),
@@ -136,6 +144,8 @@ impl AppAccount {
             let (mut state, now) = (self.state.lock(), Instant::now());
             state.bytes.raise_delay(byte_debt, now);
             state.proposals.raise_delay(request_debt, now);
+            state.unused_bytes.charge_period(byte_debt);
+            state.unused_requests.charge_period(request_debt);
         }
     }
 
@@ -169,6 +179,8 @@ impl AppAccount {
         state.quota = quota;
         state.bytes.set_rate(quota.bytes_per_second);
         state.proposals.set_rate(quota.requests_per_second.into());
+        state.unused_bytes.set_rate(quota.bytes_per_second);
+        (state.unused_requests).set_rate(quota.requests_per_second.into());
         (state.total_bytes).set_rate(quota.bytes_per_second.saturating_mul(TOTAL_RATE_FACTOR));
         (state.total_requests).set_rate(TOTAL_RATE_FACTOR * u64::from(quota.requests_per_second));
         (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
@@ -224,6 +236,32 @@ impl AppAccount {
 
     pub fn charge_requests(&self, count: u64) {
         self.state.lock().charge_requests(count, Instant::now());
+    }
+
+    /// Charges the completion of a proposal that was signed `age` ago. The buckets hold only the
+    /// last seconds of an app that keeps to its quota, so an older one first spends the unused quota.
+    pub fn charge_completion(&self, size: u64, request_count: u64, age: Duration) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        for (units, unused, bucket, total) in [
+            (
+                size,
+                &mut state.unused_bytes,
+                &mut state.bytes,
+                &mut state.total_bytes,
+            ),
+            (
+                request_count,
+                &mut state.unused_requests,
+                &mut state.proposals,
+                &mut state.total_requests,
+            ),
+        ] {
+            if age <= REQUEST_BURST || !unused.has_units(units, now) {
+                bucket.charge(units, now);
+            }
+            unused.charge_units(units, now);
+            total.charge_units(units, now);
+        }
     }
 
     /// Charges a certified blob of `size` bytes that the app never sent to this validator.

@@ -42,6 +42,14 @@ impl Allowance {
         self.updated_at = now;
     }
 
+    pub fn charge_period(&mut self, period: Duration) {
+        self.balance -= self.count_units(period);
+    }
+
+    pub fn has_units(&self, units: u64, now: Instant) -> bool {
+        self.compute_balance(now) >= units as f64
+    }
+
     /// The time until the debt is repaid.
     pub fn get_delay(&self, now: Instant) -> Duration {
         let debt = self.compute_balance(now).min(0.0).abs();

@@ -177,18 +177,19 @@ impl Validator {
                 let is_new = state.unresolved.is_new_blob_vote(&vote);
                 records.extend(is_new.then_some(Record::BlobVote(vote)));
             }
+            let age = arrived_at.duration_since(signed_at);
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
             let is_new_promise =
                 is_new_vote && !is_kept_from(parameters, status.promised, kept_from);
             if is_new_fragment || (is_new_promise && promise.is_renewal) {
-                account.charge_bytes(promise.get_stored_size());
+                account.charge_completion(promise.get_stored_size(), 0, age);
             }
             let is_new_lock = |header| state.locks.find_lock(header).is_none();
             let is_first_vote = match subject.state_header() {
                 Some(header) => !is_ancestor && is_new_lock(header),
                 None => is_new_fragment || (is_new_promise && promise.is_renewal),
             };
-            account.charge_requests(is_first_vote.into());
+            account.charge_completion(0, is_first_vote.into(), age);
             // Nobody pays for a refused completion, so it stores no fragment.
             records.insert(0, promise.record);
             Ok(())

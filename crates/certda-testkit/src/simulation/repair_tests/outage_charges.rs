@@ -4,11 +4,14 @@ use super::quotas::{QUOTA, connect_liar, create_completion};
 use super::*;
 use certda_core::ProposalBody;
 
-async fn start_with_app() -> (Arc<World>, ScriptedApp) {
+/// If `is_connected`, `TARGET` counts the app's unused quota from now on.
+async fn start_with_app(is_connected: bool) -> (Arc<World>, ScriptedApp) {
     let world = start_custom_network(4, &[(3, ValidatorBehavior::Honest)], None).await;
     let admitted = world.admit_app_with_quota("honest", QUOTA);
     let app = ScriptedApp::new(&world, world.add_host(), admitted);
-    check_target_votes(&app).await;
+    if is_connected {
+        check_target_votes(&app).await;
+    }
     (world, app)
 }
 
@@ -35,7 +38,7 @@ async fn check_target_votes(app: &ScriptedApp) {
 
 #[tokio::test(start_paused = true)]
 async fn a_validator_that_repairs_ten_minutes_of_an_app_at_its_quota_keeps_voting_for_it() {
-    let (world, app) = start_with_app().await;
+    let (world, app) = start_with_app(true).await;
     world.block_links(&[1, 2, 3], &[0], Duration::from_secs(600));
     post_without_target(&app, 600).await;
     wait_for_success(30, async || check_convergence(&world).await).await;
@@ -44,8 +47,8 @@ async fn a_validator_that_repairs_ten_minutes_of_an_app_at_its_quota_keeps_votin
 }
 
 /// `TARGET` cannot compare inventories until the end of `outage`, and the replay starts after 50 s.
-async fn replay_certified_proposals(outage: Duration) {
-    let (world, app) = start_with_app().await;
+async fn replay_certified_proposals(outage: Duration, is_connected: bool) {
+    let (world, app) = start_with_app(is_connected).await;
     world.block_links(&[1, 2], &[0], outage);
     world.block_links(&[3], &[0], Duration::from_secs(50));
     let proposals = post_without_target(&app, 50).await;
@@ -66,19 +69,22 @@ async fn replay_certified_proposals(outage: Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn certified_proposals_that_a_liar_replays_after_an_outage_cause_no_debt() {
-    replay_certified_proposals(Duration::from_secs(50)).await;
+    for is_connected in [true, false] {
+        replay_certified_proposals(Duration::from_secs(50), is_connected).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn certified_proposals_that_a_liar_replays_during_a_partition_cause_no_debt() {
-    replay_certified_proposals(Duration::from_secs(70)).await;
+    for is_connected in [true, false] {
+        replay_certified_proposals(Duration::from_secs(70), is_connected).await;
+    }
 }
 
-/// For 50 s the app reached only the liar, so these proposals have no certificate.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: replayed uncertified proposals cause debt")]
-async fn known_issue_uncertified_proposals_that_a_liar_replays_cause_debt() {
-    let (world, app) = start_with_app().await;
+/// For 50 s the app reached only the liar, so these proposals have no certificate. Returns whether
+/// `TARGET` votes for the app after their replay.
+async fn replay_uncertified_proposals(is_connected: bool) -> bool {
+    let (world, app) = start_with_app(is_connected).await;
     let mut proposals = Vec::new();
     for draft in app.create_chain(None, 50, 1.0) {
         proposals.push((app.sign_blob(&draft, world.read_true_time()), draft));
@@ -92,8 +98,19 @@ async fn known_issue_uncertified_proposals_that_a_liar_replays_cause_debt() {
     let body = app.sign_blob(&draft, world.read_true_time());
     let response = app.send_proposal(body, &draft, TARGET).await.unwrap();
     finish_test(&world);
+    response.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncertified_proposals_that_a_liar_replays_cause_no_debt() {
+    assert!(replay_uncertified_proposals(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a new account has no unused quota")]
+async fn known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt() {
     assert!(
-        response.is_ok(),
-        "known issue: replayed uncertified proposals cause debt"
+        replay_uncertified_proposals(false).await,
+        "known issue: a new account has no unused quota"
     );
 }
