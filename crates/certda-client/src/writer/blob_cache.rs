@@ -49,8 +49,18 @@ impl BlobCache {
     }
 
     pub fn take_blob(&self, blob_id: BlobId) -> Option<EncodedBlob> {
+        self.take_blob_if(blob_id, |_| true)
+    }
+
+    pub fn take_blob_if(
+        &self,
+        blob_id: BlobId,
+        is_size_accepted: impl Fn(u64) -> bool,
+    ) -> Option<EncodedBlob> {
         let blobs = &mut self.state.lock().blobs;
-        let index = blobs.iter().position(|(_, blob)| blob.blob_id() == blob_id);
+        let index = (blobs.iter()).position(|(_, blob)| {
+            blob.blob_id() == blob_id && is_size_accepted(blob.header().size)
+        });
         blobs.remove(index?).map(|(_, blob)| blob)
     }
 

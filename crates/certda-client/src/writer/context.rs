@@ -7,6 +7,7 @@ use super::clock_offset::ClockOffset;
 use super::expected_posts::ExpectedPosts;
 use super::grant_refresh::AppliedGrant;
 use super::send_order::ResponseTimes;
+use super::state_blobs::STATE_BLOB_BUDGET_BYTES;
 use super::submission::Submissions;
 use super::unreturned::UnreturnedStates;
 use super::vote_request::FIRST_BACKOFF;
@@ -21,6 +22,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 /// Up to this size, encoding holds an async thread for about 0.1 ms, and a job would add a thread switch.
@@ -36,6 +38,7 @@ pub(super) struct Context {
     pub observations: Mutex<Observations>,
     pub submissions: Submissions,
     pub blob_cache: BlobCache,
+    pub state_blob_budget: Arc<Semaphore>,
     pub expected_posts: ExpectedPosts,
     pub unreturned: Mutex<UnreturnedStates>,
 }
@@ -64,6 +67,7 @@ impl Context {
             admission: Admission::new(grant.quota),
             observations: Mutex::default(),
             submissions: Submissions::new(),
+            state_blob_budget: Arc::new(Semaphore::new(STATE_BLOB_BUDGET_BYTES as usize)),
             blob_cache: BlobCache::new(client.environment.clone()),
             expected_posts: ExpectedPosts::default(),
             unreturned: Mutex::default(),

@@ -29,6 +29,7 @@ mod replacement;
 mod restoration;
 mod round;
 mod send_order;
+mod state_blobs;
 mod state_post;
 mod submission;
 mod unloading;
@@ -57,6 +58,7 @@ use chain::Chain;
 use context::Context;
 use futures::future::{FutureExt, OptionFuture};
 use log::{FileLog, SharedSlots, WriteAheadLog};
+use state_blobs::BlobReservation;
 use state_post::{BlobSource, ChainHandle, Content};
 use std::path::Path;
 use std::sync::Arc;
@@ -194,8 +196,16 @@ impl Writer {
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
         // Taken before the wait for earlier states, during which the entry would expire.
-        let cached_blob = self.take_cached_blob(blob_certificate.subject.blob_id());
-        (self.post_state_with_blob(blob_certificate, cached_blob, state_root, sequence)).await
+        let memory = BlobReservation::new(self.context.clone());
+        let cached_blob = memory.take_cached_blob(blob_certificate.subject.blob_id());
+        let post = self.certify_state(
+            blob_certificate,
+            cached_blob,
+            Some(&memory),
+            state_root,
+            sequence,
+        );
+        self.run_announced_post(sequence, post).await
     }
 
     /// Removes the encoding of a blob that was posted in the last seconds from the writer's cache.
@@ -222,7 +232,7 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
-        let post = self.certify_state(blob_certificate, cached_blob, state_root, sequence);
+        let post = self.certify_state(blob_certificate, cached_blob, None, state_root, sequence);
         self.run_announced_post(sequence, post).await
     }
 
@@ -230,6 +240,7 @@ impl Writer {
         &self,
         blob_certificate: &Verified<Certificate>,
         cached_blob: Option<EncodedBlob>,
+        memory: Option<&Arc<BlobReservation>>,
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
@@ -247,10 +258,19 @@ impl Writer {
             None => {
                 let (context, certificate) = (self.context.clone(), blob_certificate.clone());
                 let reader = context.create_reader(deadline);
-                let retrieval = async move { reader.get_certified_blob(&certificate).await };
+                let [memory, due_memory] = [memory.cloned(), memory.cloned()];
+                let retrieval = async move {
+                    match memory {
+                        Some(memory) => memory.retrieve_blob(&certificate, deadline).await,
+                        None => reader.get_certified_blob(&certificate).await,
+                    }
+                };
                 let retrieval = retrieval.boxed().shared();
                 prefetch = Some(retrieval.clone().map(drop));
-                Box::pin(async move { context.encode_blob(retrieval.await?).await })
+                Box::pin(async move {
+                    due_memory.inspect(|memory| memory.is_due.notify_one());
+                    context.encode_blob(retrieval.await?).await
+                })
             }
         };
         let content = Content {

@@ -1,9 +1,12 @@
 //! The blobs that a writer keeps in memory.
 
 use crate::cluster::*;
+use crate::sequences::list_retrieved_blobs;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::WriteError;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[tokio::test(start_paused = true)]
 async fn an_unloaded_block_is_freed_and_then_finished_from_the_log() {
@@ -31,4 +34,32 @@ async fn an_unloaded_block_is_freed_and_then_finished_from_the_log() {
         get_header(writer.post_block(block, ROOT, Some(0)).await).sequence,
         0
     );
+}
+
+/// A blob that no waiting post may hold leaves the cache, and is retrieved.
+#[tokio::test(start_paused = true)]
+async fn waiting_state_posts_hold_at_most_16_mib_of_blobs_beyond_the_window() {
+    const HELD_COUNT: u8 = 32 + 16;
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let mut posts = Vec::new();
+    // Each state post waits for sequence 0.
+    for sequence in 1..=HELD_COUNT + 2 {
+        let bytes = vec![sequence; MAX_BLOB_BYTES].into();
+        let (blob, writer) = (writer.post_blob(bytes).await.unwrap(), writer.clone());
+        let post = async move { writer.post_state(&blob, ROOT, Some(sequence.into())).await };
+        posts.push(tokio::spawn(post));
+        tokio::task::yield_now().await;
+    }
+    writer.evict_cached_blobs(Duration::ZERO);
+    tokio::time::sleep(10 * ROUND_TRIP).await;
+    assert!(list_retrieved_blobs(&cluster).is_empty());
+
+    // The budget is full of later posts, and this one must not wait for it.
+    let first_blob = writer.post_blob(create_block(0)).await.unwrap();
+    (writer.post_state(&first_blob, ROOT, Some(0)).await).unwrap();
+    let results = futures::future::try_join_all(posts).await.unwrap();
+    let blob_ids = results.into_iter().map(|result| get_header(result).blob_id);
+    let expected = BTreeSet::from_iter(blob_ids.skip(HELD_COUNT.into()));
+    assert_eq!(list_retrieved_blobs(&cluster), expected);
 }

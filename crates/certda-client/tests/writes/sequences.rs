@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-fn list_retrieved_blobs(cluster: &Cluster) -> BTreeSet<BlobId> {
+pub fn list_retrieved_blobs(cluster: &Cluster) -> BTreeSet<BlobId> {
     let requests = cluster.map_validators(ALL, |validator| validator.requests.clone());
     let blob_ids = requests
         .into_iter()
