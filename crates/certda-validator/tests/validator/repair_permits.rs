@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use crate::proofs::post_invalid_blob;
 use certda_core::*;
+use certda_net::JobClass;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -74,4 +75,37 @@ async fn a_request_for_an_abandoned_upload_waits_for_no_silent_holder() {
     .await;
     assert_eq!(response, Response::Repaired { attempted_count: 1 });
     assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+/// Virtual time does not show the CPU that these jobs take from votes, so the test counts them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a peer has one blob decoded again and again")]
+async fn known_issue_a_peer_that_pretends_to_recover_causes_repeated_decoding() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    let blob = app.encode_blob(512 << 10);
+    let (app_id, blob_id) = (app.key.app_id(), blob.blob_id());
+    let holders = [2, 3].map(ValidatorIndex);
+    let fragments = holders.map(|holder| ((holder, blob_id), blob.get_fragment(holder)));
+    fixture.host.peer_fragments.lock().extend(fragments);
+    let liar = fixture.connect_peer(1).await;
+    let certificate = fixture.certify(Subject::Blob { app_id, blob_id }, [1, 2, 3]);
+    assert_eq!(
+        call(&liar, Request::from_certificate(certificate)).await,
+        Response::Done
+    );
+
+    let mut job_counts = Vec::new();
+    for _ in 0..5 {
+        sleep(Duration::from_secs(5)).await;
+        fixture.host.take_job_starts(JobClass::Background);
+        let blob_ids = List(vec![blob_id]);
+        call(&liar, Request::RepairBlobs { blob_ids }).await;
+        job_counts.push(fixture.host.take_job_starts(JobClass::Background).len());
+    }
+    assert_ne!(job_counts[0], 0);
+    assert!(
+        job_counts.contains(&0),
+        "known issue: a peer has one blob decoded again and again: {job_counts:?}"
+    );
 }

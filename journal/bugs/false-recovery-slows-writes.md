@@ -1,0 +1,12 @@
+# A peer that pretends to recover slows writes (open)
+
+**Found by** the `repair-flood` validators of a [fault test](../fault-tests.md), with 100 validators on one machine.
+
+**Symptom.** Writes became slower and some failed, while nobody was recovering.
+
+**Cause.** Repairers read and decode what the peer asks for, up to four times its share of the history an hour. Repair yields to slow votes only by a bounded pause.
+
+**Why it is open.** No request tells the pretence from a loss: the peer can really wipe its disk. A lower allowance or an unbounded pause would delay the repair of
+certified data instead. Refusing repeated requests was not built; it would save at most three of the four shares.
+
+**Test.** `known_issue_a_peer_that_pretends_to_recover_causes_repeated_decoding` shows the work, not the latency.
