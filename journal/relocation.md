@@ -70,12 +70,12 @@ With that change, the same check passed on the same disks, whose use peaked at 2
   `last_expired` are lost, until a later state of the app expires. *Outcome:* Accepted. Only expired states are affected, and one validator's
   certificate suffices for a reader.
 - **Review 7, finding 12** (by the code). An app that extends a promise between each read and its copy keeps the scan at that fragment. It needs a
-  promise younger than the slack in a mixed segment, and must win every race. *Outcome:* Open. It delays the freeing of space, and loses nothing.
+  promise younger than the slack in a mixed segment, and must win every race. *Outcome:* [Fixed](bugs/space-is-not-freed.md).
 - **Review 7, finding 13** (measured). The simulation seldom relocates: 13 records in the quick set, and 60 in 600 seeds. The mutation
-  `release-without-copy` survives 3,000 seeds. *Outcome:* Open. Ten store tests catch it, but no test with several validators checks the copies.
+  `release-without-copy` survives 3,000 seeds. *Outcome:* Ten store tests catch it, and so does the scripted `a_relocation_keeps_the_live_fragments_without_repair`.
 - **Review 7, finding 14** (by the code). `writable_bytes` is up to a second old, and a released segment stays until a checkpoint. So consecutive
   relocations can copy 40 MiB against one measurement, and fill a disk with less free space. Votes are then refused until a checkpoint, or until
-  expiry if a segment was half copied. *Outcome:* Open. It needs several mixed segments under 20 MiB of live data each, and loses nothing.
+  expiry if a segment was half copied. *Outcome:* [Fixed](bugs/space-is-not-freed.md).
 - **Review 7, finding 15** (by the code). Rollover is checked once a second, so a segment exceeds a 32nd of the disk by a second of writes. No test
   covers `compute_segment_bytes`. *Outcome:* Open. The condition on free space uses the actual length.
 

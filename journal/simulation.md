@@ -146,7 +146,7 @@ last run before chained votes, and the model check's entries on commit `9d9558e`
 | `no-wait` | `P3_forgotten_vote` | model check, skewed clocks |
 | `one-clock-allowance` | `P3_forgotten_vote` | model check, skewed clocks |
 | `uncertified-in-missing-list` | None in the quick set | `certda-store`: `the_scrub_checks_merkle_proofs`, and three more |
-| `release-without-copy` | None in 3,000 seeds, which seldom relocate | `certda-store`: `random_relocations_and_faults_lose_nothing_unexpired`, and nine more |
+| `release-without-copy` | `a_relocation_keeps_the_live_fragments_without_repair`. None in 3,000 seeds, which seldom relocate | `certda-store`: `random_relocations_and_faults_lose_nothing_unexpired`, and nine more |
 
 Those for completions, heads and the writer's recovery are all caught:
 

@@ -1,10 +1,17 @@
-# Three cases in which disk space is not freed in time (open)
+# Four cases in which disk space was not freed in time
 
-**Found by** reviews of the code (see [relocation](../relocation.md) and [storage](../storage.md)). Each is reproduced on the in-memory disk. None loses data, and no fix was attempted.
+**Found by** reviews of the code (see [relocation](../relocation.md) and [storage](../storage.md)). Each was reproduced on the in-memory disk. None lost data.
 
-- **Repeated promises stall a relocation.** The index ignores a copy whose timestamp is below the blob's promise, so the scan returns to that fragment. With a promise between
-  each read and its copy, 100 steps did not release a segment that otherwise takes two. Test: `known_issue_a_relocation_ends_although_a_promise_is_extended_during_each_copy`.
-- **Consecutive relocations fill the disk.** Each compares its copies with the same measurement of free space, and released segments stay until a checkpoint. With eight small
-  mixed segments and 70 KB free, an append failed with `DiskFull`. Test: `known_issue_consecutive_relocations_leave_space_for_votes`.
-- **A full disk that lost its index expires nothing.** A segment is deleted only once a checkpoint holds its locks, and the rebuilt index has no space for its first checkpoint.
-  The operator must free space. Test: `known_issue_a_full_disk_that_lost_its_index_frees_expired_segments`.
+- **A nearly full disk kept the expired part of a mixed segment.** A relocation needed twice its copies beyond the headroom, and a full disk refused them like any append. Now the copies of
+  one segment may use seven eighths of the free space, headroom included. The cost is that a nearly full disk can refuse votes until that segment is freed. A first version used the headroom only
+  once votes were refused, and left a disk just short of that with its expired data. Tests: `a_full_disk_frees_the_expired_part_of_a_mixed_segment`, `a_relocation_keeps_the_live_fragments_without_repair`.
+- **Repeated promises stalled a relocation.** The index ignored a copy whose timestamp was below the blob's promise, so the scan returned to that fragment: 100 steps did not release a segment that
+  otherwise takes two. A promise exceeds its fragment's timestamp by at most the slack, so the index now accepts a copy within the slack, and keeps its segment for the promise.
+  Test: `a_relocation_ends_although_a_promise_is_extended_during_each_copy`.
+- **Consecutive relocations filled the disk.** Each compared its copies with the same measurement, and released segments stay until a checkpoint. Further segments now count against what
+  remains, and a checkpoint follows when none fits. Test: `consecutive_relocations_leave_space_for_votes`.
+- **A full disk that lost its index expired nothing.** A segment was deleted only once a checkpoint held its locks, and the rebuilt index had no space for its first one. That lock loss
+  is durable already, so expired segments no longer wait. Test: `a_full_disk_that_lost_its_index_frees_expired_segments`.
+
+**Open.** The rebuild of more than 60,000 records writes checkpoints to bound its memory, and fails the start if they do not fit. The lost index's own space and the headroom suffice unless other
+files took them. No fix was attempted: `known_issue_a_full_disk_that_lost_the_index_of_a_long_log_opens`.

@@ -305,7 +305,11 @@ impl Store {
         if result.as_ref().is_err_and(is_disk_full) {
             // A tombstone could hide the only sign of a loss.
             self.mark.lock().save_lock_loss(&*self.disk)?;
-            for segment_id in state.dropped_segments.iter().copied().filter(is_covered) {
+            // A rebuilt index has no checkpoint. A full pass restores what a crash would then lose.
+            let is_rebuilt =
+                state.checkpointed_segment_id == 0 && self.mark.lock().lock_loss.is_some();
+            let dropped = state.dropped_segments.iter().copied();
+            for segment_id in dropped.filter(|segment_id| is_rebuilt || is_covered(segment_id)) {
                 replace_with_tombstone(&*self.disk, segment_id)?;
             }
         }

@@ -71,10 +71,9 @@ impl Store {
         if self.log.get_committed().record_count - checkpointed_count >= PAUSE_RECORD_COUNT {
             return Ok(None);
         }
-        // A copy that filled the disk would stop both the votes and itself.
-        let max_copy_bytes = self.get_statistics().writable_bytes / 2;
-        let find_segment = |index: &Index| index.find_mixed_segment(max_copy_bytes);
         let mut relocation = self.relocation.lock();
+        let max_copy_bytes = self.measure_copy_space(&relocation)?;
+        let find_segment = |index: &Index| index.find_mixed_segment(max_copy_bytes);
         // After an error the scan starts again, so that it can skip no record.
         let scan = match relocation.scan.take() {
             Some(scan) => Some(self.confirm_copies(scan)?),
@@ -127,9 +126,25 @@ impl Store {
         Ok(Some(copies))
     }
 
+    /// Appends and commits the result of [`Self::prepare_relocation`], also if the disk counts as full.
+    pub fn commit_copies(&self, copies: &[Record]) -> Result<(), StoreError> {
+        // Copies that did not fit are still buffered, and must not add up.
+        self.commit()?;
+        self.log.append_records(copies, &self.codec, true)?;
+        self.commit().map(drop)
+    }
+
+    /// The copies of one segment may use most of the headroom, which exceeds the live part of any mixed
+    /// segment. Until a checkpoint has freed it, those of further segments leave half of the space to votes.
+    fn measure_copy_space(&self, relocation: &Relocation) -> io::Result<u64> {
+        Ok(match relocation.is_active {
+            true => self.log.get_remaining_bytes() / 2,
+            false => self.disk.get_space()?.free_bytes / 8 * 7,
+        })
+    }
+
     /// Goes back to the first record that the index still finds in the old segment. Its copy was not
-    /// committed, or a vote extended its promise meanwhile. A certificate that has expired meanwhile
-    /// is read again too, so that it raises `last_expired`.
+    /// committed. A certificate that has expired meanwhile is read again too, so that it raises `last_expired`.
     fn confirm_copies(&self, mut scan: SegmentScan) -> io::Result<SegmentScan> {
         for (location, key) in std::mem::take(&mut scan.unconfirmed) {
             let needs_rescan = |index: &Index| {

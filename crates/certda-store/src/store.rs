@@ -159,7 +159,7 @@ impl Store {
 
     /// Buffers all of `records` or none. Never blocks on the disk.
     pub fn append(&self, records: &[Record]) -> Result<LogPosition, StoreError> {
-        self.log.append_records(records, &self.codec)
+        self.log.append_records(records, &self.codec, false)
     }
 
     /// Writes and syncs everything appended so far. After `DiskFull` the records stay buffered for the next call.

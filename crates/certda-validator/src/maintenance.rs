@@ -87,8 +87,15 @@ impl Validator {
             return Ok(false);
         };
         if !records.is_empty() {
-            self.log.write(&records).await?;
-            self.metrics.relocated_records.inc_by(records.len() as u64);
+            let record_count = records.len() as u64;
+            match self.log.write(&records).await {
+                Err(Refusal::DiskFull) => {
+                    let commit = move |store: &Store| store.commit_copies(&records);
+                    self.run_on_store(JobClass::Commit, commit).await?;
+                }
+                result => result?,
+            }
+            self.metrics.relocated_records.inc_by(record_count);
         }
         Ok(true)
     }

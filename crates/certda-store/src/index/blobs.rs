@@ -93,9 +93,11 @@ impl Index {
         self.limit_provisional_horizon(timestamp);
         self.progress.clock.observe_fragment(timestamp);
         self.retain_segment(location.segment_id, timestamp);
+        // A promise may be extended by this much while a relocation copies the fragment.
+        let slack = self.retention.map(|retention| retention.promise_slack);
         self.update_blob(blob_id, Some(header.app_id), |entry| {
             entry.size = Some(header.size);
-            if Some(timestamp) >= entry.get_intact_promise() {
+            if Some(timestamp + slack.unwrap_or_default()) >= entry.get_intact_promise() {
                 entry.fragment = FragmentState::Stored(location);
             }
             entry.promised = entry.promised.max(Some(timestamp));

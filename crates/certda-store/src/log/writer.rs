@@ -81,10 +81,12 @@ impl Log {
         }
     }
 
+    /// With `may_use_headroom`, the caller has checked the free space.
     pub fn append_records(
         &self,
         records: &[Record],
         codec: &Codec,
+        may_use_headroom: bool,
     ) -> Result<LogPosition, StoreError> {
         let measure_frame = |record| {
             borsh::object_length(record).unwrap_or(0) as u64 + u64::from(FRAME_HEADER_BYTES)
@@ -94,7 +96,7 @@ impl Log {
             bytes: records.iter().map(measure_frame).sum(),
         };
         let mut buffer = self.buffer.lock();
-        buffer.admit_records(added)?;
+        buffer.admit_records(added, may_use_headroom)?;
         for record in records {
             let summary = RecordSummary::from_record(record, codec);
             if let RecordSummary::Fragment {
@@ -166,6 +168,15 @@ impl Log {
         }
     }
 
+    /// What may still be appended.
+    pub fn get_remaining_bytes(&self) -> u64 {
+        let buffer = self.buffer.lock();
+        match buffer.error {
+            Some(_) => 0,
+            None => (buffer.space_limit_bytes).saturating_sub(buffer.appended.bytes),
+        }
+    }
+
     pub fn lacks_space(&self) -> bool {
         self.buffer.lock().refused_bytes > 0
     }
@@ -199,7 +210,11 @@ impl Log {
 }
 
 impl Buffer {
-    fn admit_records(&mut self, added: LogAmount) -> Result<(), StoreError> {
+    fn admit_records(
+        &mut self,
+        added: LogAmount,
+        may_use_headroom: bool,
+    ) -> Result<(), StoreError> {
         if added.bytes > MAX_APPEND_BYTES.into() || added.record_count > MAX_BACKLOG_RECORD_COUNT {
             return Err(StoreError::Failed(format!(
                 "an append of {} records and {} bytes exceeds the limit of {MAX_BACKLOG_RECORD_COUNT} records and {MAX_APPEND_BYTES} bytes",
@@ -210,11 +225,13 @@ impl Buffer {
             record_count: self.appended.record_count + added.record_count,
             bytes: self.appended.bytes + added.bytes,
         };
-        if total.bytes > self.space_limit_bytes {
+        if total.bytes > self.space_limit_bytes && !may_use_headroom {
             self.refused_bytes = self.refused_bytes.max(added.bytes);
             self.error.get_or_insert(StoreError::DiskFull);
         }
-        if let Some(error) = &self.error {
+        if let Some(error) = &self.error
+            && !(may_use_headroom && *error == StoreError::DiskFull)
+        {
             return Err(error.clone());
         }
         if self.appended.bytes - self.committed.bytes >= MAX_BUFFERED_BYTES

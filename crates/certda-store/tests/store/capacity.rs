@@ -353,8 +353,7 @@ fn a_partly_written_group_that_the_next_segment_repeats_is_no_lock_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full disk without its index expires nothing")]
-fn known_issue_a_full_disk_that_lost_its_index_frees_expired_segments() {
+fn a_full_disk_that_lost_its_index_frees_expired_segments() {
     let count_freed_segments = |is_index_lost| {
         let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
         let chain = create_chain(&fixture.network, 1, 30, 8000);
@@ -378,9 +377,31 @@ fn known_issue_a_full_disk_that_lost_its_index_frees_expired_segments() {
         names.len()
     };
     assert_eq!(count_freed_segments(false), 3);
+    assert_eq!(count_freed_segments(true), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a long log is not indexed again on a full disk")]
+fn known_issue_a_full_disk_that_lost_the_index_of_a_long_log_opens() {
+    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+    let promise = Record::Promise {
+        blob_id: BlobId::ZERO,
+        timestamp: START,
+    };
+    // A rebuild writes a checkpoint after 60,000 records.
+    for _ in 0..2 {
+        commit_records(&fixture.open_intact(), &vec![promise.clone(); 31_000]);
+    }
+    disk.remove_index().unwrap();
+    let space = disk.get_space().unwrap();
+    disk.set_capacity(Some(space.total_bytes - space.free_bytes));
+    let open =
+        || certda_store::Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR);
+    let error = open().err();
+    disk.set_capacity(None);
+    assert_eq!(open().err(), None);
     assert_eq!(
-        count_freed_segments(true),
-        3,
-        "known issue: a full disk without its index expires nothing"
+        error, None,
+        "known issue: a long log is not indexed again on a full disk"
     );
 }

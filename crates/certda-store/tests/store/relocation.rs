@@ -344,7 +344,7 @@ fn a_provisional_horizon_starts_no_relocation() {
 }
 
 #[test]
-fn a_relocation_starts_only_with_free_space_for_twice_its_copies() {
+fn a_relocation_starts_only_with_free_space_for_its_copies() {
     let (fixture, disk, store, live) = create_mixed_store();
     let live_bytes = 2 * live[0].fragment.data.len() as u64;
     let has_started_with = |capacity_bytes| {
@@ -354,18 +354,20 @@ fn a_relocation_starts_only_with_free_space_for_twice_its_copies() {
         store.prepare_relocation() != Ok(None)
     };
     let stored_bytes = store.get_statistics().stored_bytes;
-    let mut writable_bytes = Vec::new();
+    let mut free_bytes = Vec::new();
     for capacity_bytes in (stored_bytes..).step_by(1000) {
         if has_started_with(capacity_bytes) {
             break;
         }
-        writable_bytes.push(store.get_statistics().writable_bytes);
+        free_bytes.push(certda_store::Disk::get_space(&disk).unwrap().free_bytes);
     }
-    let last_refused_bytes = *writable_bytes.last().unwrap();
+    let last_refused_bytes = *free_bytes.last().unwrap();
     assert!(
-        (2 * live_bytes..4 * live_bytes).contains(&last_refused_bytes),
+        (live_bytes..2 * live_bytes).contains(&last_refused_bytes),
         "{last_refused_bytes}"
     );
+    disk.set_capacity(None);
+    store.flush().unwrap();
     finish_relocation(&fixture, &store);
     check_live_blocks(&store, &live);
 }
@@ -388,25 +390,24 @@ fn a_clock_that_is_set_back_during_a_relocation_keeps_the_skipped_records() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full disk keeps the expired part of a mixed segment")]
-fn known_issue_a_full_disk_frees_the_expired_part_of_a_mixed_segment() {
-    let (fixture, disk, store, _) = create_mixed_store();
+fn a_full_disk_frees_the_expired_part_of_a_mixed_segment() {
+    let (fixture, disk, store, live) = create_mixed_store();
     let space = certda_store::Disk::get_space(&disk).unwrap();
     // The live records take about 9 KB, so their copies would fit.
     disk.set_capacity(Some(space.total_bytes - space.free_bytes + 14_000));
     store.flush().unwrap();
-    relocate_records(&store);
+    // The checkpoint after the release may not fit before the segment is freed.
+    while let Ok(Some(copies)) = store.prepare_relocation() {
+        store.commit_copies(&copies).unwrap();
+    }
     store.flush().unwrap();
-    assert_ne!(
-        fixture.list_segments()[0],
-        "segment-0000000001.log",
-        "known issue: a full disk keeps the expired part of a mixed segment"
-    );
+    assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
+    assert_eq!(store.get_statistics().write_error, None);
+    check_live_blocks(&store, &live);
 }
 
 #[test]
-#[should_panic(expected = "known issue: repeated promises stall a relocation")]
-fn known_issue_a_relocation_ends_although_a_promise_is_extended_during_each_copy() {
+fn a_relocation_ends_although_a_promise_is_extended_during_each_copy() {
     let (fixture, _, store, live) = create_mixed_store();
     let blob_id = live[0].header.blob_id;
     // Without the promises, two steps release the segment.
@@ -421,15 +422,11 @@ fn known_issue_a_relocation_ends_although_a_promise_is_extended_during_each_copy
     let first_segment = fixture.list_segments().remove(0);
     finish_relocation(&fixture, &store);
     check_live_blocks(&store, &live);
-    assert_ne!(
-        first_segment, "segment-0000000001.log",
-        "known issue: repeated promises stall a relocation"
-    );
+    assert_ne!(first_segment, "segment-0000000001.log");
 }
 
 #[test]
-#[should_panic(expected = "known issue: consecutive relocations fill the disk")]
-fn known_issue_consecutive_relocations_leave_space_for_votes() {
+fn consecutive_relocations_leave_space_for_votes() {
     let (fixture, disk, chain) = create_fixture();
     // Each start begins a segment.
     for (expired, live) in chain[..24].chunks(3).zip(chain[200..].chunks(2)) {
@@ -453,7 +450,6 @@ fn known_issue_consecutive_relocations_leave_space_for_votes() {
     };
     assert_ne!(
         relocate_and_vote().err(),
-        Some(certda_store::StoreError::DiskFull),
-        "known issue: consecutive relocations fill the disk"
+        Some(certda_store::StoreError::DiskFull)
     );
 }

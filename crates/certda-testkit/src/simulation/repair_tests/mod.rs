@@ -22,6 +22,7 @@ mod proof_retention;
 mod proofs;
 mod quotas;
 mod recovery;
+mod relocations;
 mod repeated_proposals;
 mod replaced_disks;
 mod replacements;
