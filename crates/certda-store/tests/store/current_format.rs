@@ -1,22 +1,22 @@
 //! Opens `tests/vectors/store-v2`: `store-v1` after its migration, and further records of every kind.
 //!
-//! Never replace the fixture of a released format. For a new version, keep these tests, give
-//! `write_fixture` a new path, and run `cargo test -p certda-store write_fixture -- --ignored`.
+//! Commit 43a83c5 has the `write_fixture` that wrote it. Never replace it.
 
 use crate::fixture::*;
 use crate::model::{check_store, check_usage};
 use crate::portable_disk::open_portable_disk;
-use crate::stored_formats::{Content, WRITE_TIME, copy_data_directory, create_records};
+use crate::stored_formats::{Content, WRITE_TIME, create_records};
 use certda_core::*;
 use certda_store::{OpenedStore, open_directory};
 use std::collections::BTreeSet;
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/store-v2");
+const NEW_APPS: [u8; 2] = [3, 4];
 
 /// The records of the first chain are behind the checkpoint, and those of the second after it.
-fn create_new_chains(network: &Network) -> [Vec<Block>; 2] {
-    [3, 4].map(|app| {
+pub fn create_new_chains(network: &Network, apps: [u8; 2]) -> [Vec<Block>; 2] {
+    apps.map(|app| {
         let mut chain = create_chain(network, app, 12, 300);
         for (block, second) in chain.iter_mut().zip(20..) {
             block.timestamp = WRITE_TIME + Duration::from_secs(second);
@@ -26,7 +26,7 @@ fn create_new_chains(network: &Network) -> [Vec<Block>; 2] {
 }
 
 /// The app's state keeps a trace of each record that follows those of `create_records`.
-fn create_new_records(chain: &[Block]) -> Vec<Record> {
+pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
     let (app_id, timestamp) = (chain[0].header.app_id, chain[0].timestamp);
     let create_lock = |proposal, kind| Record::Lock(Lock { proposal, kind });
     let create_proposal = |index: usize| StateProposal::from(chain[index].to_signed_header());
@@ -68,27 +68,6 @@ fn create_new_records(chain: &[Block]) -> Vec<Record> {
     records
 }
 
-#[test]
-#[ignore = "writes the fixture"]
-fn write_fixture() {
-    let is_new = !Path::new(FIXTURE_PATH).exists();
-    assert!(
-        is_new,
-        "FIXTURE_PATH must be new: a fixture is never overwritten"
-    );
-    let (content, directory) = (Content::new(), copy_data_directory());
-    let chains = create_new_chains(&content.network);
-    let store = content
-        .open_store(open_portable_disk(directory.path()))
-        .store;
-    store.maintain_storage(WRITE_TIME, Duration::ZERO).unwrap();
-    commit_records(&store, &create_new_records(&chains[0]));
-    store.flush().unwrap();
-    commit_records(&store, &create_new_records(&chains[1]));
-    drop(store);
-    dircpy::copy_dir(directory.path(), FIXTURE_PATH).unwrap();
-}
-
 pub fn copy_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
@@ -106,7 +85,7 @@ fn the_fixture_has_every_table_and_every_record_kind_of_version_2() {
     let tables = BTreeSet::from_iter(entries.unwrap().iter().map(|(key, _)| char::from(key[0])));
     assert_eq!(String::from_iter(tables), "abcdefghmnz");
 
-    let records = create_new_records(&create_new_chains(&Content::new().network)[0]);
+    let records = create_new_records(&create_new_chains(&Content::new().network, NEW_APPS)[0]);
     let mut tags = BTreeSet::from_iter(records.iter().map(|record| encode(record)[0]));
     // `LockV1` is in the segments of version 1.
     tags.insert(2);
@@ -114,16 +93,27 @@ fn the_fixture_has_every_table_and_every_record_kind_of_version_2() {
 }
 
 pub fn check_fixture_content(content: &Content, opened: &OpenedStore) {
-    let new_chains = create_new_chains(&content.network);
+    check_extended_content(content, opened, &[], &[]);
+}
+
+/// For the fixture after `later_records`, of `later_chains`, were appended.
+pub fn check_extended_content(
+    content: &Content,
+    opened: &OpenedStore,
+    later_chains: &[Vec<Block>],
+    later_records: &[Record],
+) {
+    let new_chains = create_new_chains(&content.network, NEW_APPS);
     let (mut records, mut apps) = (content.list_intact_records(), content.compute_apps());
     for record in new_chains
         .iter()
         .flat_map(|chain| create_new_records(chain))
+        .chain(later_records.iter().cloned())
     {
         apply_to_apps(&mut apps, &record);
         records.push(record);
     }
-    let chains = [content.chains.clone(), new_chains].concat();
+    let chains = [&content.chains[..], &new_chains, later_chains].concat();
     for chain in &chains[2..] {
         let app = &apps[&chain[0].header.app_id];
         let (ancestors, blobs) = (&app.unresolved.ancestors, &app.unresolved.blobs);

@@ -23,3 +23,4 @@ mod stored_formats;
 mod torn_votes;
 mod uncertified;
 mod verification;
+mod version_3;

@@ -1,5 +1,5 @@
 //! Opens `tests/vectors/files-v1`: the files of a local network, of its app and of an audit export.
-//! `tests/vectors/export-v2` is an export of format version 2, with its network file.
+//! `export-v2`, `export-v3`, `log-v2` and `log-v3` are exports and write-ahead logs of those versions.
 //! A failure means that this build cannot open what users have stored. The keys protect nothing.
 //!
 //! Never replace the fixture of a released format. For a new version, keep these tests, give
@@ -19,6 +19,9 @@ use std::{fs, sync::Arc, time::Duration};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/files-v1");
 const EXPORT_V2_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/export-v2");
+const EXPORT_V3_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/export-v3");
+const LOG_V2_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/log-v2");
+const LOG_V3_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/log-v3");
 const LOG_FILES: [&str; 2] = ["apps/app-0/wal.0", "apps/app-0/wal.1"];
 /// The rest of each log file is preallocated zeros.
 const LOG_FILE_BYTES: u64 = 8192;
@@ -241,8 +244,8 @@ fn the_export_of_version_1_is_upgraded_at_its_last_header() {
 /// Part 1 has block 0, an invalid encoding and an equivocation. Part 2 is open, and has block 2.
 #[tokio::test]
 #[ignore = "writes the fixture"]
-async fn write_export_v2_fixture() {
-    fs::create_dir(EXPORT_V2_PATH).expect("EXPORT_V2_PATH must be new");
+async fn write_export_v3_fixture() {
+    fs::create_dir(EXPORT_V3_PATH).expect("EXPORT_V3_PATH must be new");
     let workspace = Workspace::with_localnet("--apps 1 --max-blob-size 1MiB");
     post_blocks(&workspace, 0..1);
     post_invalid_block(&workspace).await;
@@ -257,7 +260,7 @@ async fn write_export_v2_fixture() {
     wait_until(|| read_manifest(&workspace)["apps"][&app_id]["next_sequence"] == 3);
     follower.kill().unwrap();
     follower.wait().unwrap();
-    let destination = Path::new(EXPORT_V2_PATH);
+    let destination = Path::new(EXPORT_V3_PATH);
     dircpy::copy_dir(workspace.resolve_path("export"), destination.join("export")).unwrap();
     let network_file = workspace.read_file("net/network.toml");
     fs::write(destination.join("network.toml"), network_file).unwrap();
@@ -265,8 +268,17 @@ async fn write_export_v2_fixture() {
 
 #[test]
 fn the_export_of_version_2_verifies_with_its_sealed_and_open_parts() {
+    check_export_with_parts(EXPORT_V2_PATH);
+}
+
+#[test]
+fn the_export_of_version_3_verifies_with_its_sealed_and_open_parts() {
+    check_export_with_parts(EXPORT_V3_PATH);
+}
+
+fn check_export_with_parts(fixture_path: &str) {
     let workspace = Workspace::new();
-    dircpy::copy_dir(EXPORT_V2_PATH, workspace.resolve_path("")).unwrap();
+    dircpy::copy_dir(fixture_path, workspace.resolve_path("")).unwrap();
     let verify = "audit verify-export --network network.toml";
     let app = &run_lines(&workspace, &format!("{verify} export"), 5)[0][0];
     let expected_app = json!({
@@ -285,5 +297,60 @@ fn the_export_of_version_2_verifies_with_its_sealed_and_open_parts() {
     for path in ["export/part-0000000001.tar", "files"] {
         let app = &run_lines(&workspace, &format!("{verify} {path}"), 5)[0][0];
         assert_eq!(app["last_sequence"], 1);
+    }
+}
+
+/// The same commands of 43a83c5 wrote `log-v2`.
+#[test]
+#[ignore = "writes the fixture"]
+fn write_log_v3_fixture() {
+    fs::create_dir(LOG_V3_PATH).expect("LOG_V3_PATH must be new");
+    let workspace = Workspace::with_localnet("--apps 1 --max-blob-size 1MiB --retention 14d");
+    post_blocks(&workspace, 0..3);
+    let destination = Path::new(LOG_V3_PATH);
+    for name in ["wal.0", "wal.1"] {
+        let mut bytes = workspace.read_file(&format!("net/apps/app-0/{name}"));
+        let length = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
+        bytes.truncate(length.next_multiple_of(4096));
+        fs::write(destination.join(name), bytes).unwrap();
+    }
+    let network_file = workspace.read_file("net/network.toml");
+    fs::write(destination.join("network.toml"), network_file).unwrap();
+}
+
+#[test]
+fn the_logs_of_versions_2_and_3_hold_the_last_proposal_with_its_block() {
+    let workspace = Workspace::new();
+    workspace.write_blob("block-2", LAST_BLOCK_BYTES);
+    let block = bytes::Bytes::from(workspace.read_file("block-2"));
+    for (path, version) in [(Path::new(LOG_V2_PATH), 2), (Path::new(LOG_V3_PATH), 3)] {
+        let network = read_network_file(&path.join("network.toml")).unwrap();
+        let records = ["wal.0", "wal.1"].into_iter().flat_map(|name| {
+            let bytes = bytes::Bytes::from(fs::read(path.join(name)).unwrap());
+            (0..bytes.len())
+                .filter_map(move |offset| LogRecord::decode_slot(bytes.slice(offset..)).unwrap())
+        });
+        let with_entries = records.filter(|record| !record.state.entries.is_empty());
+        let record = with_entries.max_by_key(|record| record.generation).unwrap();
+        let head = record.state.head.clone().unwrap();
+        head.clone().verify(&network).unwrap();
+        let blob = network.codec().encode_blob(record.app_id, block.clone());
+        let (blob_id, state_root) = (blob.unwrap().blob_id(), StateRoot([2; 32]));
+        let previous = head.subject.state_header();
+        let expected_entry = LogEntry {
+            header: StateHeader::new_successor(record.app_id, previous, blob_id, state_root),
+            denials: None,
+            block: Some(block.clone()),
+        };
+        assert_eq!(record.network_id, network.id());
+        assert_eq!(record.state.entries, [expected_entry]);
+        assert_eq!(record.state.entries[0].header.sequence, 2);
+        assert_eq!(record.storage_identity.is_some(), version == 3);
+        let last_unreturned = (record.state.unreturned.last())
+            .map(|state| (state.sequence, state.blob_id, state.state_root));
+        assert_eq!(
+            last_unreturned,
+            (version == 3).then_some((2, blob_id, state_root))
+        );
     }
 }
