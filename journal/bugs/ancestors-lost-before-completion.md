@@ -15,7 +15,7 @@ so the completion of its blob does not shorten it. Carrying ancestors in the cat
 
 ## Cost
 
-Beside such an app, `ready` takes several round trips for each ancestor: 251 s for 120, at 0.6 s. The limit of overdue votes bounds their number.
+Beside such an app, `ready` took several round trips for each ancestor, 251 s for 120 at 0.6 s, until they were [completed in batches](serial-completion-of-chains.md). The limit of overdue votes bounds their number.
 
 ## Test
 

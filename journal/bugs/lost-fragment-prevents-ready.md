@@ -20,10 +20,21 @@ One that answers without a valid fragment is no holder. A refusal or a timeout p
 
 ## Why the last case has no fix
 
-The validator sees the same in two runs. In one, the silent validator is faulty and no certificate exists. In the other, it is a correct holder behind a partition,
-and a hidden certificate has the damaged validator's vote. `ready` would be false in the second, so it must wait in both. A liar that claims and then stays silent has the same effect.
+Two promises conflict: `ready` means that the validator lacks no fragment that it has promised, and no other validator's fault keeps it from `ready`.
+Take `n = 7`, so `q = 5` and `k = 3`. Validators 0, 1 and 2 voted for a blob, and damage takes the fragment of 0. Validators 3, 4 and 5 say that they have none, and 6 does not answer.
+
+| Run | Validator 5 | Validator 6 | The blob |
+|---|---|---|---|
+| A | Correct | Faulty, and silent for ever | Has no certificate |
+| B | Faulty: it voted, and denies that | A correct holder, whose messages are delayed | Has a hidden certificate of 0, 1, 2, 5 and 6 |
+
+Validator 0 receives the same messages in both runs for as long as the delay lasts, and the fault model does not bound that. Two fragments cannot rebuild its own.
+The second promise makes it `ready` at some time in A. It is then `ready` at that time in B, without the fragment of a certified blob that it signed, which breaks the first.
+An operator who trusts that and replaces the disk of 1 or 2 loses the blob, which the return of 6 would have restored. So the first promise is kept.
+A liar that claims and then stays silent has the same effect.
 
 ## Tests
 
 Later changes have shifted the timing of the seeds, so fixed tests stand for them: `a_vote_in_a_torn_group_promises_no_fragment_that_was_dropped` in the store, and
 `repair_tests/lost_fragments.rs` in the simulation, with `known_issue_a_silent_validator_keeps_a_damaged_one_from_ready`.
+That is run A, and `a_damaged_signer_of_a_hidden_certificate_waits_for_the_last_holder` is run B.

@@ -12,10 +12,18 @@ Only the header after the head was completed, and each took a poll, the poll's g
 If a header's round needed no upload, its completer goes on with its own overdue votes above it, without a poll. It runs their rounds together, in batches that double up to 32,
 and submits the certificates in order. Voters already follow a chain of their own votes (S14). At the first failure it returns to one header at a time.
 
+## Ancestors
+
+A voter needed the certificate of an ancestor's successor, so 64 ancestors took 48 s at a round trip of 0.3 s. The completer now first sends their headers (`ProveAncestors`).
+Each voter follows their hashes down from a certificate, and the rounds then run in the same batches.
+Following the voter's own unresolved ancestors needs no message, and was rejected: beside `f` liars, the quorum needs validators that never saw the headers.
+
 ## Limit
 
-That chain needs votes within the vote window. After a longer outage, and for ancestors, headers still take two round trips each.
+Pending headers older than the vote window take one round each, without a poll, because voters follow only recent votes. A header whose blob is on fewer than `q` validators takes
+a poll, a retrieval and a round. Neither case was measured.
 
 ## Test
 
 `a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_network`. Before the fix, 15 of 64 states were certified by then.
+`a_window_of_ancestors_is_completed_in_15_s_on_a_distant_network`, `ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network` and `a_liar_cannot_prove_the_rival_of_an_ancestor`.

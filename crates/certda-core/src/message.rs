@@ -4,8 +4,8 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
     BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion,
-    Denial, Fragment, Intent, Intents, Proposal, Refusal, RoundPromise, SignatureHint, Timestamp,
-    ValidatorStatus, Vote, WriterRound,
+    Denial, Fragment, Intent, Intents, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
+    Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -133,6 +133,9 @@ pub enum Request {
     AcceptIntent(Box<Intent>),
     /// `AppsWithIntents`. Otherwise like `CatchUp`.
     CatchUpWithIntents { after: Option<AppId> },
+    /// `Done` if `headers` descend from the predecessor of a stored certificate. The sender may then
+    /// complete them together. Needs a validator's authentication.
+    ProveAncestors { headers: List<StateHeader> },
 }
 
 impl Request {

@@ -109,10 +109,15 @@ impl Validator {
         })
     }
 
+    /// The timestamp that the other validators expect of a new proposal.
+    pub(crate) fn get_proposal_time(&self) -> Timestamp {
+        self.get_corrected_time().unwrap_or(self.environment.now())
+    }
+
     /// The timestamps of the writes from `age` ago until `duration` from now. Later ones are from
     /// clocks that were ahead, so their writes are not in progress.
     pub(crate) fn get_recent_range(&self, age: Duration, duration: Duration) -> Range<Timestamp> {
-        let now = self.get_corrected_time().unwrap_or(self.environment.now());
+        let now = self.get_proposal_time();
         now - age..now + duration + compute_max_lag(self.network.parameters())
     }
 

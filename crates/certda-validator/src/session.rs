@@ -112,7 +112,10 @@ impl Session for ValidatorSession {
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
         let is_completion = matches!(
             request,
-            Request::Complete(_) | Request::RenewProof { .. } | Request::SubmitCertificate { .. }
+            Request::Complete(_)
+                | Request::ProveAncestors { .. }
+                | Request::RenewProof { .. }
+                | Request::SubmitCertificate { .. }
         );
         Box::pin(async move {
             self.dispatch_request(request, is_one_way, &reservation)
@@ -278,6 +281,9 @@ impl ValidatorSession {
             } => {
                 let peer = self.get_peer().await?;
                 (validator.handle_completion(peer, *completion, Some(proof_blob_id))).await
+            }
+            Request::ProveAncestors { headers } => {
+                (validator.accept_ancestors(self.get_peer().await?, &headers.0)).await
             }
             Request::SubmitGrant(grant) => {
                 // Anyone may ask for this signature check and sync.

@@ -79,7 +79,7 @@ pub const UNDECIDED_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A peer gets votes for one header at one timestamp in this time. It is below `MIN_RETRY_DELAY`.
 pub const MIN_STATE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
-/// A recovering peer may be waiting for a blob's completion.
+/// A recovering peer may be waiting for the completion of a blob or an ancestor.
 pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// Longer than the time between two attempts for one blob.
@@ -91,6 +91,8 @@ pub const CONCURRENT_COMPLETION_COUNT: usize = 4;
 pub const SMALL_BLOB_BYTES: u64 = 4 << 20;
 /// The headers of one chain whose rounds run together.
 pub const MAX_COMPLETION_BATCH_LENGTH: usize = 32;
+/// The headers in one `ProveAncestors`.
+pub const MAX_PROVEN_ANCESTOR_COUNT: usize = 128;
 /// An app whose debt would take longer to repay gets a completion only for a blob that `k` validators claim.
 pub const MAX_UNCHECKED_DEBT: Duration = Duration::from_secs(60);
 /// What one peer's completions and certificates may cost, in units of about one vote.

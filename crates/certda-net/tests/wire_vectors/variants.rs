@@ -125,6 +125,9 @@ pub fn list_requests() -> Vec<Request> {
         Request::CatchUpWithIntents {
             after: Some(APP_ID),
         },
+        Request::ProveAncestors {
+            headers: List(vec![create_signed_header(0x51).header]),
+        },
     ]
 }
 

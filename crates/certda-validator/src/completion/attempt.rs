@@ -1,29 +1,26 @@
 //! One attempt to certify a proposal in its app's place: the client's write path, led by a validator.
 
-use super::goals::list_descendants;
 use super::schedule::{Outcome, Task};
 use super::voter::Position;
 use super::{compute_transfer_timeout, is_ahead, select_state_timestamp};
 use crate::tuning::{
-    COMPLETION_CALL_TIMEOUT, MAX_COMPLETION_BATCH_LENGTH, MIN_COMPLETION_AGE, MIN_RETRIEVAL_RATE,
-    MIN_STATE_VOTE_INTERVAL, MIN_TRANSFER_RATE, SMALL_BLOB_BYTES,
+    COMPLETION_CALL_TIMEOUT, MIN_RETRIEVAL_RATE, MIN_STATE_VOTE_INTERVAL, MIN_TRANSFER_RATE,
+    SMALL_BLOB_BYTES,
 };
 use crate::validator::Validator;
 use certda_core::{
     BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
-    Refusal, Request, Response, StateHeader, Statement, Timestamp, ValidatorIndex, Verified,
-    VoteAggregator,
+    Refusal, Request, Response, Statement, Timestamp, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
 use certda_store::BlobStatus;
-use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// Why a round of votes gave no certificate.
-enum Shortfall {
+pub(super) enum Shortfall {
     /// A quorum voted, or lacks only its fragment.
     Fragments,
     /// More than `f` validators cannot vote at present.
@@ -33,7 +30,7 @@ enum Shortfall {
     Refusals,
 }
 
-struct RetrievedBlob {
+pub(super) struct RetrievedBlob {
     encoded: EncodedBlob,
     retrieval_duration: Duration,
 }
@@ -64,7 +61,7 @@ impl Validator {
         let is_invalid = status.invalid_encoding.is_some();
         let trusted = self.completion.suspects.list_trusted(holders);
         let mut result = Err(Shortfall::Fragments);
-        let first_timestamp = self.environment.now();
+        let first_timestamp = self.get_proposal_time();
         let mut first_round_ended_at = None;
         if is_invalid || trusted.len() >= thresholds.quorum() {
             result = self
@@ -96,7 +93,7 @@ impl Validator {
                             self.select_second_timestamp(first_timestamp, ended_at)
                                 .await
                         }
-                        None => self.environment.now(),
+                        None => self.get_proposal_time(),
                     };
                     result = self
                         .collect_votes(&task.body, timestamp, Some(&blob), holders)
@@ -112,7 +109,10 @@ impl Validator {
             Ok(certificate) => certificate,
             Err(Shortfall::Outage) => return Ok(Outcome::Postponed),
             Err(Shortfall::Claims) => return Ok(Outcome::Inconclusive),
-            Err(_) if !is_invalid && self.completion.unclaimed_proofs.refresh_blob(blob_id) => {
+            Err(_)
+                if (!is_invalid || task.goal.is_blob())
+                    && self.completion.unclaimed_proofs.refresh_blob(blob_id) =>
+            {
                 return Ok(Outcome::Inconclusive);
             }
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
@@ -121,14 +121,14 @@ impl Validator {
         if let ProposalBody::State(state) = &task.body
             && is_on_quorum
         {
-            self.complete_descendants(state.header()).await?;
+            self.complete_neighbors(state.header()).await?;
         }
         Ok(Outcome::Resolved)
     }
 
     /// Whether the timestamp of `task` is ahead, and no round can reach its goal at present.
     async fn must_await_timestamp(&self, task: &Task, status: &BlobStatus) -> bool {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
         let signed_at = task.body.timestamp();
         // A proof's certificate has a present timestamp, so it is renewed after half of its retention.
         let has_recent_proof = (status.invalid_encoding.zip(parameters.retention))
@@ -146,43 +146,14 @@ impl Validator {
         first: Timestamp,
         first_ended_at: Instant,
     ) -> Timestamp {
-        if self.environment.now() < first + self.network.parameters().vote_window / 4 {
+        if self.get_proposal_time() < first + self.network.parameters().vote_window / 4 {
             return first;
         }
         sleep_until(first_ended_at + MIN_STATE_VOTE_INTERVAL).await;
-        self.environment.now()
+        self.get_proposal_time()
     }
 
-    /// Voters follow a chain of their own recent votes (S14), so the headers after `head` need no
-    /// round each. The batches double, so that a chain which is on fewer validators costs little.
-    async fn complete_descendants(&self, head: &StateHeader) -> Result<(), Refusal> {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
-        let timestamps = now - parameters.vote_window..=now - MIN_COMPLETION_AGE;
-        let descendants = list_descendants(
-            self.log.lock_apps().get_state(head.app_id),
-            head,
-            timestamps,
-        );
-        let (mut remaining, mut batch_length) = (&descendants[..], 1);
-        while !remaining.is_empty() {
-            let batch;
-            (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
-            let rounds = batch
-                .iter()
-                .map(|body| self.collect_votes(body, self.environment.now(), None, &[]));
-            let results = try_join_all(rounds).await?;
-            let certificates = Vec::from_iter(results.into_iter().map_while(Result::ok));
-            let has_failed = certificates.len() < batch.len();
-            self.submit_completions(certificates).await?;
-            if has_failed {
-                break;
-            }
-            batch_length = MAX_COMPLETION_BATCH_LENGTH.min(2 * batch_length);
-        }
-        Ok(())
-    }
-
-    async fn submit_completions(
+    pub(super) async fn submit_completions(
         &self,
         certificates: Vec<Verified<Certificate>>,
     ) -> Result<(), Refusal> {
@@ -254,7 +225,7 @@ impl Validator {
 
     /// Sends each validator outside `holders` its fragment of `blob`. A blob whose vote window could
     /// close meanwhile, or is ahead, first needs a quorum's receipts.
-    async fn collect_votes(
+    pub(super) async fn collect_votes(
         &self,
         body: &ProposalBody,
         now: Timestamp,
@@ -291,7 +262,7 @@ impl Validator {
                     completion.timestamp = select_state_timestamp(
                         parameters,
                         body.timestamp(),
-                        self.environment.now(),
+                        self.get_proposal_time(),
                     );
                 }
             }

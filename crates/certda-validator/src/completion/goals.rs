@@ -3,8 +3,7 @@
 use certda_core::{
     AppState, Authorization, BlobId, LockKind, ProposalBody, StateHeader, StateProposal, Timestamp,
 };
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Goal {
@@ -91,12 +90,12 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
     goals
 }
 
-/// The chain of own votes after `head`, as far as the app's timestamps are within `timestamps`.
+/// The chain of own votes after `head`, as far as the app's timestamps are at most `max_timestamp`.
 pub(super) fn list_descendants(
     state: &AppState,
     head: &StateHeader,
-    timestamps: RangeInclusive<Timestamp>,
-) -> Vec<ProposalBody> {
+    max_timestamp: Timestamp,
+) -> Vec<StateProposal> {
     let find_successor = |header: &StateHeader| {
         let locks = state.locks.get_at_sequence(header.sequence.checked_add(1)?);
         locks
@@ -104,7 +103,26 @@ pub(super) fn list_descendants(
             .find(|lock| lock.kind == LockKind::Own && lock.header().is_successor_of(Some(header)))
     };
     std::iter::successors(find_successor(head), |lock| find_successor(lock.header()))
-        .take_while(|lock| timestamps.contains(&lock.proposal.timestamp()))
-        .map(|lock| ProposalBody::State(lock.proposal.clone()))
+        .take_while(|lock| lock.proposal.timestamp() <= max_timestamp)
+        .map(|lock| lock.proposal.clone())
         .collect()
+}
+
+/// The chain of unresolved ancestors below `certified`, descending.
+pub(super) fn list_ancestors(
+    state: &AppState,
+    certified: &StateHeader,
+    max_count: usize,
+) -> Vec<StateProposal> {
+    let ancestors = state.unresolved.ancestors.iter();
+    let by_hash =
+        BTreeMap::from_iter(ancestors.map(|(header, proposal)| (header.compute_hash(), proposal)));
+    let find_predecessor =
+        |header: &StateHeader| by_hash.get(&header.previous_header_hash).copied();
+    std::iter::successors(find_predecessor(certified), |proposal| {
+        find_predecessor(proposal.header())
+    })
+    .take(max_count)
+    .cloned()
+    .collect()
 }

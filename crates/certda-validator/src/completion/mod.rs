@@ -6,6 +6,7 @@
 //! `undecided` tells a recovering peer which votes are still open.
 
 mod attempt;
+mod batches;
 mod claims;
 mod driver;
 mod goals;
@@ -21,6 +22,7 @@ use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, MIN_STATE_VOTE_INTERVAL, PEER_COMPLETION_BURST, PEER_COMPLETION_RATE,
     PEER_REOPENING_BURST, PEER_REOPENING_RATE,
 };
+use batches::ProvenAncestors;
 use certda_core::{
     AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
 };
@@ -56,6 +58,7 @@ pub(crate) struct Completer {
     reopenings: Mutex<RateLimiter>,
     /// Lets a completion see the certificate that its sender submitted before it.
     pub certificate_order: tokio::sync::Mutex<()>,
+    proven_ancestors: ProvenAncestors,
     /// The timestamp of each header that this peer has completed within `MIN_STATE_VOTE_INTERVAL`.
     state_votes: Mutex<BTreeMap<StateHeader, (Timestamp, Instant)>>,
     /// For each app in deep debt, the last new blob that this peer sent, and until when it needs a certificate.
@@ -95,6 +98,7 @@ impl CompletionState {
             )),
             reopenings: Mutex::new(RateLimiter::new(PEER_REOPENING_RATE, PEER_REOPENING_BURST)),
             certificate_order: tokio::sync::Mutex::default(),
+            proven_ancestors: ProvenAncestors::default(),
             state_votes: Mutex::default(),
             debt_blobs: tokio::sync::Mutex::default(),
         };

@@ -8,6 +8,7 @@ mod summary;
 pub(super) use summary::Summary;
 
 use super::goals::{Goal, UnresolvedVote, list_goals};
+use super::is_ahead;
 use crate::log::Log;
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
@@ -67,6 +68,8 @@ struct Entry {
     /// No vote or receipt for this goal has a later timestamp.
     voted_at: Timestamp,
     seen_at: Instant,
+    /// When the latest vote or receipt was seen.
+    last_voted_at: Instant,
     /// Earlier votes for this goal are resolved. `None` is before the start of the process.
     resolved_until: Option<Instant>,
     /// The initial `resolved_until` of this goal's first vote.
@@ -96,8 +99,8 @@ impl Entry {
     /// Returns the backoff.
     fn record_failure(&mut self, goal: &Goal, now: Instant) -> Duration {
         let max_delay = match goal {
-            Goal::State(_) => MAX_RETRY_DELAY,
-            Goal::HeaderBlob(_) | Goal::Blob(_) => MAX_BLOB_RETRY_DELAY,
+            Goal::State(_) if !self.vote.is_ancestor => MAX_RETRY_DELAY,
+            _ => MAX_BLOB_RETRY_DELAY,
         };
         (now - *self.first_failed_at.get_or_insert(now)).clamp(MIN_RETRY_DELAY, max_delay)
     }
@@ -182,6 +185,7 @@ impl Schedule {
                 vote,
                 voted_at: vote.timestamp,
                 seen_at: now,
+                last_voted_at: now,
                 resolved_until: self.scanned_at,
                 first_voted_after,
                 phase: Phase::Recent,
@@ -192,6 +196,9 @@ impl Schedule {
                 is_given_up: false,
                 is_undecided,
             });
+            if repeated_at.is_some() || vote.timestamp > entry.vote.timestamp {
+                entry.last_voted_at = now;
+            }
             // The locks that refused a pending header do not refuse a final one.
             if vote.is_ancestor && !entry.vote.is_ancestor {
                 entry.reset_backoff(now + self.compute_turn_delay(&goal, entry.rank));
@@ -386,6 +393,17 @@ impl Schedule {
         entries.is_some_and(|entries| entries.contains_key(&task.goal))
     }
 
+    /// The holders of the blob of `header` have returned, so its earlier failures predict nothing.
+    fn resume_state(&mut self, header: StateHeader) -> Option<()> {
+        let goal = Goal::State(header);
+        let rank = self.apps.get(&header.app_id)?.get(&goal)?.rank;
+        let due_at = Instant::now() + self.compute_turn_delay(&goal, rank);
+        let entry = self.apps.get_mut(&header.app_id)?.get_mut(&goal)?;
+        (entry.inconclusive_since, entry.is_given_up) = (None, false);
+        entry.reset_backoff(due_at);
+        Some(())
+    }
+
     /// Returns the record that ends the vote, if the task has shown that it needs no completion.
     pub fn record_outcome(
         &mut self,
@@ -399,7 +417,15 @@ impl Schedule {
         let turn_delay = self.compute_turn_delay(&task.goal, entry.rank);
         let open_duration = self.compute_open_duration(entry.voted_at, wall_time);
         let closed_until = task.started_at.checked_sub(self.compute_closing_duration());
+        if let (Goal::HeaderBlob(header), Outcome::Resolved) = (task.goal, outcome)
+            && (entry.inconclusive_since.is_some() || entry.is_undecided)
+        {
+            self.resume_state(header);
+        }
         let entry = self.apps.get_mut(&app_id)?.get_mut(&task.goal)?;
+        let is_window_closed = task.is_window_closed
+            || (is_ahead(self.network.parameters(), entry.voted_at, wall_time)
+                && closed_until >= Some(entry.last_voted_at));
         let is_latest =
             entry.vote.timestamp <= task.body.timestamp() && entry.voted_at <= task.voted_at;
         let is_state = matches!(task.goal, Goal::State(_));
@@ -407,7 +433,7 @@ impl Schedule {
         let can_rule_out = !is_state || entry.vote.is_ancestor;
         let is_final = is_latest
             && (outcome == Outcome::Resolved
-                || (outcome == Outcome::ShortOfHolders && task.is_window_closed && can_rule_out));
+                || (outcome == Outcome::ShortOfHolders && is_window_closed && can_rule_out));
         entry.is_undecided &= !is_final && outcome != Outcome::Resolved;
         if is_final {
             entry.phase = Phase::Finished;

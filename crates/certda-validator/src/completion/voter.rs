@@ -84,6 +84,7 @@ impl Validator {
                 Position::Pending(_) => false,
                 Position::Ancestor(_) => true,
                 Position::Resolved => return Ok(Response::Done),
+                Position::Unknown if completer.proven_ancestors.contains_header(header) => true,
                 Position::Unknown => return Err(Refusal::CatchingUp),
             },
         };

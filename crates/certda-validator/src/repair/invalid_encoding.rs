@@ -225,7 +225,7 @@ impl Validator {
             proof_blob_id,
         };
         // A quorum does not need this validator's vote.
-        let now = self.environment.now();
+        let now = self.get_proposal_time();
         let _ = (self.store_proof_fragment(self.index, subject, fragment, now)).await;
         let upload_duration = self.compute_upload_duration(header.size, MIN_BYTES_PER_SECOND);
         let deadline = Instant::now() + UNCERTIFIED_TIMEOUT + upload_duration;
@@ -266,7 +266,7 @@ impl Validator {
                 && Some(certificate.timestamp) >= obligation
         };
         let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
-        let timestamp = future_timestamp.unwrap_or(self.environment.now());
+        let timestamp = future_timestamp.unwrap_or(self.get_proposal_time());
         let request = &Request::ProposeInvalidEncoding {
             header,
             proof_blob_id: subject.stored_blob_id(),
@@ -281,11 +281,13 @@ impl Validator {
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         let (thresholds, mut unclaimed_count) = (self.network.thresholds(), 0);
         while let Some((voter, response)) = responses.next().await {
-            if let Err(PeerError::Call(CallError::Refused(Refusal::MissingFragment { blob_id }))) =
-                &response
-            {
-                unclaimed_count += usize::from(*blob_id == subject.blob_id());
-            }
+            unclaimed_count += usize::from(match &response {
+                Err(PeerError::Call(CallError::Refused(Refusal::MissingFragment { blob_id }))) => {
+                    *blob_id == subject.blob_id()
+                }
+                // An adequate one ends the round.
+                response => matches!(response, Ok(Response::Certificates(_))),
+            });
             let certificate = match response {
                 Ok(Response::Vote(vote)) => {
                     aggregator.add_vote(voter, &vote);

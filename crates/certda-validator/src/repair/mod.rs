@@ -30,6 +30,7 @@ use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
 use progress::ComparisonProgress;
+use proof_admission::ProofAdmissions;
 use proof_voting::ProofVoting;
 use repairer::Repairer;
 use std::collections::BTreeMap;
@@ -53,6 +54,7 @@ pub(crate) struct Repair {
     history_imported_at: Mutex<Option<Instant>>,
     repairer: Repairer,
     proof_queue: ProofQueue,
+    proof_admissions: ProofAdmissions,
     proof_voting: ProofVoting,
 }
 
@@ -68,6 +70,7 @@ impl Repair {
             history_imported_at: Mutex::default(),
             repairer: Repairer::new(limits),
             proof_queue: ProofQueue::default(),
+            proof_admissions: ProofAdmissions::default(),
             proof_voting: ProofVoting::new(thresholds),
         }
     }

@@ -15,13 +15,11 @@ use certda_net::{CallError, JobClass};
 use certda_store::BlobStatus;
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 /// For one list of a proof's fragments. The proposer's uplink serves all voters at once.
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Longer than several rounds of a proposal.
-const ADMISSION_TTL: Duration = Duration::from_secs(60);
 
 pub(super) struct ProofVoting {
     /// By validator index, so that no proposer can delay or evict what belongs to another.
@@ -35,7 +33,7 @@ struct Proposer {
     /// The blob of its latest proposal.
     proposed: Mutex<Option<BlobId>>,
     /// The subject of its latest valid proof. An honest validator proposes one at a time.
-    verified: Mutex<Option<(Subject, Instant)>>,
+    verified: Mutex<Option<Subject>>,
 }
 
 impl ProofVoting {
@@ -52,16 +50,7 @@ impl ProofVoting {
     }
 
     fn is_verified(&self, subject: Subject) -> bool {
-        let mut proofs = (self.proposers.iter()).filter_map(|proposer| *proposer.verified.lock());
-        proofs.any(|(verified, _)| verified == subject)
-    }
-
-    /// Whether a proof about `blob_id` was accepted within `ADMISSION_TTL`.
-    pub fn is_proven(&self, blob_id: BlobId) -> bool {
-        let mut proofs = (self.proposers.iter()).filter_map(|proposer| *proposer.verified.lock());
-        proofs.any(|(subject, verified_at)| {
-            subject.blob_id() == blob_id && verified_at.elapsed() < ADMISSION_TTL
-        })
+        (self.proposers.iter()).any(|proposer| *proposer.verified.lock() == Some(subject))
     }
 
     fn get_proposer(&self, index: ValidatorIndex) -> Result<&Proposer, Refusal> {
@@ -102,16 +91,14 @@ impl Validator {
         let blob_id = self.network.codec().compute_blob_id(&header);
         *state.proposed.lock() = Some(blob_id);
         let (obligation, certificate) = self.find_obligation(blob_id).await?;
-        if let Some(certificate) = certificate {
-            return Ok(Response::Certificates(List(vec![certificate])));
+        if obligation.is_none() || certificate.is_some() {
+            let proven_at = certificate.as_ref().map(|proof| proof.timestamp);
+            if !self.admit_proof(proposer, header, proven_at).await? {
+                let certificate = certificate.ok_or(Refusal::MissingFragment { blob_id })?;
+                return Ok(Response::Certificates(List(vec![certificate])));
+            }
         }
         self.open_missing_account(header.app_id).await?;
-        if obligation.is_none()
-            && !voting.is_proven(blob_id)
-            && !(self.is_posted_by_app(proposer, header.app_id, blob_id)).await
-        {
-            return Err(Refusal::MissingFragment { blob_id });
-        }
         let subject = Subject::InvalidEncoding {
             app_id: header.app_id,
             blob_id,
@@ -342,14 +329,14 @@ impl Validator {
             self.log.write(&records).await?;
         }
         let proposer = self.repair.proof_voting.get_proposer(proposer)?;
-        *proposer.verified.lock() = Some((subject, Instant::now()));
+        *proposer.verified.lock() = Some(subject);
         Ok(())
     }
 
     /// The timestamp of the first promise on a proof's blob. If it were later than the certificate's,
     /// the fragment would outlast that. No signature rests on this promise.
     fn choose_promise_start(&self, proposed: Timestamp, certified: Option<Timestamp>) -> Timestamp {
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
+        let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
         // The app is charged again after the promise expires, which the proposer must not hasten.
         let earliest = (parameters.retention).map_or(Timestamp(0), |retention| now - retention / 2);
         certified

@@ -1,5 +1,6 @@
 //! A liar asks for a receipt that would extend a certified blob's retention without its app.
 
+use super::late_completions::send_completion;
 use super::quotas::{connect_liar, create_completion};
 use super::*;
 use certda_core::{Authorization, ProposalBody, Refusal};
@@ -46,4 +47,35 @@ async fn an_unsigned_completion_of_a_signed_blob_is_refused() {
         matches!(&refusal, Refusal::InvalidFragment { cause } if cause.starts_with("too few unsigned votes")),
         "expected a refusal for missing unsigned votes, found {refusal:?}"
     );
+}
+
+/// `n = 4`. Sequences 0 to 2 are final, and have no certificates yet.
+#[tokio::test(start_paused = true)]
+async fn a_liar_cannot_prove_the_rival_of_an_ancestor() {
+    let world = start_custom_network(4, &[(3, ValidatorBehavior::Honest)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (chain, rivals) = (
+        app.create_chain(None, 4, 1.0),
+        app.create_chain(None, 3, 1.0),
+    );
+    let top = app
+        .propose_chain(&chain, None, &to_indexes(&[1, 2]))
+        .await
+        .remove(3);
+    app.submit_certificate(&top.unwrap(), &[TARGET]).await;
+    for (drafts, is_final) in [
+        ([&rivals[2], &rivals[1], &rivals[0]], false),
+        ([&chain[2], &chain[1], &rivals[0]], false),
+        ([&chain[2], &chain[1], &chain[0]], true),
+        ([&chain[2], &rivals[1], &rivals[0]], false),
+    ] {
+        let headers = List(drafts.map(|draft| draft.header).into());
+        let response = liar.call(TARGET, &Request::ProveAncestors { headers });
+        assert_eq!(response.await.is_ok(), is_final);
+        let now = world.read_true_time();
+        let body = app.sign_header(drafts[2], now - Duration::from_secs(3), None);
+        let has_voted = send_completion(&liar, &app, (&body, drafts[2]), now, TARGET);
+        assert_eq!(has_voted.await, is_final);
+    }
+    finish_test(&world);
 }

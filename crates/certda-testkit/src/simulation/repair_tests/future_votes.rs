@@ -1,9 +1,10 @@
 //! Proposals whose timestamps are ahead of all clocks. `n = 4`, so `k = 2`.
 
 use super::clock_steps::{DAY, step_all_clocks};
-use super::late_completions::send_completion;
+use super::late_completions::{count_overdue_votes, send_completion};
 use super::quotas::connect_liar;
 use super::*;
+use certda_store::Store;
 
 async fn replace_all_disks(world: &Arc<World>, drafts: &[Draft]) {
     for index in world.scenario.list_honest() {
@@ -88,4 +89,39 @@ async fn a_liar_cannot_complete_a_future_proposal_that_no_correct_validator_acce
         }
         finish_test(&world);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_upload_from_clocks_that_were_ahead_is_settled() {
+    let world = start_custom_network(4, &[], None).await;
+    let app = create_app(&world);
+    step_all_clocks(&world, DAY).await;
+    (app.propose_blob(&app.create_draft(None, true), &[TARGET])).await;
+    step_all_clocks(&world, Duration::ZERO).await;
+    assert_eq!(count_overdue_votes(&world), 0.0);
+    finish_test(&world);
+}
+
+/// With 16 apps, `TARGET` is the first completer of some.
+#[tokio::test(start_paused = true)]
+async fn a_completer_with_a_fast_clock_promises_nothing_from_that_time() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let mut blob_ids = Vec::new();
+    for app in (0..16).map(|_| create_app(&world)) {
+        let chain = app.create_chain(None, 1, 1.0);
+        (app.propose_chain(&chain, None, &world.scenario.list_honest())).await;
+        blob_ids.push(chain[0].header.blob_id);
+    }
+    world.set_clock_error(TARGET.to_usize(), 100_000);
+    sleep(Duration::from_secs(15)).await;
+    world.set_clock_error(TARGET.to_usize(), 0);
+    let disk = world.cluster.lock().get_node(TARGET).disk.duplicate();
+    let opened = Store::open(Arc::new(disk), world.network.clone(), TARGET).unwrap();
+    for blob_id in blob_ids {
+        let promised = opened.store.get_blob_status(blob_id).unwrap().promised;
+        assert!(promised.unwrap() < world.read_true_time());
+    }
+    sleep(Duration::from_secs(90)).await;
+    assert_eq!(get_status(&world).unwrap().warning, None);
+    finish_test(&world);
 }

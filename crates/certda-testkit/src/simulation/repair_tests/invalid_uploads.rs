@@ -122,3 +122,27 @@ async fn a_proof_with_k_holders_and_one_vote_is_completed() {
         finish_test(&world);
     }
 }
+
+/// `n = 4`. The first proof expires before a hidden certificate of the second upload would.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upload_renews_its_proof() {
+    for is_in_debt in [false, true] {
+        let world = start_custom_network(4, &[], Some(HOUR)).await;
+        let (app, holders) = (create_app(&world), to_indexes(&[1, 2]));
+        let draft = app.create_draft(None, false);
+        app.propose_blob(&draft, &holders).await;
+        sleep(Duration::from_secs(30)).await;
+        let repeated_at = world.read_true_time();
+        app.propose_blob(&draft, &holders).await;
+        if is_in_debt {
+            put_app_in_debt(&world, &app).await;
+        }
+        replace_disk(&world, TARGET).await;
+        let answer = read_fragment_answer(&world, draft.header.blob_id).await;
+        assert!(
+            matches!(&answer, FragmentAnswer::InvalidEncoding(proof) if proof.timestamp >= repeated_at),
+            "expected a proof from {repeated_at}, found {answer:?}"
+        );
+        finish_test(&world);
+    }
+}

@@ -36,3 +36,19 @@ async fn known_issue_a_silent_validator_keeps_a_damaged_one_from_ready() {
         "known issue: not ready beside a silent validator"
     );
 }
+
+/// Until validator 6 returns, `TARGET` gets the same answers as beside a silent one.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_signer_of_a_hidden_certificate_waits_for_the_last_holder() {
+    let world = start_custom_network(7, &[(5, ValidatorBehavior::Honest)], None).await;
+    let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2, 6]));
+    let draft = app.create_draft(None, true);
+    app.propose_blob(&draft, &signers).await.unwrap();
+    let outage = Duration::from_secs(300);
+    world.block_links(&[6], &[0, 1, 2, 3, 4, 5], outage + Duration::from_secs(30));
+    damage_fragment(&world, draft.header.blob_id).await;
+    assert!(!world.wait_until(outage, || is_ready(&world)).await);
+    wait_until_ready(&world).await;
+    wait_for_all_holders(&world, draft.header.blob_id, 1).await;
+    finish_test(&world);
+}

@@ -32,6 +32,7 @@ mod scripted_responses;
 mod slow_links;
 mod slow_votes;
 mod storage_faults;
+mod undecided_states;
 mod undecided_votes;
 mod unresolved_votes;
 

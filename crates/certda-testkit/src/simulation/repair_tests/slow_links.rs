@@ -86,8 +86,7 @@ async fn a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_netwo
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ancestors are completed one at a time")]
-async fn known_issue_a_window_of_ancestors_takes_over_15_s_on_a_distant_network() {
+async fn a_window_of_ancestors_is_completed_in_15_s_on_a_distant_network() {
     let world = start_network_with_parameters(4, &[], Parameters::default()).await;
     set_peer_latency(&world, Duration::from_millis(150));
     let (app, signers) = (create_app(&world), world.scenario.list_honest());
@@ -99,6 +98,27 @@ async fn known_issue_a_window_of_ancestors_takes_over_15_s_on_a_distant_network(
     finish_test(&world);
     assert!(
         duration <= Duration::from_secs(15),
-        "known issue: ancestors are completed one at a time: {duration:?}"
+        "the ancestors took {duration:?}"
     );
+}
+
+/// The quorum needs validators 3 and 4, which hold the blobs and have never seen the headers.
+#[tokio::test(start_paused = true)]
+async fn ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network() {
+    let silent = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+    let world = start_network_with_parameters(7, &silent, Parameters::default()).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 64, 1.0);
+    for draft in &chain {
+        let certificate = app.propose_blob(draft, &validators).await.unwrap();
+        app.submit_certificate(&certificate, &validators).await;
+    }
+    set_peer_latency(&world, Duration::from_millis(150));
+    let top = app
+        .propose_chain(&chain, None, &validators[..3])
+        .await
+        .pop();
+    (app.submit_certificate(&top.unwrap().unwrap(), &validators)).await;
+    wait_for_success(15, async || check_convergence(&world).await).await;
+    finish_test(&world);
 }

@@ -51,8 +51,12 @@ impl Schedule {
                     summary.resolved_until = summary.resolved_until.min(resolved_until);
                 }
                 summary.overdue_count += u64::from(entry.phase != Phase::Recent);
-                (summary.undecided_blobs).extend(entry.is_undecided.then(|| goal.blob_id()));
             }
+            // A catch-up copies a pending header, and no ancestor.
+            let undecided = (entries.iter()).filter(|(goal, entry)| {
+                entry.is_undecided && (goal.is_blob() || entry.vote.is_ancestor)
+            });
+            (summary.undecided_blobs).extend(undecided.map(|(goal, _)| goal.blob_id()));
             if let Some(count) = self.find_excess_count(entries, wall_time) {
                 (summary.excess_counts).insert(app_id, u32::try_from(count).unwrap_or(u32::MAX));
             }

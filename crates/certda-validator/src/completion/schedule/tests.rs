@@ -1,6 +1,6 @@
 use super::*;
 use certda_core::testing::create_network;
-use certda_core::{Parameters, StateRoot, SubjectHash};
+use certda_core::{Ed25519SecretKey, Parameters, StateProposal, StateRoot, SubjectHash};
 
 #[tokio::test(start_paused = true)]
 async fn header_that_becomes_final_loses_its_backoff() {
@@ -45,4 +45,29 @@ async fn header_that_becomes_final_loses_its_backoff() {
         Some((MAX_RETRY_DELAY, Some(now)))
     );
     assert_eq!(scan_vote(&mut schedule, true), Some((Duration::ZERO, None)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ancestor_that_is_given_up_stays_undecided_and_is_retried_every_30_s() {
+    let network = create_network(4, Parameters::default());
+    let key = Ed25519SecretKey::from_seed([1; 32]);
+    let header = StateHeader::new_successor(key.app_id(), None, BlobId([2; 32]), StateRoot::ZERO);
+    let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), None);
+    let (mut state, wall_time) = (AppState::default(), Timestamp(1_000_000));
+    state.unresolved.ancestors.insert(header, proposal);
+    let (mut schedule, goal) = (
+        Schedule::new(network, ValidatorIndex(0)),
+        Goal::State(header),
+    );
+    schedule.update_app(header.app_id, list_goals(&state), Instant::now(), |_| None);
+    for _ in 0..2 {
+        tokio::time::advance(10 * HOLDER_TIMEOUT).await;
+        let task = schedule.start_task(header.app_id, goal, &state, wall_time);
+        schedule.record_outcome(&task.unwrap(), Outcome::Inconclusive, wall_time);
+    }
+    let mut summary = Summary::default();
+    schedule.summarize_votes(&mut summary, wall_time);
+    assert_eq!(Vec::from_iter(summary.undecided_blobs), [header.blob_id]);
+    let due_at = Instant::now() + Duration::from_secs(30);
+    assert!(schedule.apps[&header.app_id][&goal].phase == Phase::Waiting { due_at });
 }
