@@ -18,6 +18,7 @@ A voter accepted a proof about an unknown blob only if `k` validators claimed th
 - Past 60 s of debt it does not suffice, and a validator that has accepted the proof counts like a holder. Among `n - f` correct validators, either more than `f` refuse, or `k` have accepted and the rest follow.
 - A round ends, and a proof leaves the queue, at the first `f + 1` refusals. That result lasts as long as the vote is retried, and the retries yield to new proofs.
 - A voter's poll does not wait for a validator that let one time out in the last 10 s. Without this, 120 uploads of an app in debt still delayed `ready` by over 240 s.
+  One voter's quick refusal then ended a round just before another's poll did, which restarted the 60 s. So such refusals do not shorten a round.
 - A proof costs its app one request too, and is charged where the app has never connected.
 
 | Rejected option | Why |

@@ -345,8 +345,8 @@ impl Validator {
         let (mut available_count, mut missing_count, mut unclaimed_count) = (0, 0, 0);
         loop {
             // A voter may first wait for a silent peer's claim, and for a suspect's fragment.
-            let extension =
-                2 * COMPLETION_CALL_TIMEOUT * (available_count < thresholds.quorum()).into();
+            let is_quorum_pending = available_count - unclaimed_count < thresholds.quorum();
+            let extension = 2 * COMPLETION_CALL_TIMEOUT * is_quorum_pending.into();
             let Ok(Some((voter, response))) =
                 timeout_at(deadline + extension, responses.next()).await
             else {

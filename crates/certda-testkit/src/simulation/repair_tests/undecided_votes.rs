@@ -119,22 +119,15 @@ async fn an_invalid_blob_whose_holders_the_voters_cannot_reach_becomes_undecided
     let world = start_custom_network(4, &[], None).await;
     let app = create_app(&world);
     world.block_links(&[3], &[1, 2], Duration::from_secs(3600));
-    let draft = app.create_draft(None, false);
-    app.propose_blob(&draft, &to_indexes(&[0, 3])).await;
+    (app.propose_blob(&app.create_draft(None, false), &to_indexes(&[0, 3]))).await;
     put_app_in_debt(&world, &app).await;
-    sleep(Duration::from_secs(120)).await;
-    let running = world.cluster.lock().get_node(TARGET).running.clone();
+    // The blob, and that of its proof.
+    let has_warning =
+        || get_warning(&world, 0).is_some_and(|text| text.starts_with("undecided blobs: 2;"));
     assert!(
-        running
-            .unwrap()
-            .validator
-            .is_undecided(draft.header.blob_id)
-    );
-    // The blob of its proof is undecided too, or ruled out if validator 3 has not downloaded it.
-    let response = query_target(&world, Request::GetUnresolvedAge).await;
-    assert!(
-        matches!(response, Some(Response::UnresolvedAge { age_ms: ..60_000 })),
-        "{response:?}"
+        world
+            .wait_until(Duration::from_secs(120), has_warning)
+            .await
     );
     finish_test(&world);
 }
