@@ -26,6 +26,10 @@ pub fn check_input(input: &[u8]) {
                 create_app_state().handle_denial(denial, timestamp, network.parameters(), START);
             assert!(result.is_err() || denial.sequence > 1);
         }
+        Some(Request::AcceptIntent(intent)) => {
+            assert!(!intent.is_signed_by(FIXTURE.grant.app_id, network.id(), None));
+            let _ = create_app_state().handle_intent(&intent);
+        }
         Some(Request::SubmitCertificate { certificate, .. }) => {
             FIXTURE.check_certificate(&certificate)
         }

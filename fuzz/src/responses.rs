@@ -88,6 +88,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
         debt: None,
+        intents: Intents::EMPTY,
         equivocation: Some(FIXTURE.equivocation),
     };
     let subject = FIXTURE.blob_certificate.subject;

@@ -295,3 +295,18 @@ fn replacement_is_no_half_of_an_equivocation_proof() {
         Err(EquivocationProofError::InvalidSignature)
     );
 }
+
+/// Validators store these signatures, so the messages of docs/protocol.md must not change.
+#[test]
+fn rounds_and_intents_are_signed_over_the_specified_bytes() {
+    let (fixture, network_id, nonce) = (Fixture::new(), NetworkId([5; 32]), [6; 16]);
+    let (key, header) = (&fixture.app_key, fixture.header);
+    let round = WriterRound::sign(key, network_id, 7, 8, nonce);
+    let round_fields = (header.app_id, 7_u64, 8_u64, nonce);
+    let message = encode(&("certda/v1/round", network_id, round_fields));
+    assert_eq!(round.signature, key.sign(&message));
+    let intent = Intent::sign(key, network_id, round, header, None);
+    let intent_fields = (round_fields, round.signature, header, 0_u8);
+    let message = encode(&("certda/v1/intent", network_id, intent_fields));
+    assert_eq!(intent.signature, key.sign(&message));
+}
