@@ -9,7 +9,7 @@ segment can tell the two apart. A symbolic link was built, and hid a rollback. B
 
 **Fix.** An overwrite cannot take back a rename. Where the anchor has no reservation, each commit renames an empty file to the log's record count and syncs the directory, before any
 vote leaves. The name also holds a hash of the file's inode and birth time. A new change time is no loss only if a marker exists, none is a copy, and the log reaches its count. The whole log is
-then verified before `ready`, and votes do not wait. A log below the count is always a loss, so on such a file system `rsync --inplace` after a crash is now detected too (by reading).
+then verified before `ready`, and votes do not wait. A log below the count is always a loss, so on such a file system a zeroed tail is now detected too, and by reading `rsync --inplace` after a crash.
 
 **Cost.** Only on such file systems: a rename and a second sync for each commit, and a copy of a running directory may report that the marker vanished. It was not measured, and not run on ZFS: the
 tests hide the reservation of a real directory.

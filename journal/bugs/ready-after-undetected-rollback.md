@@ -20,5 +20,18 @@ In the second it never saw X, and the app has lost X's blob. Its disk and all me
 the replacement. So it does that in the first run too, and counts among the f.
 `known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed` shows the denial.
 
-One more case could be closed, and was not: a restart within the vote window of a forgotten vote, whose other signers vote only after the comparison. Closing it would
-keep every start from `ready` for 40 s. Completion restores that fragment.
+**Failed attempt.** Every start adopted its peers' locks as binding. That ended the denial, and the random seeds passed, since a writer with [intents](../intents.md) needs no
+denials. But `a_restarted_validator_denies_a_header_that_only_a_peer_signed`, the second run, failed. So plain restarts, such as an upgrade, would spread a lost header of an earlier release
+or of a write in one round trip to more than f validators, and block its chain for good with no faulty validator.
+
+## `ready` within the vote window (open)
+
+A validator votes for a blob, is rolled back, restarts and compares. Only then do the other signers vote, within the same vote window. It is `ready` without the fragment, and denies
+the blob, until completion restores it: `known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed`.
+
+Until those votes, only the app knows of the forgotten one, so the disk and all messages equal those of a plain restart. A start must therefore either wait until no peer can add a vote, or make the
+peers refuse all earlier timestamps, which would let a liar refuse every write.
+
+**Rejected attempt.** Every start waited for the vote window and twice the clock allowance before its second comparison. That closed the case. It also makes each restart take 40 s by default, which
+is 67 minutes for a rolling upgrade of 100 validators. After a start of the whole network, no read could be not found for that long. Restarts are promised to take seconds, and this
+validator counts among the f, so the wait was not kept. `--recover` gives that wait on request.

@@ -9,6 +9,7 @@ inventory if this validator has its fragment. The peers import it, and cannot re
 **Fix.** The scrub only collects such certificates. The validator polls its peers, and returns one to the inventory if `k` validators claim its blob. Each later pass polls again, since a holder may
 have been down. Never returning them would leave the blobs that do have `k` holders unrepaired.
 
-**Cost.** With a holder down during the poll, that blob's repair waits for the next scrub pass of any holder.
+**Cost.** With a holder down during the poll, that blob's repair waits for the next scrub pass of any holder. A blob that the old release has lost still reads
+as not found by its id, as it did there, and as unavailable by its certificate.
 
 **Tests.** `a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready`, `a_certificate_below_a_future_horizon_with_k_holders_is_repaired`.

@@ -191,16 +191,14 @@ async fn after_an_undetected_rollback_a_hidden_blob_is_repaired_before_ready_and
     finish_test(&world);
 }
 
-/// No message tells this run from one in which `TARGET` never saw the header, and must deny it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a rolled-back validator denies a header that it signed")]
-async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed() {
+/// Proposes a header to `voters`, rolls `TARGET` back, and returns whether a quorum with it denies the header.
+async fn is_header_denied_after_rollback(voters: &[u16]) -> bool {
     let world = start_network(None).await;
     take_backup(&world, TARGET);
     let app = create_app(&world);
     let draft = app.create_draft(None, true);
     let body = app.sign_header(&draft, world.read_true_time(), None);
-    for index in to_indexes(&[0, 1]) {
+    for index in to_indexes(voters) {
         let response = app.send_proposal(body.clone(), &draft, index).await;
         assert!(
             matches!(response, Some(Ok(Response::Vote(_)))),
@@ -212,8 +210,20 @@ async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_t
     let quorum = to_indexes(&[0, 2, 3, 4, 5, 6, 7, 8, 9]);
     let denials = app.collect_denials(0, &quorum).await;
     world.cluster.lock().stop_all();
+    denials.is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_validator_denies_a_header_that_only_a_peer_signed() {
+    assert!(is_header_denied_after_rollback(&[1]).await);
+}
+
+/// No message tells this run from that of the test above.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a rolled-back validator denies a header that it signed")]
+async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed() {
     assert!(
-        denials.is_none(),
+        !is_header_denied_after_rollback(&[0, 1]).await,
         "known issue: a rolled-back validator denies a header that it signed"
     );
 }
