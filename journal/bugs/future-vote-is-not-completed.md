@@ -5,7 +5,7 @@ three of four disks were replaced in turn, each after all validators were `ready
 
 **Cause.** No validator completed a proposal whose timestamp was ahead of its clock, even one that it had voted for. The vote became undecided, which ends a recovering peer's wait.
 
-**Fix.** Such a header is completed at the present time. Its blob is completed at the app's timestamp, because the hidden certificate promises the retention from then, with
+**Fix.** Such a header or blob is completed at the app's timestamp, because the hidden certificate promises the retention from then, with
 receipts from the present vote window. An app can sign any timestamp, so the voter needs its own promise from that time, or those of `k` validators.
 Otherwise an app and one liar could extend a retention at will.
 

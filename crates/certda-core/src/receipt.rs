@@ -1,6 +1,8 @@
 //! The votes that allow a blob's completion after its vote window has closed (S15).
 
-use crate::{BlobId, BlobProposal, Certificate, NetworkId, Statement, Timestamp, encode};
+use crate::{
+    BlobId, BlobProposal, Certificate, NetworkId, ProposalBody, Statement, Timestamp, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// "I keep my fragment of this blob from `signed_at`, and resolve that as I would a vote cast at the timestamp."
@@ -18,6 +20,19 @@ impl From<&BlobProposal> for Receipt {
         Self {
             blob_id: proposal.blob_id,
             signed_at: proposal.timestamp,
+        }
+    }
+}
+
+impl From<&ProposalBody> for Receipt {
+    /// A header's receipt has its hash as the blob id, and also means: "I have locked this header."
+    fn from(body: &ProposalBody) -> Self {
+        match body {
+            ProposalBody::Blob(blob) => blob.into(),
+            ProposalBody::State(state) => Self {
+                blob_id: BlobId(state.header().compute_hash().0),
+                signed_at: state.timestamp(),
+            },
         }
     }
 }

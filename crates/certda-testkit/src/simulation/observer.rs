@@ -209,10 +209,11 @@ impl World {
             Subject::Blob { .. } if is_completion => Timestamp(0),
             _ => vote.arrived_at - parameters.vote_window,
         };
-        // That is in the future if the clocks were ahead during an honest vote.
+        // So is a header that an honest validator voted for before the clocks were set back.
         let is_repetition = || {
-            matches!(vote.subject, Subject::Blob { blob_id, .. }
-                if is_completion && self.ledger.lock().has_blob_vote(blob_id, vote.timestamp))
+            is_completion
+                && vote.timestamp > latest
+                && (self.ledger.lock()).has_blob_vote(vote.subject.blob_id(), vote.timestamp)
         };
         if !(earliest..=latest).contains(&vote.timestamp) && !is_repetition() {
             self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));

@@ -131,10 +131,13 @@ impl Validator {
         let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
         let signed_at = task.body.timestamp();
         // A proof's certificate has a present timestamp, so it is renewed after half of its retention.
-        let has_recent_proof = (status.invalid_encoding.zip(parameters.retention))
-            .is_some_and(|(proof, retention)| now < proof.timestamp + retention / 2);
+        let has_recent_proof = (status.invalid_encoding.zip(parameters.retention)).is_some_and(
+            |(proof, retention)| {
+                proof.timestamp < signed_at && now < proof.timestamp + retention / 2
+            },
+        );
         is_ahead(parameters, signed_at, now)
-            && ((has_recent_proof && task.goal.is_blob())
+            && (has_recent_proof
                 // An adopted lock can have any timestamp.
                 || !self.is_promised_from(task.goal.blob_id(), signed_at).await)
     }
@@ -224,7 +227,7 @@ impl Validator {
     }
 
     /// Sends each validator outside `holders` its fragment of `blob`. A blob whose vote window could
-    /// close meanwhile, or is ahead, first needs a quorum's receipts.
+    /// close meanwhile first needs a quorum's receipts, and so does any proposal that is ahead.
     pub(super) async fn collect_votes(
         &self,
         body: &ProposalBody,
@@ -246,46 +249,42 @@ impl Validator {
             timestamp: body.timestamp().max(now),
             receipts: None,
         };
-        match body {
-            ProposalBody::State(state) => {
-                if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
-                    self.locate_header(state.header()).await?
-                {
-                    self.broadcast_certificate(neighbor);
-                }
-                completion.timestamp = select_state_timestamp(parameters, body.timestamp(), now);
-                let status = self.read_blob_status(subject.blob_id()).await?;
-                if let Some(proof) = self.read_proof_certificate(&status).await?
-                    && !self.publish_current_proof(proof, &completion).await
-                {
-                    // The holders of the blob's own fragments may still be a quorum.
-                    completion.timestamp = select_state_timestamp(
-                        parameters,
-                        body.timestamp(),
-                        self.get_proposal_time(),
-                    );
-                }
+        if let ProposalBody::State(state) = body {
+            if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
+                self.locate_header(state.header()).await?
+            {
+                self.broadcast_certificate(neighbor);
             }
-            ProposalBody::Blob(proposal) => {
-                let timeout = compute_timeout(blob);
-                let ended_at = now + parameters.clock_allowance + timeout;
-                let is_ahead = is_ahead(parameters, proposal.timestamp, now);
-                if is_ahead {
-                    completion.timestamp = now;
-                }
-                if is_ahead || proposal.timestamp + parameters.vote_window < ended_at {
-                    let receipt = Receipt::from(proposal);
-                    let receipts = match self.run_round(receipt, &completion, blob, &holders).await
-                    {
-                        Ok(receipts) => receipts.into_inner(),
-                        Err(shortfall) => return Ok(Err(shortfall)),
-                    };
-                    let validators = self.network.thresholds().validator_indexes();
-                    holders.extend(validators.filter(|index| receipts.signers.contains(*index)));
-                    completion.receipts = Some(receipts);
-                }
-                completion.timestamp = proposal.timestamp;
+            completion.timestamp = select_state_timestamp(parameters, body.timestamp(), now);
+            let status = self.read_blob_status(subject.blob_id()).await?;
+            if let Some(proof) = self.read_proof_certificate(&status).await?
+                && !self.publish_current_proof(proof, &completion).await
+            {
+                // The holders of the blob's own fragments may still be a quorum.
+                completion.timestamp =
+                    select_state_timestamp(parameters, body.timestamp(), self.get_proposal_time());
             }
+        }
+        let (signed_at, is_blob) = (body.timestamp(), subject.state_header().is_none());
+        let is_ahead = is_ahead(parameters, signed_at, now);
+        if is_ahead {
+            completion.timestamp = self.get_proposal_time();
+        }
+        let ended_at = now + parameters.clock_allowance + compute_timeout(blob);
+        if is_ahead || (is_blob && signed_at + parameters.vote_window < ended_at) {
+            let receipts = match self
+                .run_round(Receipt::from(body), &completion, blob, &holders)
+                .await
+            {
+                Ok(receipts) => receipts.into_inner(),
+                Err(shortfall) => return Ok(Err(shortfall)),
+            };
+            let validators = self.network.thresholds().validator_indexes();
+            holders.extend(validators.filter(|index| receipts.signers.contains(*index)));
+            completion.receipts = Some(receipts);
+        }
+        if is_ahead || is_blob {
+            completion.timestamp = signed_at;
         }
         Ok(self.run_round(subject, &completion, blob, &holders).await)
     }

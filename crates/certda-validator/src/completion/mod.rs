@@ -167,7 +167,7 @@ fn compute_transfer_timeout(byte_count: u64, bytes_per_second: u64) -> Duration 
         + Duration::from_millis(byte_count.saturating_mul(1000) / bytes_per_second)
 }
 
-/// Whether no correct clock accepts `signed_at` at `now`. Its votes date from before a clock correction.
+/// Whether no correct clock accepts `signed_at` at `now`. The clocks were ahead at its votes, or are behind now.
 pub(crate) fn is_ahead(parameters: &Parameters, signed_at: Timestamp, now: Timestamp) -> bool {
     signed_at > now + 2 * parameters.clock_allowance
 }
@@ -180,9 +180,7 @@ fn select_state_timestamp(
     now: Timestamp,
 ) -> Timestamp {
     let is_recent = parameters.retention.is_some() && now < signed_at + parameters.vote_window / 2;
-    if is_ahead(parameters, signed_at, now) {
-        now
-    } else if is_recent {
+    if is_recent {
         signed_at
     } else {
         signed_at.max(now)

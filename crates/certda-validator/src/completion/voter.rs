@@ -52,11 +52,12 @@ impl Validator {
         let (Proposal { body, fragment }, timestamp) = (completion.proposal, completion.timestamp);
         let (subject, signed_at) = (body.subject(), body.timestamp());
         let is_blob = subject.state_header().is_none();
-        let receipts = completion.receipts.filter(|_| is_blob);
+        let arrived_at = self.environment.now();
+        let is_ahead = is_ahead(self.network.parameters(), signed_at, arrived_at);
+        let receipts = completion.receipts.filter(|_| is_blob || is_ahead);
         let (has_receipts, is_receipt) = (receipts.is_some(), is_blob && timestamp != signed_at);
         let kept_from = signed_at.max(if is_blob { signed_at } else { timestamp });
         // An upload that outlasted the vote window is kept, so that its retry needs no fragment.
-        let arrived_at = self.environment.now();
         let is_late_upload = is_receipt
             && fragment.is_some()
             && timestamp + self.network.parameters().vote_window < arrived_at;
@@ -88,13 +89,10 @@ impl Validator {
                 Position::Unknown => return Err(Refusal::CatchingUp),
             },
         };
-        let receipt = Receipt {
-            blob_id: subject.blob_id(),
-            signed_at,
-        };
+        let receipt = Receipt::from(&body);
         if let Some(receipts) = receipts {
             self.verify_receipts(receipts, receipt).await?;
-        } else if is_ahead(self.network.parameters(), signed_at, arrived_at) {
+        } else if is_ahead {
             (self.check_future_promises(completer, subject.blob_id(), signed_at)).await?;
         }
         let is_unsigned = body.is_unsigned();
@@ -117,10 +115,10 @@ impl Validator {
         }
         let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
         let body = body.await?;
-        if let Some(header) = subject.state_header() {
+        if let Some(header) = subject.state_header().filter(|_| !is_ahead) {
             completer.reserve_state_vote(*header, timestamp)?;
         }
-        if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob) {
+        if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob && !is_ahead) {
             let vote = self.renew_proof(completer, &account, &status, proof_blob_id, timestamp);
             return vote.await;
         }
@@ -135,7 +133,7 @@ impl Validator {
             (self.admit_blob_in_debt(completer, &account, blob_id, size)).await?;
         }
         // No fragment of an invalid encoding can be rebuilt, so one of its certified proof stands for it (S12).
-        let promised = (self.select_promised_subject(&subject, timestamp, &status)).await?;
+        let promised = (self.select_promised_subject(&subject, kept_from, &status)).await?;
         let fragment = fragment.filter(|_| status.promised.is_none() && promised == subject);
         let promise = self.create_promise(&promised, kept_from, fragment).await?;
         // The limit does not apply to a proof, nor to a header that is final already.
@@ -159,7 +157,9 @@ impl Validator {
                 let refusal = check_vote_window(parameters, timestamp, now).err();
                 let refusal = refusal.filter(|_| !has_receipts);
                 let earlier_count = records.len();
-                self.apply_voting_rule(state, records, &body, timestamp, refusal)?;
+                // The receipts show that a quorum has locked the header within one vote window (S4).
+                let voted_at = if has_receipts { now } else { timestamp };
+                self.apply_voting_rule(state, records, &body, voted_at, refusal)?;
                 is_new_vote = records.len() > earlier_count;
             }
             if timestamp != signed_at && !is_ancestor {
@@ -201,7 +201,7 @@ impl Validator {
                 validator_time: arrived_at,
             });
         }
-        if is_receipt {
+        if is_receipt || (is_ahead && !has_receipts) {
             let signed = self.sign_after_sync(position, &receipt, timestamp).await?;
             return Ok(Response::Receipt(signed.vote));
         }
@@ -221,11 +221,13 @@ impl Validator {
         let (parameters, signed_at) = (self.network.parameters(), body.timestamp());
         let is_ahead = is_ahead(parameters, signed_at, now);
         let is_allowed = match body {
-            ProposalBody::Blob(_) => signed_at <= timestamp || is_ahead,
+            ProposalBody::Blob(_) => signed_at <= timestamp,
             ProposalBody::State(_) => {
                 timestamp == select_state_timestamp(parameters, signed_at, timestamp)
             }
         };
+        // Only a receipt is signed at a timestamp before the app's.
+        let is_allowed = is_allowed || is_ahead;
         let is_valid = match has_receipts {
             true => signed_at == timestamp,
             false => is_allowed && check_vote_window(parameters, timestamp, now).is_ok(),

@@ -4,6 +4,7 @@ use super::clock_steps::{DAY, step_all_clocks};
 use super::late_completions::{count_overdue_votes, send_completion};
 use super::quotas::connect_liar;
 use super::*;
+use certda_core::{Completion, Proposal, ProposalBody, Receipt, VoteAggregator};
 use certda_store::Store;
 
 async fn replace_all_disks(world: &Arc<World>, drafts: &[Draft]) {
@@ -31,6 +32,7 @@ async fn hidden_states_and_blobs_from_clocks_that_were_ahead_outlast_all_disks()
         let head = create_reader(&world).get_head(app.grant.app_id).await;
         let head = head.unwrap();
         assert_eq!(head.subject.state_header(), Some(&drafts[2].header));
+        assert_eq!(head.timestamp, certificates[2].as_ref().unwrap().timestamp);
         // The hidden certificates outlast any with a present timestamp.
         sleep(2 * RETENTION.unwrap()).await;
         replace_all_disks(&world, &drafts).await;
@@ -123,5 +125,69 @@ async fn a_completer_with_a_fast_clock_promises_nothing_from_that_time() {
     }
     sleep(Duration::from_secs(90)).await;
     assert_eq!(get_status(&world).unwrap().warning, None);
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn states_that_are_completed_while_all_clocks_are_behind_keep_their_retention() {
+    for is_head_submitted in [false, true] {
+        let world = start_custom_network(4, &[], RETENTION).await;
+        let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
+        step_all_clocks(&world, DAY).await;
+        let chain = app.create_chain(None, 5, 1.0);
+        let certificates = app.propose_chain(&chain, None, &signers).await;
+        let head = certificates[4].as_ref().unwrap();
+        if is_head_submitted {
+            app.submit_certificate(head, &signers).await;
+        }
+        step_all_clocks(&world, Duration::ZERO).await;
+        sleep(Duration::from_secs(30)).await;
+        step_all_clocks(&world, DAY).await;
+        replace_all_disks(&world, &chain).await;
+        let reader = create_reader(&world);
+        for sequence in 0..5 {
+            let state = reader.get_state(app.grant.app_id, sequence).await;
+            assert_eq!(state.unwrap().timestamp, head.timestamp);
+        }
+        finish_test(&world);
+    }
+}
+
+/// Only a header's own receipts show that a quorum has locked it within one vote window.
+#[tokio::test(start_paused = true)]
+async fn a_future_header_gets_no_vote_on_the_receipts_of_its_blob() {
+    let world = start_custom_network(4, &[(3, ValidatorBehavior::Honest)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (draft, voters) = (app.create_draft(None, true), world.scenario.list_honest());
+    step_all_clocks(&world, DAY).await;
+    let signed_at = world.read_true_time();
+    let header = app.sign_header(&draft, signed_at, None);
+    app.propose_body(&header, &draft, &voters).await.unwrap();
+    world.set_common_clock_offset(Duration::ZERO);
+    let create_request = |body: &ProposalBody, timestamp, receipts| {
+        let (body, fragment) = (body.clone(), None);
+        Request::Complete(Box::new(Completion {
+            grant: app.grant.clone(),
+            proposal: Proposal { body, fragment },
+            timestamp,
+            receipts,
+        }))
+    };
+    for body in [&app.sign_blob(&draft, signed_at), &header] {
+        let now = world.read_true_time();
+        let mut aggregator = VoteAggregator::new(world.network.clone(), Receipt::from(body), now);
+        for &voter in &voters {
+            match liar.call(voter, &create_request(body, now, None)).await {
+                Ok(Response::Receipt(receipt)) => aggregator.add_vote(voter, &receipt),
+                response => panic!("expected a receipt, found {response:?}"),
+            }
+        }
+        let receipts = aggregator.build_certificate().unwrap().into_inner();
+        let response = liar.call(TARGET, &create_request(&header, signed_at, Some(receipts)));
+        assert_eq!(
+            matches!(response.await, Ok(Response::Vote(_))),
+            *body == header
+        );
+    }
     finish_test(&world);
 }
