@@ -61,7 +61,8 @@ def check_sequence_gaps(history: History) -> Iterator[Violation]:
     write_end_ms = {(call.app_id, call.sequence): call.end_ms for call in calls if call.artifact}
     for call in calls:
         if call.outcome != "sequence_gap" or any(
-            blob.sequence < call.sequence and blob.end_ms >= call.end_ms - GAP_DELIVERY_MS
+            blob.sequence < call.sequence
+            and blob.start_ms <= call.end_ms <= blob.end_ms + GAP_DELIVERY_MS
             for blob in blob_posts[call.app_id]
             if call.end_ms - call.start_ms >= MIN_GAP_WAIT_MS
         ):

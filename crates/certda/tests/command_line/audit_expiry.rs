@@ -172,3 +172,15 @@ fn with_a_retention_no_app_waits_for_the_whole_chains_of_others() {
     assert_eq!(blocks.len(), 32 * 20);
     workspace.run_json("audit verify-export export");
 }
+
+/// Otherwise the expired blocks after it would count as missed.
+#[test]
+fn an_expired_block_that_is_still_readable_belongs_to_the_initial_gap() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..1);
+    wait_until_expired(&workspace, 0);
+    workspace.run_json("post block-0");
+    let summary = workspace.run_json("audit replay --all --from oldest");
+    assert_eq!(summary["block_count"], 0);
+    assert_eq!(summary["expired_count"], 1);
+}

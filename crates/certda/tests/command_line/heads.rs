@@ -1,7 +1,7 @@
 //! Heads and audits when a state's certificate has not reached the validators (S17).
 
 use crate::forced_recovery::call_validator;
-use crate::harness::{Workspace, assert_exit_code, format_root, get_text};
+use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use certda_client::read_network_file;
 use certda_core::*;
 use certda_net::get_system_environment;
@@ -157,18 +157,26 @@ fn a_replay_that_is_stopped_before_a_pending_state_leaves_its_export_unverified(
     let workspace = Workspace::with_localnet("--apps 1");
     assert!(!post_without_submission(&workspace, 1));
     workspace.run_json("localnet pause --dir net 3");
-    let cases = [("", 1), ("--to 1", 1), ("--follow --to 1", 3)];
-    for (index, (flags, exit_code)) in cases.into_iter().enumerate() {
+    let cases = [
+        ("", Signal::TERM, Some(1)),
+        ("--to 1", Signal::TERM, Some(1)),
+        ("--follow --to 1", Signal::TERM, Some(3)),
+        ("", Signal::KILL, None),
+        ("--follow", Signal::KILL, None),
+    ];
+    for (index, (flags, signal, exit_code)) in cases.into_iter().enumerate() {
         let mut command = workspace.build_command(&format!(
             "audit replay --all --list --timeout 10min --output-dir export-{index} {flags}"
         ));
         let mut replay = command.spawn().unwrap();
         let mut lines = BufReader::new(replay.stdout.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("kind=block")));
-        kill_process(Pid::from_child(&replay), Signal::TERM).unwrap();
-        assert_exit_code(&replay.wait_with_output().unwrap(), exit_code);
-        let verification = workspace.run_command(&format!("audit verify-export export-{index}"));
-        assert_exit_code(&verification, 3);
+        let verify =
+            || workspace.run_command(&format!("audit verify-export export-{index} --json"));
+        wait_until(|| String::from_utf8_lossy(&verify().stdout).contains("\"block_count\":1"));
+        kill_process(Pid::from_child(&replay), signal).unwrap();
+        assert_eq!(replay.wait_with_output().unwrap().status.code(), exit_code);
+        assert_exit_code(&verify(), 3);
     }
     workspace.run_json("localnet resume --dir net 3");
     workspace.run_json("audit replay --all --output-dir export-0");

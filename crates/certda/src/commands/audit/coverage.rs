@@ -18,15 +18,12 @@ pub struct AppCoverage {
     pub request: AppRequest,
     /// The sequence after the last one that was verified or had expired.
     pub next_sequence: u64,
-    /// For a follower, the end of the sequences that were locked at its start and are not ruled out.
+    /// The end of the sequences that were locked at the start, or that `--to` demands, and are not ruled out.
     pub locked_end_sequence: u64,
     /// Whether `--from oldest` may still move the start.
     pub is_before_first_block: bool,
     /// Whether a follower is retrying a read that has timed out.
     pub is_unavailable: bool,
-    /// Whether a replay without `--follow` has yet to reach its end, which locks or `--to` can put
-    /// beyond the states that were certified at the start.
-    pub is_running: bool,
     /// Whether the replay failed at a state that exists or may exist.
     pub has_failed: bool,
     pub has_equivocation: bool,
@@ -44,8 +41,12 @@ impl AppCoverage {
         }
     }
 
+    pub fn has_unknown_end(&self) -> bool {
+        self.next_sequence.max(self.request.end_sequence) < self.locked_end_sequence
+    }
+
     pub fn is_complete(&self) -> bool {
-        !(self.is_unavailable || self.is_running || self.has_failed)
+        !(self.is_unavailable || self.has_failed)
             && self.next_sequence >= self.request.end_sequence.max(self.locked_end_sequence)
     }
 }

@@ -172,8 +172,8 @@ impl Export {
     }
 
     pub fn set_unknown_end(&mut self, has_unknown_end: bool) {
+        self.has_changed |= self.position.has_unknown_end != has_unknown_end;
         self.position.has_unknown_end = has_unknown_end;
-        self.has_changed = true;
     }
 
     pub fn mark_all_apps_requested(&mut self) {

@@ -39,7 +39,7 @@ pub struct ExportPosition {
     /// From version 3: a run had `--all`, so an app without a request began after that run.
     #[serde(default)]
     pub has_all_apps: bool,
-    /// From version 3: the latest run could not read the apps' heads.
+    /// From version 3: the latest run did not determine every app's head.
     #[serde(default)]
     pub has_unknown_end: bool,
 }

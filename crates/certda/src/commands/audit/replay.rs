@@ -115,12 +115,11 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         apps = select_apps(&reader, &replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
-    if let Some(export) = &mut replay.export {
-        export.set_unknown_end(apps.is_err());
-    }
+    let has_unknown_end = apps.is_err();
     match apps {
         Ok((apps, start_time)) => {
             replay.add_apps(apps, Some(start_time))?;
+            replay.record_unknown_end();
             if replay.arguments.all && replay.arguments.follow {
                 replay
                     .events
@@ -135,6 +134,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     }
     replay.record_unverified_states();
     if let Some(export) = &mut replay.export {
+        export.set_unknown_end(has_unknown_end);
         export.close().await?;
     }
     replay.finish()
@@ -222,18 +222,16 @@ impl Replay {
             request,
             next_sequence: options.from,
             is_before_first_block,
-            locked_end_sequence: if options.follow {
-                locked_end_sequence.min(limit)
-            } else {
-                0
+            locked_end_sequence: match options.to {
+                Some(_) if !options.follow && !options.stop_at_head => limit,
+                _ => locked_end_sequence.min(limit),
             },
             is_unavailable: false,
-            is_running: !options.follow && options.from < limit,
             has_failed: false,
             has_equivocation: false,
             counted_end_sequence: options.from,
         };
-        if coverage.next_sequence < coverage.locked_end_sequence {
+        if options.follow && coverage.next_sequence < coverage.locked_end_sequence {
             let reader = self.reader.clone();
             let count = async move {
                 Event::StatesCounted(app_id, wait_for_state_count(&reader, app_id).await)
@@ -280,6 +278,30 @@ impl Replay {
 
     fn add_missed_blocks(&mut self, block_count: u64) {
         self.summary.missed_count = self.summary.missed_count.saturating_add(block_count);
+    }
+
+    /// With `--from oldest`, a block that had expired at the start belongs to the initial gap even
+    /// if it is still readable, since validators delete such blocks in no order.
+    fn find_initial_expiry(&self, app_id: AppId, item: &ReplayItem) -> Option<ReplayItem> {
+        let ReplayItem::Block { certificate, .. } = item else {
+            return None;
+        };
+        let (app, sequence) = (self.apps.get(&app_id)?, get_sequence(certificate));
+        let (first_sequence, last_sequence) = (sequence, sequence);
+        let range = SequenceRange {
+            first_sequence,
+            last_sequence,
+        };
+        let initial_time = Timestamp(app.request.initial_time_ms);
+        (app.is_before_first_block
+            && self.arguments.from == Some(Start::Oldest)
+            && range.is_initial_gap(app.request.initial_state_count, self.arguments.to)
+            && (self.network.parameters()).is_expired(certificate.timestamp, initial_time))
+        .then(|| ReplayItem::Expired {
+            first_sequence,
+            last_sequence,
+            certificate: certificate.clone(),
+        })
     }
 
     /// Returns whether `--from oldest` skips `item`.
@@ -348,7 +370,10 @@ impl Replay {
             };
             match event {
                 Some(Event::Item(app_id, item)) => match *item {
-                    Ok(item) => self.handle_item(app_id, &item).await?,
+                    Ok(item) => {
+                        let item = self.find_initial_expiry(app_id, &item).unwrap_or(item);
+                        self.handle_item(app_id, &item).await?;
+                    }
                     Err(error) => self.handle_error(app_id, error),
                 },
                 Some(Event::StatesCounted(app_id, state_count)) => {
@@ -357,8 +382,11 @@ impl Replay {
                     }
                 }
                 Some(Event::SliceFinished(app_id)) => {
-                    if let Some(app) = self.apps.get_mut(&app_id) {
-                        app.is_running = self.queue.queue_next_slice(app_id);
+                    if !self.queue.queue_next_slice(app_id)
+                        && let Some(app) = self.apps.get_mut(&app_id)
+                        && !app.has_failed
+                    {
+                        app.locked_end_sequence = 0;
                     }
                     self.start_next_slice();
                 }
@@ -494,7 +522,6 @@ impl Replay {
                 .is_expired(timestamp, Timestamp(app.request.initial_time_ms))
         {
             // The initial gap extends over the locked headers at the end of the chain.
-            app.is_running = false;
             return;
         }
         self.summary.failed_app_count += 1;
@@ -558,7 +585,15 @@ impl Replay {
         *counted = end_sequence.max(*counted);
     }
 
+    /// For a run that is killed, which cannot record its unverified states.
+    fn record_unknown_end(&mut self) {
+        if let Some(export) = &mut self.export {
+            export.set_unknown_end(self.apps.values().any(AppCoverage::has_unknown_end));
+        }
+    }
+
     async fn start_checkpoint(&mut self) -> Result<()> {
+        self.record_unknown_end();
         let bytes = ByteSize(self.summary.bytes);
         self.progress_bar.set_message(format!("blocks, {bytes},"));
         match &mut self.export {

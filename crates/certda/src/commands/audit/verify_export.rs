@@ -66,7 +66,7 @@ pub async fn run_verify_export(
     check_no_unverified_states(&export.list_unverified_states())?;
     if export.has_unknown_end {
         return Err(ExitReason::Unavailable
-            .to_error("the latest replay could not read the apps' heads; run it again"));
+            .to_error("the latest replay did not determine every app's head; run it again"));
     }
     export.check_no_absent_parts(arguments.from)?;
     let missed_counts = export.apps.iter().map(|(app_id, app)| {
