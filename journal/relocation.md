@@ -39,7 +39,7 @@ A relocation now starts and ends with a new segment.
 
 **The first version made small disks fill sooner.** On the check's disks of 2,541 MiB, the refill landed in one segment of 1.1 GiB. Three quarters of it
 were copied before any was freed, so all six refilled validators filled their disks and stopped half done. The memory disk's segments of 128 KiB had hidden that.
-A segment now closes at a 32nd of its disk, and a relocation starts only with free space for twice its copies.
+A segment now closes at a 32nd of its disk, and a relocation starts only with free space for its copies ([at first twice that](bugs/space-is-not-freed.md)).
 
 With that change, the same check passed on the same disks, whose use peaked at 2,179 MiB.
 
@@ -90,6 +90,6 @@ With that change, the same check passed on the same disks, whose use peaked at 2
 
 Repair appends old records between new ones, which would keep them for a further retention. So once a quarter of a
 segment has expired and the rest will outlast that closing age, its live fragments and certificates are *relocated*:
-appended again, after which the segment is deleted. That reads at most 40 MiB or 10,000 records a second, and starts only with free space for twice the
+appended again, after which the segment is deleted. That reads at most 40 MiB or 10,000 records a second, and starts only with free space for the
 segment's copies. It pauses while 30,000 records wait for a checkpoint.
 At most three bytes are copied for each that is freed. A validator that repairs nothing copies nothing.

@@ -16,5 +16,8 @@ tests hide the reservation of a real directory.
 
 **Tests.** `a_change_of_owner_is_no_loss_without_a_reservation`, `a_change_of_owner_hides_no_overwrite_with_any_commit_marker_in_the_backup`.
 
+An independent test of this fix found that `--init` wrote no marker, so a `chown` before the first start still counted as a loss. It now writes one:
+`a_change_of_owner_before_the_first_start_is_no_loss_without_a_reservation`.
+
 **What has no fix.** A directory that an earlier release left without a reservation has no evidence but the change time:
 `known_issue_a_change_of_owner_is_no_loss_before_the_first_start_after_an_upgrade`. Nor has one without both `fallocate` and birth times, where a copy can get the original's inode number.

@@ -69,6 +69,31 @@ pub(crate) fn check_commit_markers(
     Ok(())
 }
 
+fn is_marker_needed(mark: &Mark) -> bool {
+    let anchor = mark.get_anchor_identity();
+    !anchor.has_reserved_blocks && anchor.birth_time_ns != 0
+}
+
+fn create_marker(disk: &dyn Disk, record_count: u32) -> io::Result<MarkerName> {
+    let file = disk.create_file(TEMPORARY_MARKER_FILE)?;
+    file.sync_all()?;
+    let name = MarkerName {
+        identity_hash: compute_identity_hash(&*file)?,
+        record_count,
+    };
+    disk.rename_file(TEMPORARY_MARKER_FILE, &name.format_name())?;
+    disk.sync_directory().map_err(io::Error::other)?;
+    Ok(name)
+}
+
+/// For a new directory, whose owner often changes before its first start.
+pub(crate) fn create_initial_marker(disk: &dyn Disk, mark: &Mark) -> io::Result<()> {
+    if is_marker_needed(mark) {
+        create_marker(disk, 0)?;
+    }
+    Ok(())
+}
+
 pub(crate) struct CommitMarker {
     disk: Arc<dyn Disk>,
     name: MarkerName,
@@ -82,37 +107,24 @@ impl CommitMarker {
         record_count: u32,
     ) -> io::Result<Option<Self>> {
         let earlier_markers = list_markers(&**disk)?;
-        let anchor = mark.get_anchor_identity();
-        let is_needed = !anchor.has_reserved_blocks && anchor.birth_time_ns != 0;
+        let is_needed = is_marker_needed(mark);
         if is_needed || !earlier_markers.is_empty() {
             // The earlier markers, or their absence, may be the only sign of the loss.
             mark.save_lock_loss(&**disk)?;
         }
-        let marker = match is_needed.then(|| Self::create_marker(disk, record_count)) {
+        let marker = match is_needed.then(|| create_marker(&**disk, record_count)) {
             Some(Err(error)) if is_disk_full(&error) => None,
             result => result.transpose()?,
         };
         for name in earlier_markers {
             // A file system without stable identities can repeat a name.
-            if marker.as_ref().map(|marker| marker.name.format_name()) != Some(name.format_name()) {
+            if marker.map(MarkerName::format_name) != Some(name.format_name()) {
                 disk.remove_file(&name.format_name())?;
                 disk.sync_directory()?;
             }
         }
-        Ok(marker)
-    }
-
-    fn create_marker(disk: &Arc<dyn Disk>, record_count: u32) -> io::Result<Self> {
-        let file = disk.create_file(TEMPORARY_MARKER_FILE)?;
-        file.sync_all()?;
-        let name = MarkerName {
-            identity_hash: compute_identity_hash(&*file)?,
-            record_count,
-        };
-        disk.rename_file(TEMPORARY_MARKER_FILE, &name.format_name())?;
-        disk.sync_directory().map_err(io::Error::other)?;
         let disk = disk.clone();
-        Ok(Self { disk, name })
+        Ok(marker.map(|name| Self { disk, name }))
     }
 
     /// Called once `record_count` records are durable, and before any vote on them leaves. A marker that

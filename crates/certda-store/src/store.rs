@@ -1,6 +1,6 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
-use crate::commit_marker::CommitMarker;
+use crate::commit_marker::{CommitMarker, create_initial_marker};
 use crate::error::is_corrupt_index;
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
@@ -56,11 +56,12 @@ impl Store {
         }
         Index::new(disk.open_index()?, None).write_checkpoint()?;
         let network_id = network.id();
-        Ok(Mark::new(Owner {
+        let mut mark = Mark::new(Owner {
             network_id,
             validator,
-        })
-        .save(disk)?)
+        });
+        mark.save(disk)?;
+        Ok(create_initial_marker(disk, &mark)?)
     }
 
     /// Opens a disk in any state. Only another validator's data, a later format version and an

@@ -335,6 +335,18 @@ fn a_change_of_owner_is_no_loss_without_a_reservation() {
     assert_eq!(directory.open_store(WITHOUT_RESERVATION).lock_loss, None);
 }
 
+#[test]
+fn a_change_of_owner_before_the_first_start_is_no_loss_without_a_reservation() {
+    let directory = Directory::new();
+    directory.run_shell("rm -r data");
+    let disk = open_edited_disk(&directory.path, WITHOUT_RESERVATION);
+    Store::initialize(&*disk, &directory.fixture.network, VALIDATOR).unwrap();
+    drop(disk);
+    directory.run_shell("cp -a data backup; chgrp -R $(id -g) data");
+    drop(directory.open_intact(WITHOUT_RESERVATION, 0));
+    directory.assert_restore_detected(WITHOUT_RESERVATION, "cp -a backup/. data");
+}
+
 /// A copy of a running directory can miss the marker, or have a later one than its segments.
 #[test]
 fn a_change_of_owner_hides_no_overwrite_with_any_commit_marker_in_the_backup() {
