@@ -1,11 +1,11 @@
 //! The validators' processes and disks, and the budget of `f` faulty validators.
 
-use super::disk_check::check_ready_disk;
+use super::disk_check::{check_ready_disk, is_undecided_after_outage};
 use super::probe::{check_signed_blobs, find_missing_blob};
 use super::process::Process;
 use super::transport::SimulatedTransport;
 use super::world::{START_TIME, World};
-use certda_core::{Network, ValidatorIndex, ValidatorState, ValidatorStatus};
+use certda_core::{Network, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus};
 use certda_net::Service;
 use certda_store::{DiskSnapshot, MemoryDisk, Store};
 use certda_validator::{Limits, Validator, ValidatorSetup};
@@ -40,6 +40,8 @@ pub(super) struct Node {
     pub running: Option<RunningValidator>,
     /// The next start passes `--recover`.
     pub recover: bool,
+    /// The latest end of an injected fault that affects this validator.
+    pub fault_end: Timestamp,
     /// The kind and the time of the last loss.
     loss: Option<(Loss, Instant)>,
     has_ever_lost_data: bool,
@@ -87,6 +89,7 @@ impl Cluster {
                 backup: None,
                 running: None,
                 recover: false,
+                fault_end: Timestamp(0),
                 loss: None,
                 has_ever_lost_data: false,
                 is_loss_detectable: false,
@@ -229,7 +232,7 @@ async fn follow_recovery(
             let signed = world.ledger.lock().list_signed_by(index);
             // It is `Ready` without an undecided blob (S11), and must have that once it is decided.
             let (undecided, signed): (Vec<_>, _) = (signed.into_iter())
-                .partition(|entry| running.validator.is_undecided(entry.subject.blob_id()));
+                .partition(|entry| is_undecided_after_outage(world, index, entry));
             check_signed_blobs(world, index, running, signed, "P1_ready_too_early").await
                 && find_missing_blob(world, index, running, &undecided).await == Some(Ok(()))
         }

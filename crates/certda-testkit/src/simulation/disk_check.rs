@@ -1,10 +1,14 @@
 //! Compares a validator's `ready` with the bytes on its disk.
 
 use super::cluster::Loss;
+use super::ledger::Certifiable;
 use super::world::World;
 use certda_core::ValidatorIndex;
 use certda_store::{Store, StoreError};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+/// The 60 s of S11, less the duration of the last poll.
+const MIN_UNDECIDED_AGE: Duration = Duration::from_secs(50);
 
 /// Reports a violation unless the disk holds a valid fragment of every certifiable blob that the validator
 /// signed. It reads a duplicate, since a read through the validator would reveal a loss to it and start repair.
@@ -26,7 +30,6 @@ pub(super) fn find_absent_fragment(
     index: ValidatorIndex,
 ) -> Result<Option<String>, StoreError> {
     let disk = world.cluster.lock().get_node(index).disk.duplicate();
-    let running = world.cluster.lock().get_node(index).running.clone();
     let store = Store::open(Arc::new(disk), world.network.clone(), index)?.store;
     // The checkpoint may list records as damaged that the validator has reinstated since.
     store.recheck_damage(u64::MAX)?;
@@ -43,7 +46,7 @@ pub(super) fn find_absent_fragment(
         // `check_signed_blobs` looks for the fragments of proofs.
         if !is_held
             && store.get_blob_status(blob_id)?.invalid_encoding.is_none()
-            && !(running.as_ref()).is_some_and(|running| running.validator.is_undecided(blob_id))
+            && !is_undecided_after_outage(world, index, &entry)
             && !world.may_be_expired(entry.timestamp)
             && !world.ledger.lock().is_erased_vote(index, &entry)
         {
@@ -53,4 +56,29 @@ pub(super) fn find_absent_fragment(
         }
     }
     Ok(None)
+}
+
+/// Whether validator `index` may be `Ready` without the blob (S11). It must hold the blob as undecided, and the
+/// injected faults must explain that: they have spared fewer than `k` correct signers since the vote, and one
+/// was unreachable for the poll that gave up.
+pub(super) fn is_undecided_after_outage(
+    world: &World,
+    index: ValidatorIndex,
+    entry: &Certifiable,
+) -> bool {
+    let mut holders = world.ledger.lock().list_voters(entry);
+    holders.retain(|holder| *holder != index && world.scenario.is_honest(*holder));
+    let mut cluster = world.cluster.lock();
+    let fault_ends = Vec::from_iter(
+        holders
+            .iter()
+            .map(|holder| cluster.get_node(*holder).fault_end),
+    );
+    let spared = fault_ends.iter().filter(|end| **end < entry.vote_timestamp);
+    let running = cluster.get_node(index).running.as_ref();
+    spared.count() < world.scenario.thresholds.data_fragment_count()
+        && fault_ends
+            .iter()
+            .any(|end| *end >= entry.vote_timestamp + MIN_UNDECIDED_AGE)
+        && running.is_some_and(|running| running.validator.is_undecided(entry.subject.blob_id()))
 }

@@ -110,6 +110,7 @@ pub(super) fn inject_fault(
     }
     tracing::info!(?fault, %target, ?duration, "fault");
     world.count_event(&format!("fault/{fault:?}"));
+    world.record_fault(&[target.to_usize()], duration);
     let disk = world.cluster.lock().get_node(target).disk.clone();
     let stop_validator = || world.cluster.lock().get_node(target).stop_for(duration);
     match fault {
@@ -186,6 +187,7 @@ fn restore_backup(world: &World, fault: Fault, target: ValidatorIndex) {
 }
 
 fn cut_power(world: &World, target: ValidatorIndex, downtime: Duration) {
+    world.record_fault(&[target.to_usize()], downtime);
     let mut cluster = world.cluster.lock();
     let node = cluster.get_node(target);
     node.stop_for(downtime);

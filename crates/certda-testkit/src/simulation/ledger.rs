@@ -36,7 +36,7 @@ enum Statement {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Certifiable {
     pub subject: Subject,
-    vote_timestamp: Timestamp,
+    pub vote_timestamp: Timestamp,
     /// The blob must be kept for the retention from this time, even if the certificate is hidden.
     pub timestamp: Timestamp,
     since: Timestamp,
@@ -321,6 +321,14 @@ impl Ledger {
     pub fn count_final_states(&self) -> BTreeMap<AppId, u64> {
         let slots = (self.slots.iter()).filter(|(_, slot)| !slot.certifiable.is_empty());
         (slots.map(|((app_id, sequence), _)| (*app_id, sequence + 1))).collect()
+    }
+
+    pub fn list_voters(&self, entry: &Certifiable) -> Vec<ValidatorIndex> {
+        Vec::from_iter(
+            self.voters[&(entry.subject, entry.vote_timestamp)]
+                .keys()
+                .copied(),
+        )
     }
 
     /// The certifiable subjects that hold a vote of `validator`.

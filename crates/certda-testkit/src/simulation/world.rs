@@ -222,6 +222,7 @@ impl World {
     }
 
     pub fn block_links(&self, sources: &[Host], destinations: &[Host], duration: Duration) {
+        self.record_fault(&[sources, destinations].concat(), duration);
         let (links, until) = (
             &mut self.conditions.lock().blocked_links,
             Instant::now() + duration,
@@ -231,6 +232,16 @@ impl World {
                 let blocked_until = links.entry((*source, *destination)).or_insert(until);
                 *blocked_until = until.max(*blocked_until);
             }
+        }
+    }
+
+    /// Raises `Node::fault_end` of the validators among `hosts`.
+    pub fn record_fault(&self, hosts: &[Host], duration: Duration) {
+        let (end, mut cluster) = (self.read_true_time() + duration, self.cluster.lock());
+        let validators = self.scenario.thresholds.validator_indexes();
+        for index in validators.filter(|index| hosts.contains(&index.to_usize())) {
+            let node = cluster.get_node(index);
+            node.fault_end = node.fault_end.max(end);
         }
     }
 
