@@ -218,6 +218,9 @@ impl World {
         if !(earliest..=latest).contains(&vote.timestamp) && !is_repetition() {
             self.report_violation("vote_outside_window", format!("{vote:?} left at {now}"));
         }
+        if vote.timestamp < vote.signed_at {
+            self.report_violation("backdated_completion", format!("{vote:?}"));
+        }
         if is_completion && !self.is_authorized(vote) {
             self.report_violation("unauthorized_completion", format!("{vote:?}"));
         }
