@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 from .history import OVERLOAD_POSTS, History, Violation
 from .liveness import WRITE_LIMIT_MS
-from .pending import is_replacement_promised
 from .records import HIDDEN_STATE_BEHAVIORS, RETRYABLE_OUTCOMES, Call, get_publication_limit_ms
 
 MIN_GOODPUT_FRACTION = 0.9
@@ -77,24 +76,16 @@ def check_sequence_gaps(history: History) -> Iterator[Violation]:
 
 
 def check_directory_losses(history: History) -> Iterator[Violation]:
-    """An app continues from its key and grant, with other bytes too where promised (S16)."""
+    """An app continues from its key and grant, with other bytes too (S18)."""
     attempts = defaultdict(list)
     for call in history.get_calls("replacement_post", "restored_post"):
         attempts[call.app_id, call.sequence].append(call)
-    for (app_id, sequence), calls in attempts.items():
+    for calls in attempts.values():
         calls.sort(key=lambda call: call.start_ms)
-        loss = [
-            call
-            for call in history.get_calls("directory_loss")
-            if call.app_id == app_id and call.sequence <= sequence
-        ][-1]
         start_ms = calls[0].start_ms
         for call in calls:
             if call.outcome in RETRYABLE_OUTCOMES:
-                is_promised = call.operation == "restored_post" or is_replacement_promised(
-                    history, loss, call.end_ms
-                )
-                if is_promised and not history.has_outage(call.start_ms, call.end_ms):
+                if not history.has_outage(call.start_ms, call.end_ms):
                     yield Violation("failed within the fault bound", call)
                 start_ms = call.end_ms
             elif call.outcome not in ("ok", "conflict"):

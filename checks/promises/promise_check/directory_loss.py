@@ -17,6 +17,8 @@ from .writer import DRAIN_TIMEOUT_MS, RETRY_DELAY_SECONDS, Writer
 
 BLOCKS_BETWEEN_LOSSES = 5
 LOST_WINDOW_SIZES = (1, 4)
+# The round trips that reach every validator, so that the blob, the intent or the header is cut off.
+PERMITTED_ROUND_TRIPS = (0, 1, 2)
 # How long the gateway may send before it is killed, unless its writes are acknowledged earlier.
 UPLOAD_SECONDS = 0.5
 # The last loss leaves this much of the load for its recovery.
@@ -39,11 +41,13 @@ class DirectoryLossApp:
         data_count = count - 2 * bound
         holder_counts = itertools.cycle([1, data_count - 1, data_count, count - bound, count])
         writer = self.writer
+        round_trip_counts = itertools.cycle(PERMITTED_ROUND_TRIPS)
         for holder_count, window_size in zip(holder_counts, itertools.cycle(LOST_WINDOW_SIZES)):
             sequence = writer.post_blocks(BLOCKS_BETWEEN_LOSSES)
             if sequence is None or get_time_ms() > writer.end_ms - FINAL_MARGIN_MS:
                 return
             sequences = range(sequence, sequence + window_size)
+            self.relay.permitted_round_trips = next(round_trip_counts)
             if not self._lose_directory(sequences, holder_count):
                 return
             writer = replace(writer, first_sequence=sequences.stop, start_ms=get_time_ms())

@@ -7,12 +7,10 @@ from dataclasses import dataclass
 from .artifacts import CERTIFICATE_FILE, Certificate, Verifier
 from .faults import (
     BYZANTINE_KIND,
-    DISK_LOSS_KINDS,
     Fault,
     Interval,
     count_faulty,
     find_intervals_above,
-    list_faulty_intervals,
 )
 from .network import Network
 from .records import Call
@@ -73,7 +71,6 @@ class History:
         for call in self.get_calls("replay_block"):
             self._replayed_sequences[call.app_id, call.start_ms].add(call.sequence)
         self.statuses = [call for call in self.get_calls("status") if call.detail]
-        self._nonvoting_intervals = list(list_faulty_intervals(faults, self.statuses, "rR"))
         self.nonvoting_counts = count_faulty(faults, self.statuses, "rR")
         self.unready_counts = count_faulty(faults, self.statuses, "R")
         self.write_outages = find_intervals_above(self.nonvoting_counts, network.fault_bound)
@@ -124,31 +121,6 @@ class History:
         """Returns the end of the last outage in the range, or 0."""
         outages = [item for item in self.write_outages if item.overlaps_range(start_ms, end_ms)]
         return outages[-1].end_ms if outages else 0
-
-    def count_faulty_validators(self, start_ms: int, end_ms: int) -> int:
-        """Returns the most validators that were Byzantine or not voting at once in the range."""
-        counts = [0]
-        for time_ms, count in self.nonvoting_counts:
-            if time_ms <= start_ms:
-                counts = [count]
-            elif time_ms <= end_ms:
-                counts.append(count)
-        return max(counts)
-
-    def find_faulty_validators(self, start_ms: int, end_ms: int) -> set[int]:
-        """Returns the validators that were Byzantine or not voting at any time in the range."""
-        return {
-            index
-            for index, interval in self._nonvoting_intervals
-            if interval.overlaps_range(start_ms, end_ms)
-        }
-
-    def count_disk_losses(self, start_ms: int, end_ms: int) -> int:
-        return sum(
-            len(fault.validators)
-            for fault in self.faults
-            if fault.kind in DISK_LOSS_KINDS and start_ms <= fault.start_ms <= end_ms
-        )
 
     def is_earlier(self, earlier: Call, later: Call) -> bool:
         """Returns whether `earlier` had certainly ended when `later` began."""

@@ -10,13 +10,15 @@ CONNECT_TIMEOUT_SECONDS = 3
 
 
 class Relay:
-    """`addresses[i]` forwards to validator i. Data for one outside `reachable_indexes` is dropped.
+    """`addresses[i]` forwards to validator i. Data for one outside `reachable_indexes` is dropped,
+    once its connection has made `permitted_round_trips` while it was outside.
 
     A connection that has lost data is unusable, so its client must exit before the filter ends.
     """
 
     def __init__(self, validator_addresses: Sequence[str]) -> None:
         self.reachable_indexes: Container[int] = range(len(validator_addresses))
+        self.permitted_round_trips = 0
         self.addresses = []
         for index, address in enumerate(validator_addresses):
             listener = socket.create_server(("127.0.0.1", 0))
@@ -40,17 +42,28 @@ class Relay:
             for connection in client, server:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             enable_failure_detection(server)
+            turns = [server]
             responses = threading.Thread(
-                target=self._copy_stream, args=(server, client, index), daemon=True
+                target=self._copy_stream, args=(server, client, index, turns), daemon=True
             )
             responses.start()
-            self._copy_stream(client, server, index)
+            self._copy_stream(client, server, index, turns)
             responses.join()
 
-    def _copy_stream(self, source: socket.socket, destination: socket.socket, index: int) -> None:
+    def _copy_stream(
+        self,
+        source: socket.socket,
+        destination: socket.socket,
+        index: int,
+        turns: list[socket.socket],
+    ) -> None:
+        """`turns` starts with the server, and gains each change of sender under the filter."""
         with suppress(OSError):
             while data := source.recv(BUFFER_BYTES):
-                if index in self.reachable_indexes:
+                is_reachable = index in self.reachable_indexes
+                if not is_reachable and turns[-1] is not source:
+                    turns.append(source)
+                if is_reachable or len(turns) // 2 <= self.permitted_round_trips:
                     destination.sendall(data)
         for connection in source, destination:
             with suppress(OSError):

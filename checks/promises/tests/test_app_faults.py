@@ -109,6 +109,8 @@ VIOLATING_CASES: list[Case] = [
     (app_faults.check_directory_losses, [replace(LOSS, size=3), *REFUSED], LIAR),
     (liveness.check_retrieval, [replace(WRITES[0], operation="overload_state")], []),
     (liveness.check_resumption, [LATE_WRITE, replace(RECOVERY, end_ms=START_MS)], OUTAGE),
+    (app_faults.check_directory_losses, [LOSS, *REFUSED], LIAR),
+    (liveness.check_read_availability, [*WRITES, LOSS, RECOVERY, PENDING_HEAD], LIAR),
 ]
 PERMITTED_CASES: list[Case] = [
     (app_faults.check_publication, [HIDDEN, *build_replay(1, "unavailable"), *PUBLISHED], []),
@@ -116,7 +118,6 @@ PERMITTED_CASES: list[Case] = [
     (app_faults.check_publication, [replace(HIDDEN, detail="rival-header")], []),
     (app_faults.check_sequence_gaps, [*WRITES, GAP, EARLIER_FAILURE], []),
     (app_faults.check_directory_losses, [LOSS, REPLACEMENT], []),
-    (app_faults.check_directory_losses, [LOSS, *REFUSED], LIAR),
     (
         app_faults.check_directory_losses,
         [LOSS, CONFLICT, replace(RESTORED, start_ms=START_MS + 1, end_ms=START_MS + 10_000)],
@@ -125,7 +126,6 @@ PERMITTED_CASES: list[Case] = [
     (app_faults.check_overload, build_overload(drain_ms=30_000, latency_ms=1000), []),
     (app_faults.check_overload, [Call("overload_blob", outcome="overloaded")], []),
     (liveness.check_resumption, [LATE_WRITE, RECOVERY], OUTAGE),
-    (liveness.check_read_availability, [*WRITES, LOSS, RECOVERY, PENDING_HEAD], LIAR),
 ]
 
 
