@@ -127,16 +127,16 @@ fn killed_apps_neither_equivocate_nor_block_their_sequence() {
 
 #[test]
 fn abandoned_uploads_delay_neither_repair_nor_hidden_blobs() {
-    let (directory, report) = run_scenario("abandoned-uploads", 4);
+    let (directory, report) = run_scenario("abandoned-uploads", 7);
     let uploads = &report["abandoned_uploads"];
     assert!(uploads["accepted"].as_u64() > Some(3 * 128), "{report}");
-    // Three wipes, and four apps that try to hide a blob before each.
-    assert!(count_certificates(&report, "hidden-blob") > 3, "{report}");
+    // Six wipes, and four apps that try to hide a blob before each.
+    assert!(count_certificates(&report, "hidden-blob") > 6, "{report}");
     assert!(report["spread_ms"]["max"].as_f64() > Some(0.0), "{report}");
     let is_recovery = |operation: &Operation| matches!(operation, Operation::Inventory(inventory) if inventory.kind == InventoryKind::ReadyAfterWipe);
     let events = read_history(directory.path());
     let recoveries = events.iter().filter(|event| is_recovery(&event.operation));
-    assert_eq!(recoveries.count(), 3);
+    assert_eq!(recoveries.count(), 6);
 }
 
 #[test]
