@@ -15,3 +15,4 @@ only the first vote is charged to the app. Only the peer's budget bounded the ra
 **Not covered.** The limit is for each header and peer, so many pending headers still let a liar use its whole budget.
 
 **Test.** `a_peer_gets_votes_for_a_pending_header_at_one_timestamp_a_second` gets 40 votes in 4 s without the fix, and 4 with it.
+`known_issue_a_liar_gets_more_votes_for_a_pending_header_than_a_retry_needs` shows what remains.

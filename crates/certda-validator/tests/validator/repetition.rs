@@ -95,8 +95,8 @@ async fn a_repeated_invalid_encoding_adds_a_promise_and_no_fragment() {
     assert!(status.unwrap().promised > Some(fixture.host.now() - Duration::from_secs(5)));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_peer_gets_votes_for_a_pending_header_at_one_timestamp_a_second() {
+/// Returns the votes that a peer gets for one header at 40 timestamps in 4 s.
+async fn count_pending_header_votes() -> usize {
     let fixture = Fixture::start(Parameters::default()).await;
     let (app, session) = (fixture.connect_app(1).await, fixture.connect_peer(1).await);
     let blob = app.encode_blob(100);
@@ -119,7 +119,23 @@ async fn a_peer_gets_votes_for_a_pending_header_at_one_timestamp_a_second() {
             tokio::join!(call(&session, request), sleep(Duration::from_millis(100)));
         vote_count += usize::from(matches!(response, Response::Vote(_)));
     }
-    assert_eq!(vote_count, 4);
+    vote_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_gets_votes_for_a_pending_header_at_one_timestamp_a_second() {
+    assert_eq!(count_pending_header_votes().await, 4);
+}
+
+/// A correct completer's attempts are at least 2 s apart.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a liar gets unpaid votes for a pending header")]
+async fn known_issue_a_liar_gets_more_votes_for_a_pending_header_than_a_retry_needs() {
+    let vote_count = count_pending_header_votes().await;
+    assert!(
+        vote_count <= 2,
+        "known issue: a liar gets unpaid votes for a pending header: {vote_count} in 4 s"
+    );
 }
 
 #[tokio::test(start_paused = true)]
