@@ -287,6 +287,12 @@ impl AppAccount {
         self.state.lock().compute_debt(Instant::now())
     }
 
+    /// Like `get_debt`, for the quota of requests only.
+    pub fn get_request_debt(&self) -> Duration {
+        let [_, request_debt] = self.state.lock().compute_debts(Instant::now());
+        request_debt
+    }
+
     pub fn charge_invalid_certificate(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.charge_requests(INVALID_CERTIFICATE_COST, now);

@@ -139,6 +139,15 @@ impl Validator {
         (vote.authorization == Authorization::Unsigned).then_some(vote.timestamp)
     }
 
+    /// Whether a quorum, and so `k` correct validators, claims the blob from any timestamp.
+    pub(super) async fn is_claimed_by_quorum(&self, blob_id: BlobId) -> bool {
+        let quorum = self.network.thresholds().quorum();
+        let is_proven = |holders: &[ValidatorIndex]| holders.len() >= quorum;
+        let blobs = [(blob_id, None)];
+        let claims = (self.collect_promises(&blobs, is_proven, PollRole::Voter)).await;
+        is_proven(&claims.holders.concat())
+    }
+
     /// Polls for the holders of each blob: from its timestamp if it has one, and else of any promise.
     pub(crate) async fn poll_holders(
         self: &Arc<Self>,

@@ -1,14 +1,30 @@
 //! Limits the settled votes that a peer reopens. No app pays for them, and each delays a recovering validator.
 
 use super::Completer;
+use crate::tuning::POLL_COST;
 use crate::validator::Validator;
 use certda_core::{Refusal, StateHeader, Subject, to_milliseconds};
 use tokio::time::Instant;
 
+impl Completer {
+    fn reserve_reopening(&self) -> Result<(), Refusal> {
+        let (mut reopenings, now) = (self.reopenings.lock(), Instant::now());
+        let retry_after_ms = to_milliseconds(reopenings.get_delay(now));
+        if retry_after_ms > 0 {
+            return Err(Refusal::QuotaExceeded { retry_after_ms });
+        }
+        reopenings.charge(1, now);
+        Ok(())
+    }
+}
+
 impl Validator {
-    /// Admits a receipt for the blob of `subject`, whose fragment is stored. The limit is the
-    /// peer's: one for each app would let a liar keep a hidden certificate from being completed.
-    pub(super) fn admit_reopening(
+    /// Admits a receipt for the blob of `subject`, whose fragment is stored.
+    ///
+    /// An app can use up a correct peer's limit, so that does not apply to a blob that a quorum claims.
+    /// Such a blob has `k` correct holders, and gets its certificate. A correct peer's first round
+    /// brings any blob to a quorum, so only that round can be refused.
+    pub(super) async fn admit_reopening(
         &self,
         completer: &Completer,
         subject: &Subject,
@@ -16,13 +32,13 @@ impl Validator {
         if self.has_open_vote(subject) {
             return Ok(());
         }
-        let (mut reopenings, now) = (completer.reopenings.lock(), Instant::now());
-        let retry_after_ms = to_milliseconds(reopenings.get_delay(now));
-        if retry_after_ms > 0 {
-            return Err(Refusal::QuotaExceeded { retry_after_ms });
-        }
-        reopenings.charge(1, now);
-        Ok(())
+        let Err(refusal) = completer.reserve_reopening() else {
+            return Ok(());
+        };
+        completer.charge_cost(POLL_COST);
+        (self.is_claimed_by_quorum(subject.blob_id()).await)
+            .then_some(())
+            .ok_or(refusal)
     }
 
     fn has_open_vote(&self, subject: &Subject) -> bool {

@@ -95,6 +95,9 @@ impl Validator {
         } else if is_ahead {
             (self.check_future_promises(completer, subject.blob_id(), signed_at)).await?;
         }
+        if is_receipt && status.promised.is_some() && status.certified.is_none() {
+            self.admit_reopening(completer, &subject).await?;
+        }
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
             .map_or(0, |fragment| fragment.header.size);
@@ -121,9 +124,6 @@ impl Validator {
         if let Some(proof_blob_id) = renewed_proof.filter(|_| !is_blob && !is_ahead) {
             let vote = self.renew_proof(completer, &account, &status, proof_blob_id, timestamp);
             return vote.await;
-        }
-        if is_receipt && status.promised.is_some() && status.certified.is_none() {
-            self.admit_reopening(completer, &subject)?;
         }
         if let Some(fragment) = &fragment
             && status.promised.is_none()
@@ -308,8 +308,10 @@ impl Validator {
         let has_excess = self.completion.find_excess_count(account.app_id).is_some();
         let mut needs_claims = has_excess && subject.state_header().is_none();
         if debt > MAX_UNCHECKED_DEBT && !is_ancestor {
-            if is_new_lock {
-                let retry_after_ms = to_milliseconds(debt - MAX_UNCHECKED_DEBT);
+            // A lock costs one request. Its blob is subject to the same checks as any other.
+            let request_debt = account.get_request_debt();
+            if is_new_lock && request_debt > MAX_UNCHECKED_DEBT {
+                let retry_after_ms = to_milliseconds(request_debt - MAX_UNCHECKED_DEBT);
                 return Err(Refusal::QuotaExceeded { retry_after_ms });
             }
             needs_claims = true;

@@ -7,7 +7,7 @@ use certda_core::Refusal;
 use certda_net::{CallError, SharedTransport};
 
 /// Distinct drafts can have the same empty blob, which is charged only once.
-fn create_unique_draft(app: &ScriptedApp) -> Draft {
+pub(super) fn create_unique_draft(app: &ScriptedApp) -> Draft {
     std::iter::repeat_with(|| app.create_draft(None, true))
         .find(|draft| app.get_fragment(draft, TARGET).header.size >= 32)
         .unwrap()

@@ -4,6 +4,7 @@ mod abandoned_uploads;
 mod authorization_check;
 mod chains;
 mod clock_steps;
+mod completion_limits;
 mod completion_load;
 mod completion_timestamps;
 mod debt_checks;

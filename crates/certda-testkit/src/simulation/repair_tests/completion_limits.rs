@@ -1,0 +1,68 @@
+//! The limits on completions do not stop a correct completer. No validator is faulty, and `n = 4`.
+
+use super::debt_checks::create_unique_draft;
+use super::*;
+use certda_core::{Quota, Refusal};
+use certda_net::CallError;
+
+/// The other validators store each fragment without a vote, so each of their receipts is a reopening.
+#[tokio::test(start_paused = true)]
+async fn uploads_outside_the_vote_window_do_not_exhaust_the_reopening_limit() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    let app = create_app(&world);
+    app.process.clone().spawn(async move {
+        loop {
+            let (draft, now) = (create_unique_draft(&app), app.world.read_true_time());
+            let late_body = app.sign_blob(&draft, now - Duration::from_secs(60));
+            (app.propose_body(&late_body, &draft, &to_indexes(&[0, 2, 3]))).await;
+            let body = app.sign_blob(&draft, now - Duration::from_secs(24));
+            app.propose_body(&body, &draft, &to_indexes(&[1])).await;
+            sleep(Duration::from_millis(250)).await;
+        }
+    });
+    sleep(Duration::from_secs(90)).await;
+    wipe_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    let timeout = Duration::from_secs(60);
+    assert!(world.wait_until(timeout, || is_ready(&world)).await);
+    let count = world.ledger.lock().list_certifiable().len();
+    assert!(count > 300, "only {count} uploads are completed");
+    finish_test(&world);
+}
+
+/// Validators 2 and 3 have the lower quota before the first header, and the others do not.
+#[tokio::test(start_paused = true)]
+async fn a_header_is_completed_on_voters_in_byte_debt() {
+    let world = start_custom_network(4, &[], None).await;
+    let app = create_app(&world);
+    let quota = Quota {
+        bytes_per_second: 1,
+        ..Quota::default()
+    };
+    let grant = world.sign_grant(&app.key, "scripted", quota);
+    let limited_app = ScriptedApp::new(&world, world.add_host(), (app.key.clone(), grant));
+    let large_draft = std::iter::repeat_with(|| app.create_draft(None, true))
+        .find(|draft| app.get_fragment(draft, TARGET).header.size >= 300)
+        .unwrap();
+    (limited_app.propose_blob(&large_draft, &to_indexes(&[2, 3]))).await;
+
+    let chain = [create_unique_draft(&app)];
+    let body = app.sign_header(&chain[0], world.read_true_time(), None);
+    for voter in to_indexes(&[2, 3]) {
+        let response = (limited_app.send_proposal(body.clone(), &chain[0], voter)).await;
+        assert!(
+            matches!(
+                response,
+                Some(Err(CallError::Refused(Refusal::QuotaExceeded {
+                    retry_after_ms: 120_000..
+                })))
+            ),
+            "expected a debt of over 120 s, found {response:?}"
+        );
+    }
+    (app.propose_body(&body, &chain[0], &to_indexes(&[0, 1]))).await;
+    sleep(Duration::from_secs(15)).await;
+    let heads = check_convergence(&world).await.unwrap();
+    assert_eq!(Vec::from_iter(heads.into_values()), [1]);
+    finish_test(&world);
+}
