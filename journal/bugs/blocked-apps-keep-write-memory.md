@@ -7,7 +7,8 @@
 **Cause.** A writer kept the blobs of its window until they were certified, and each app has a quarter or a half of the budget.
 
 **Fix.** If a synchronization fails while the budget is half full, the writer drops its logged blobs (`Writer::unload_blobs`). Its next call reads them from the
-log, or retrieves them. Until a synchronization succeeds, the app is *stalled*: its states and those reloads use one share that all stalled apps have in common.
+log, or retrieves them. Until a synchronization succeeds, the app is *stalled*: those reloads use one share that all stalled apps have in common.
+New bodies [do not](slow-upload-blocks-stalled-apps.md).
 A write reserves the reload before its body, so nobody waits for memory while holding some.
 
 **Rejected.** A separate budget for reloads would add 256 MiB to the total. Unloading without the common share would let blocked apps and their clients' retries

@@ -31,6 +31,10 @@ impl ByteBudget {
         }
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        u64::from(self.capacity_units) * UNIT_BYTES
+    }
+
     pub fn get_reserved_bytes(&self) -> u64 {
         (u64::from(self.capacity_units) - self.units.available_permits() as u64) * UNIT_BYTES
     }
@@ -63,7 +67,7 @@ impl ByteBudget {
         Reason::Overloaded.with_message(format!(
             "the {} budget of {} bytes cannot hold {size} more bytes; retry later",
             self.name,
-            u64::from(self.capacity_units) * UNIT_BYTES
+            self.get_capacity_bytes()
         ))
     }
 }

@@ -60,8 +60,8 @@ impl SizeClasses {
 
 pub struct WriteBudget {
     total: SizeClasses,
-    /// For the states of all stalled apps together.
-    pub stalled_share: AppShare,
+    /// For the reloads of all stalled apps together. It holds no body, whose duration a client controls.
+    stalled_share: SizeClasses,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
     pub queue_timeout: Duration,
@@ -103,7 +103,7 @@ impl WriteBudget {
         let stalled_names = ["stalled apps' small write", "stalled apps' large write"];
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
-            stalled_share: AppShare::new(stalled_names, share_capacities, max_blob_bytes),
+            stalled_share: SizeClasses::new(stalled_names, share_capacities, max_blob_bytes),
             share_capacities,
             max_blob_bytes,
             queue_timeout,
@@ -117,7 +117,7 @@ impl WriteBudget {
 
     /// Whether the pending blobs of an app that cannot be synchronized may delay a write.
     pub fn needs_unloading(&self) -> bool {
-        let stalled = &self.stalled_share.classes;
+        let stalled = &self.stalled_share;
         self.is_half_full() || stalled.small.is_half_full() || stalled.large.is_half_full()
     }
 
@@ -159,6 +159,25 @@ impl WriteBudget {
             }
         }
         Ok(reservations)
+    }
+
+    /// Waits for the memory of a stalled app's unloaded blobs. Each of `sizes` counts in its own size
+    /// class, up to the capacity of the stalled apps' share.
+    pub async fn reserve_reload(&self, sizes: &[u64]) -> Vec<Reservation> {
+        let (small_sizes, large_sizes): (Vec<u64>, Vec<u64>) =
+            (sizes.iter()).partition(|size| **size <= MAX_SMALL_BODY_BYTES);
+        let mut reservations = Vec::new();
+        for (sizes, share, total) in [
+            (small_sizes, &self.stalled_share.small, &self.total.small),
+            (large_sizes, &self.stalled_share.large, &self.total.large),
+        ] {
+            if !sizes.is_empty() {
+                let size = share.get_capacity_bytes().min(sizes.iter().sum());
+                reservations.push(share.wait_for_bytes(size).await);
+                reservations.push(total.wait_for_bytes(size).await);
+            }
+        }
+        reservations
     }
 
     /// Like [`Self::reserve_body`], for a body that has outgrown the small reservation that it holds.

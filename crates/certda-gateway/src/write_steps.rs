@@ -62,14 +62,15 @@ impl GatewayContext {
     pub async fn reserve_log(&self, app: &HeldApp) -> Result<(), ApiError> {
         let reserve = async {
             let mut log = app.unloaded_log.lock().await;
-            let size = match &*log {
+            let budget = &self.write_budget;
+            let reservations = match &*log {
                 None => return Ok(()),
-                Some(UnloadedLog::Unread(size)) => self.get_max_blob_bytes().min(*size),
-                Some(UnloadedLog::Stalled(blobs)) => {
-                    (self.write_budget.get_max_reservation_bytes()).min(blobs.byte_count)
+                Some(UnloadedLog::Unread(size)) => {
+                    let size = budget.get_max_reservation_bytes().min(*size);
+                    self.reserve_blob(app, size).await?
                 }
+                Some(UnloadedLog::Stalled(blobs)) => budget.reserve_reload(&blobs.sizes).await,
             };
-            let reservations = self.reserve_blob(app, size).await?;
             app.pending_reservations.lock().extend(reservations);
             *log = None;
             Ok(())
@@ -100,7 +101,7 @@ impl GatewayContext {
         max_size: u64,
         ordered_write: Option<&OrderedWrite>,
     ) -> Result<Bytes, ApiError> {
-        let (budget, share) = (&self.write_budget, self.select_share(app, kind));
+        let (budget, share) = (&self.write_budget, self.select_share(app));
         let timeout = self.limits.client_timeout;
         receive_body(
             request,
@@ -120,7 +121,7 @@ impl GatewayContext {
         app: &HeldApp,
         size: u64,
     ) -> Result<Vec<Reservation>, ApiError> {
-        let (budget, share) = (&self.write_budget, self.select_share(app, WriteKind::State));
+        let (budget, share) = (&self.write_budget, self.select_share(app));
         budget.reserve_body(share, WriteKind::State, size).await
     }
 
@@ -158,12 +159,8 @@ impl GatewayContext {
         Ok(certificate)
     }
 
-    fn select_share<'a>(&'a self, app: &'a HeldApp, kind: WriteKind) -> Option<&'a AppShare> {
-        let share = match kind == WriteKind::State && app.is_stalled.load(Ordering::Relaxed) {
-            true => &self.write_budget.stalled_share,
-            false => &app.share,
-        };
-        (self.apps.count_apps() > 1).then_some(share)
+    fn select_share<'a>(&self, app: &'a HeldApp) -> Option<&'a AppShare> {
+        (self.apps.count_apps() > 1).then_some(&app.share)
     }
 }
 

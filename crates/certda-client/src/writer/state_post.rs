@@ -187,9 +187,9 @@ impl ChainHandle {
         });
         let mut changes = self.queue.state.subscribe();
         let _ = changes.wait_for(|state| !state.is_task_running).await;
-        let byte_count = self.chain.lock().await.unload_blobs();
+        let sizes = self.chain.lock().await.unload_blobs();
         UnloadedBlobs {
-            byte_count,
+            sizes,
             _token: token,
         }
     }

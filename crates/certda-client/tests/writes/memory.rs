@@ -2,6 +2,7 @@
 
 use crate::cluster::*;
 use crate::sequences::list_retrieved_blobs;
+use crate::stale_logs::damage_latest_record;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::WriteError;
@@ -21,7 +22,8 @@ async fn an_unloaded_block_is_freed_and_then_finished_from_the_log() {
     cluster.clear_requests();
     assert!(!block.is_unique());
     let unloaded_blobs = writer.unload_blobs().await;
-    assert_eq!((unloaded_blobs.byte_count, block.is_unique()), (3000, true));
+    assert_eq!(unloaded_blobs.sizes, [3000]);
+    assert!(block.is_unique());
 
     cluster.clear_faults();
     assert_matches!(
@@ -62,4 +64,28 @@ async fn waiting_state_posts_hold_at_most_16_mib_of_blobs_beyond_the_window() {
     let blob_ids = results.into_iter().map(|result| get_header(result).blob_id);
     let expected = BTreeSet::from_iter(blob_ids.skip(HELD_COUNT.into()));
     assert_eq!(list_retrieved_blobs(&cluster), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unloaded_block_with_a_damaged_record_is_finished_from_a_post_or_the_validators() {
+    for is_stored in [false, true] {
+        let (cluster, mut log) = (Cluster::new(), certda_client::MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        match is_stored {
+            true => cluster.set_fault(ALL, Fault::DropsStates),
+            false => cluster.set_fault(ALL, Fault::Unreachable),
+        }
+        let post_block = || writer.post_block(create_block(1), ROOT, Some(1));
+        post_block().await.unwrap_err();
+        assert_eq!(writer.unload_blobs().await.sizes.len(), 1);
+        damage_latest_record(&mut log, |bytes| bytes[200] ^= 1);
+        cluster.clear_faults();
+        match is_stored {
+            true => assert_eq!(writer.synchronize().await.unwrap(), 2),
+            false => assert_matches!(writer.synchronize().await, Err(WriteError::Log { .. })),
+        }
+        let header = get_header(post_block().await);
+        assert_eq!(header.blob_id, cluster.compute_blob_id(1));
+        cluster.assert_no_equivocation();
+    }
 }

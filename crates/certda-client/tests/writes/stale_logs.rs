@@ -25,7 +25,7 @@ async fn open_directory(cluster: &Arc<Cluster>, path: &Path) -> Writer {
 }
 
 /// Applies `damage` to the latest record, and returns that record's offset.
-fn damage_latest_record(log: &mut MemoryLog, damage: impl Fn(&mut [u8])) -> u64 {
+pub fn damage_latest_record(log: &mut MemoryLog, damage: impl Fn(&mut [u8])) -> u64 {
     let mut records = Vec::new();
     for slot in [LogSlot::First, LogSlot::Second] {
         for offset in (0..8).map(|page_index| page_index * 4096) {

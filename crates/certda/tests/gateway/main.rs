@@ -19,6 +19,7 @@ mod memory;
 mod openapi;
 mod read_budget;
 mod sequences;
+mod stalled_apps;
 mod status;
 mod support;
 mod waits;

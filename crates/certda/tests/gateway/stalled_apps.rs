@@ -1,0 +1,136 @@
+//! The memory for pending blocks that a writer loads itself.
+
+use crate::support::*;
+use certda_client::{Client, Writer};
+use certda_core::*;
+use certda_gateway::GatewayConfig;
+use certda_net::{CallError, SharedTransport, Transport};
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[tokio::test]
+async fn slow_large_uploads_delay_no_small_blocks_of_a_stalled_app() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let options = "--apps-dir apps --max-buffered 8MiB --timeout 3s --client-timeout 600s";
+    let gateway = network.start_gateway(options).await;
+    let put_block = async |sequence: u8| {
+        let request = gateway.put_block(sequence.into(), vec![sequence; 640 << 10]);
+        request.send().await.unwrap().status().as_u16()
+    };
+    wait_until("block 0", async || put_block(0).await == 200).await;
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+    network.run_localnet("kill 2-3");
+    assert_eq!(tokio::join!(put_block(1), put_block(2)), (503, 503));
+
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _uploads = tokio::join!(
+        gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header),
+        gateway.begin_request("PUT", "/v1/apps/{other_app}/blobs", &header),
+    );
+    // The uploads fill the large budget, and the blocks are unloaded.
+    (gateway.wait_for_metric("buffered_write_bytes", 2 * LARGE_BYTES)).await;
+    network.run_localnet("start 2-3");
+    wait_until("block 1", async || put_block(1).await == 200).await;
+    wait_until("block 2", async || put_block(2).await == 200).await;
+}
+
+#[tokio::test]
+async fn an_unread_log_reserves_more_than_the_blob_limit() {
+    const LOG_BYTES: usize = 3 * MAX_BLOB_BYTES;
+    let network = TestNetwork::start();
+    network.run_localnet("kill");
+    std::fs::write(network.get_path("apps/app-0/wal.0"), vec![0; LOG_BYTES]).unwrap();
+    let gateway = network.start_gateway("--app-dir apps/app-0").await;
+    (gateway.wait_for_metric("buffered_write_bytes", LOG_BYTES)).await;
+}
+
+/// Records the sequences of state proposals, and never delivers them.
+struct StateDroppingTransport {
+    transport: SharedTransport,
+    sequences: Mutex<BTreeSet<u64>>,
+}
+
+impl Transport for StateDroppingTransport {
+    fn add_credential(&self, credential: Credential) {
+        self.transport.add_credential(credential);
+    }
+
+    fn call(
+        &self,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::Propose(proposal) = request
+            && let ProposalBody::State(state) = &proposal.body
+        {
+            self.sequences.lock().insert(state.header().sequence);
+            return Box::pin(std::future::pending());
+        }
+        self.transport.call(validator, request)
+    }
+
+    fn notify(&self, validator: ValidatorIndex, request: &Request) {
+        self.transport.notify(validator, request);
+    }
+
+    fn received_bytes(&self) -> u64 {
+        self.transport.received_bytes()
+    }
+}
+
+fn create_dropping_client(network: &TestNetwork) -> (Client, Arc<StateDroppingTransport>) {
+    let mut client = network.create_client();
+    let transport = Arc::new(StateDroppingTransport {
+        transport: client.transport,
+        sequences: Mutex::default(),
+    });
+    client.transport = transport.clone();
+    (client, transport)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a takeover exceeds the write budget")]
+async fn known_issue_a_takeover_exceeds_the_write_budget() {
+    const BLOCK_COUNT: u8 = 8;
+    let network = TestNetwork::start();
+    let [directory, standby_directory] =
+        ["apps/app-0", "standby"].map(|path| network.get_path(path));
+    std::fs::create_dir(&standby_directory).unwrap();
+    for name in ["app.key", "grant.toml"] {
+        std::fs::copy(directory.join(name), standby_directory.join(name)).unwrap();
+    }
+    let (client, transport) = create_dropping_client(&network);
+    let writer = Writer::open(client, &directory).await.unwrap();
+    let posts = join_all((0..BLOCK_COUNT).map(|sequence| {
+        let block = vec![sequence; MAX_BLOB_BYTES].into();
+        writer.post_block(block, StateRoot([1; 32]), Some(sequence.into()))
+    }));
+    let has_all_intents = async || transport.sequences.lock().len() == usize::from(BLOCK_COUNT);
+    tokio::select! {
+        results = posts => panic!("expected pending posts, found {results:?}"),
+        () = wait_until("the intents", has_all_intents) => {}
+    }
+    drop(writer);
+
+    let (client, transport) = create_dropping_client(&network);
+    let mut config = GatewayConfig::default();
+    config.apps.directories.push(standby_directory);
+    config.limits.max_buffered_bytes = MAX_BLOB_BYTES as u64;
+    spawn_gateway(client, config).await;
+    // No state is certified, so each proposed block stays in memory.
+    wait_until("a proposal", async || {
+        !transport.sequences.lock().is_empty()
+    })
+    .await;
+    let is_over_budget = async || transport.sequences.lock().len() > 2;
+    let excess = wait_until("a third proposal", is_over_budget);
+    assert!(
+        tokio::time::timeout(std::time::Duration::from_secs(60), excess)
+            .await
+            .is_err(),
+        "known issue: a takeover exceeds the write budget"
+    );
+}
