@@ -261,7 +261,8 @@ impl AppState {
         if let Some(header) = certificate.subject.state_header()
             && self.head_header() == Some(header)
         {
-            self.intents.remove_below(self.next_sequence());
+            // A head without an intent shows the next writer that an earlier one sent none.
+            self.intents.remove_below(header.sequence);
             let attested = self.take_attested_ancestors(header.sequence, certificate.timestamp);
             let covered = self.locks.apply_head(header).into_iter();
             let votes = covered.filter(|lock| lock.is_binding());

@@ -11,8 +11,9 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// For the head's sequence, and for the lock window.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
-const MAX_INTENT_COUNT: usize = LOCK_WINDOW as usize;
+const MAX_INTENT_COUNT: usize = 1 + LOCK_WINDOW as usize;
 
 /// One writer's turn. The rounds of an app are ordered by their fields.
 #[derive(

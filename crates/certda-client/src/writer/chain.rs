@@ -48,6 +48,8 @@ pub(super) struct Chain {
     pub intents: Intents,
     /// The latest round that a quorum has promised to this writer.
     pub round: Option<WriterRound>,
+    /// The highest known round below `round`.
+    pub previous_round: Option<WriterRound>,
     /// A sequence needs a second intent, and a round permits only one.
     pub is_round_used_up: bool,
     /// A head that one validator has reported, and that the next view may lack.
@@ -140,6 +142,7 @@ impl Chain {
             locks: Vec::new(),
             intents: Intents::EMPTY,
             round: None,
+            previous_round: None,
             is_round_used_up: false,
             reported_head: None,
             contention: Contention::default(),

@@ -85,7 +85,7 @@ pub enum WriteError {
     )]
     SequenceRequired {
         /// Of a state with equal content, whose certificate the app may have received. `None` if the
-        /// blob is already stored, and the states that the writer has no record of are too many to search.
+        /// blob may be stored already, and the states that the writer has no record of are too many to search.
         equal_sequence: Option<u64>,
         /// The sequence that a new state would get.
         next_sequence: u64,
@@ -192,7 +192,7 @@ fn describe_possible_retry(equal_sequence: Option<u64>) -> String {
             "an earlier post had the same blob and state root, and the app may have received its \
              certificate; for a retry, pass sequence {sequence}"
         ),
-        None => "its blob is already stored, and the app's log lacks earlier posts that it may \
+        None => "its blob may be stored, and the app's log lacks earlier posts that it may \
                  repeat; synchronize the app if none of them awaits a retry"
             .to_owned(),
     }

@@ -42,12 +42,18 @@ async fn search_chain(
     deadline: Instant,
 ) -> Result<Option<FirstAttempt>, WriteError> {
     let reader = context.create_lookup_reader(deadline);
-    let lookup_result = reader.get_blob(content.0).await.map(drop);
+    let mut lookup_result = reader.get_blob(content.0).await.map(drop);
+    let is_searchable = end_sequence <= MAX_SEARCHED_STATE_COUNT;
+    if !is_searchable && matches!(lookup_result, Err(ReadError::Unavailable { .. })) {
+        // An outage is retryable. A partly uploaded blob stays undecided although a quorum answers.
+        let reader = context.create_lookup_reader(deadline);
+        reader.get_app(context.app_id).await?;
+        lookup_result = reader.get_blob(content.0).await.map(drop);
+    }
     if let Err(ReadError::NotFound) = lookup_result {
         return Ok(None);
     }
-    if end_sequence > MAX_SEARCHED_STATE_COUNT {
-        lookup_result?;
+    if !is_searchable {
         return Ok(Some(FirstAttempt::Possible { sequence: None }));
     }
     let reader = context.create_reader(deadline);

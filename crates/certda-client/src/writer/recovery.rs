@@ -13,6 +13,9 @@
 //!
 //! In the last case the other header is sent only after validators refuse the first, or with new
 //! denials, since splitting the votes blocks the sequence for good.
+//!
+//! A writer without intents does not overwrite an intent that it has not seen. So an intent that may
+//! be unsigned yields to a locked rival, and needs denials if a later round permits a hidden one.
 
 use super::WriteError;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
@@ -27,6 +30,7 @@ use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
 use certda_core::{
     BlobId, Certificate, Denials, EncodedBlob, Intent, StateHeader, StateProposal, Verified,
+    WriterRound,
 };
 use futures::future::{FutureExt, TryFutureExt, join, join_all};
 use futures::stream::{FuturesOrdered, Stream, StreamExt};
@@ -265,10 +269,27 @@ impl Chain {
         let logged = (self.window.front()).map(|entry| (entry.header, entry.denials.clone()));
         let mut candidates: Vec<_> = locks.chain(logged).collect();
         candidates.sort_by_key(|(_, denials)| Reverse(denials.as_ref().map(|own| own.timestamp)));
-        if let Some(intent) = self.find_next_intent(self.head_header()) {
+        if let Some(intent) = self.find_next_intent(self.head_header())
+            && (!self.can_equivocate(intent) || self.list_rival_locks(&intent.header).count() == 0)
+        {
             candidates.insert(0, (intent.header, intent.denials.as_deref().cloned()));
         }
         candidates
+    }
+
+    /// Whether finishing `intent` may create the first ordinary signature of its header.
+    fn can_equivocate(&self, intent: &Intent) -> bool {
+        intent.denials.is_none() && (self.locks.iter()).all(|lock| *lock.header() != intent.header)
+    }
+
+    /// Whether a writer after that of `intent` may have signed a rival without an intent.
+    fn needs_denials(&self, intent: &Intent) -> bool {
+        let permits_rival = |round: WriterRound| {
+            intent.round < round && intent.header.sequence < round.replacement_end
+        };
+        self.can_equivocate(intent)
+            && self.previous_round.is_some_and(permits_rival)
+            && !self.contention.is_denial_refused
     }
 
     fn find_next_intent(&self, previous: Option<&StateHeader>) -> Option<&Intent> {
@@ -289,6 +310,21 @@ impl Chain {
         let (header, denials) = (candidates.into_iter())
             .find(|(header, _)| !has_rivals || !refused_headers.contains(header))
             .ok_or(WriteError::Equivocated { sequence })?;
+        let intent = self.find_next_intent(self.head_header());
+        if intent.is_some_and(|intent| intent.header == header && self.needs_denials(intent)) {
+            // A logged header takes precedence, since it may be that rival.
+            if self.window.is_empty() {
+                match self.find_blob(header.blob_id, deadline).await {
+                    Err(WriteError::Read(ReadError::NotFound)) => {}
+                    blob => {
+                        let entry = Entry::new(header, None, Some(blob?));
+                        self.take_over_entries(entry, futures::stream::empty())
+                            .await;
+                    }
+                }
+            }
+            return self.deny_lost_header(deadline).await;
+        }
         if let Some(entry) = (self.window.front_mut()).filter(|entry| entry.header == header) {
             entry.is_logged &= entry.denials == denials;
             entry.denials = denials;
@@ -363,7 +399,9 @@ impl Chain {
         deadline: Instant,
     ) -> impl Stream<Item = Result<Entry, WriteError>> + Unpin + use<> {
         let find_successor = |previous: Option<&StateHeader>| {
-            let intent = (self.find_next_intent(previous)).map(|next| (next.header, &next.denials));
+            let intent = (self.find_next_intent(previous))
+                .filter(|next| !self.needs_denials(next))
+                .map(|next| (next.header, &next.denials));
             let lock = (self.locks.iter()).find(|lock| lock.header().is_successor_of(previous));
             let lock = lock.filter(|lock| !self.has_rival(lock.header()));
             intent.or(lock.map(|lock| (*lock.header(), &lock.denials)))

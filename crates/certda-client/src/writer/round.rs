@@ -8,7 +8,8 @@ use super::chain::Chain;
 use super::context::Context;
 use super::quorum_call::{CallEvent, QuorumCall};
 use certda_core::{
-    AppId, Certificate, Intents, Network, Request, Response, RoundPromise, Verified, WriterRound,
+    AppId, Certificate, Intents, Network, Request, Response, RoundPromise, StateHeader,
+    StateProposal, Verified, WriterRound,
 };
 use certda_net::JobClass;
 use std::sync::Arc;
@@ -39,6 +40,18 @@ pub(super) fn verify_head(
 }
 
 impl Promises {
+    /// Whether the head or one of `locks` was signed without an intent. A writer of an earlier
+    /// release takes no round, so nothing else shows it.
+    fn has_header_without_intent(&self, locks: &[StateProposal]) -> bool {
+        let head = (self.head.as_ref()).and_then(|head| head.subject.state_header());
+        let is_above_head =
+            |header: &&StateHeader| head.is_none_or(|head| head.sequence < header.sequence);
+        let locked = locks.iter().map(StateProposal::header);
+        locked.filter(is_above_head).chain(head).any(|header| {
+            (self.intents.get_at_sequence(header.sequence)).is_none_or(|own| own.header != *header)
+        })
+    }
+
     /// Ignores what follows a forged intent, so that a liar costs few failed checks.
     fn merge_promise(&mut self, network: &Network, app_id: AppId, promise: RoundPromise) {
         let (RoundPromise { head, intents }, own) = (promise, &mut self.intents);
@@ -120,7 +133,14 @@ impl Chain {
             let inherited_end = (self.intents.round)
                 .filter(|highest| Some(*highest) != self.round && !promises.is_incomplete)
                 .map(|highest| highest.replacement_end)
-                .filter(|end| *end != NO_INTENTS);
+                .filter(|end| *end != NO_INTENTS)
+                .map(
+                    |end| match promises.has_header_without_intent(&self.locks) {
+                        true => end.max(self.replacement_end),
+                        false => end,
+                    },
+                );
+            self.previous_round = self.intents.round;
             let round = self.sign_next_round(inherited_end.unwrap_or(self.replacement_end));
             let head = self.head.clone();
             promises = collect_promises(&self.context, Some(round), head, deadline).await?;
@@ -159,9 +179,6 @@ impl Chain {
         if (self.intents.accepted.iter()).any(|intent| !self.has_entry(&intent.header)) {
             self.context.unreturned.lock().mark_returns_unknown();
         }
-        // A writer of an earlier release takes no round, so only its locks show it.
-        if (self.locks.iter()).all(|lock| self.has_intent(lock.header())) {
-            self.replacement_end = inherited_end.unwrap_or(self.replacement_end);
-        }
+        self.replacement_end = inherited_end.unwrap_or(self.replacement_end);
     }
 }

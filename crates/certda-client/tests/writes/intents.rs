@@ -234,3 +234,99 @@ async fn a_snapshot_rollback_of_the_log_causes_no_equivocation() {
 async fn an_appended_record_without_its_magic_causes_no_equivocation() {
     (post_after_loss_of_record_magic().await).assert_no_equivocation();
 }
+
+/// Certifies sequence 0. Only validator 0 has the killed writer's intent for block 1.
+async fn crash_during_intent(cluster: &Arc<Cluster>) {
+    let writer = start_writer_with_one_state(cluster, &MemoryLog::default()).await;
+    cluster.set_fault(1..7, Fault::DropsIntents);
+    let result = post_block(&writer, 1).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 1, .. }));
+    cluster.kill_writers();
+    cluster.clear_faults();
+}
+
+/// A writer that has not seen validator 0's intent signs block 2 without one. Validator 1 locks it.
+async fn sign_rival_of_unseen_intent(cluster: &Arc<Cluster>) -> MemoryLog {
+    crash_during_intent(cluster).await;
+    cluster.set_fault(0..1, Fault::Unreachable);
+    let log = MemoryLog::default();
+    let writer = cluster.open_writer(&log).with_single_round_trip(true);
+    // It stores the head on a quorum first, which `DropsStates` would prevent.
+    let repeat = writer.post_block(create_block(0), ROOT, Some(0));
+    repeat.await.unwrap();
+    cluster.set_fault(2..7, Fault::DropsStates);
+    let post = writer.post_block(create_block(2), ROOT, Some(1));
+    assert_matches!(post.await, Err(WriteError::NoQuorum { vote_count: 1, .. }));
+    cluster.kill_writers();
+    cluster.clear_faults();
+    assert_eq!(
+        cluster.list_signed_headers()[1].blob_id,
+        cluster.compute_blob_id(2)
+    );
+    log
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_signed_header_in_the_log_takes_precedence_over_an_earlier_intent() {
+    for unreachable in [6..7, 1..2] {
+        let cluster = Cluster::new();
+        let log = sign_rival_of_unseen_intent(&cluster).await;
+        cluster.set_fault(unreachable, Fault::Unreachable);
+        let writer = cluster.open_writer(&log);
+        let retry = writer.post_block(create_block(2), ROOT, Some(1));
+        assert_eq!(get_header(retry.await).blob_id, cluster.compute_blob_id(2));
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intent_that_may_have_a_signed_rival_is_finished_as_a_replacement() {
+    let cluster = Cluster::new();
+    sign_rival_of_unseen_intent(&cluster).await;
+    cluster.set_fault(1..2, Fault::Unreachable);
+    assert_eq!(post_after_failover(&cluster).await, 2);
+    cluster.assert_no_fork_attempt();
+}
+
+/// After a writer with a round, one without rounds certifies `state_count` states, and is killed
+/// while only an unreachable validator has its next header.
+async fn crash_writer_of_earlier_release(state_count: u8) -> Arc<Cluster> {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    start_writer_with_one_state(&cluster, &log).await;
+    cluster.kill_writers();
+    cluster.map_validators(ALL, |validator| validator.has_intents = false);
+    let writer = cluster.open_writer(&log);
+    writer.synchronize().await.unwrap();
+    for block_number in 1..=state_count {
+        post_block(&writer, block_number).await.unwrap();
+    }
+    writer.flush().await;
+    crash_during_posts(&cluster, writer, 50..51, 0..1).await;
+    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
+    cluster.map_validators(ALL, |validator| validator.has_intents = true);
+    cluster.set_fault(0..1, Fault::Unreachable);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_without_an_intent_shows_a_writer_of_an_earlier_release() {
+    for idle_writer_count in 0..2 {
+        let cluster = crash_writer_of_earlier_release(1).await;
+        for _ in 0..idle_writer_count {
+            cluster.start_writer().await;
+        }
+        assert_eq!(post_after_failover(&cluster).await, 2);
+        cluster.assert_no_fork_attempt();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: equivocation after a downgrade of the writer")]
+async fn known_issue_the_first_header_of_a_downgraded_writer_gets_a_rival() {
+    let cluster = crash_writer_of_earlier_release(0).await;
+    assert_eq!(post_after_failover(&cluster).await, 1);
+    assert!(
+        !cluster.has_fork_attempt(),
+        "known issue: equivocation after a downgrade of the writer"
+    );
+}

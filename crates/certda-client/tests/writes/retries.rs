@@ -156,6 +156,35 @@ async fn more_than_1024_unknown_outcomes_need_a_sequence_until_a_synchronization
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_partly_uploaded_block_needs_a_sequence_if_the_chain_is_too_long_to_search() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    offer_blocks(&writer, false, 1030, ROUND_TRIP).await;
+    writer.flush().await;
+    cluster.set_fault(2..7, Fault::Unreachable);
+    writer.post_blob(create_block(1)).await.unwrap_err();
+    cluster.kill_writers();
+    cluster.clear_faults();
+    cluster.set_fault(6..7, Fault::Silent);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_matches!(
+        post_block(&writer, 1).await,
+        Err(WriteError::SequenceRequired {
+            equal_sequence: None,
+            next_sequence: 1030
+        })
+    );
+    // Without a quorum, the error stays retryable.
+    cluster.set_fault(4..7, Fault::Silent);
+    assert_matches!(
+        post_block(&writer, 2).await,
+        Err(WriteError::Read(
+            certda_client::ReadError::Unavailable { .. }
+        ))
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_call_without_a_sequence_takes_a_second_sync() {
     for (sequence, expected_count) in [(Some(0), 1), (None, 2)] {
         let cluster = Cluster::new();

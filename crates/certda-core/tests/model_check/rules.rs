@@ -323,7 +323,7 @@ fn accept_intent(state: &mut AppState, intent: &Intent) -> Result<(), Refusal> {
 }
 
 #[test]
-fn intents_are_kept_only_in_the_lock_window() {
+fn intents_are_kept_only_for_the_head_and_the_lock_window() {
     let (mut state, path) = (AppState::default(), "a".repeat(129));
     let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
     let [first, last] = ["a", &path].map(|path| create_intent(path, 0, false));
@@ -332,6 +332,8 @@ fn intents_are_kept_only_in_the_lock_window() {
     state.apply_record(&create_head_record("a"));
     assert_eq!(accept_intent(&mut state, &first), Ok(()));
     assert_eq!(accept_intent(&mut state, &last), Ok(()));
+    assert_eq!(state.intents.accepted, [first, last.clone()]);
+    state.apply_record(&create_head_record("aa"));
     assert_eq!(state.intents.accepted, [last]);
 }
 
