@@ -50,6 +50,8 @@ pub(super) struct Chain {
     pub round: Option<WriterRound>,
     /// The highest known round below `round`.
     pub previous_round: Option<WriterRound>,
+    /// A validator outside the quorum of promises may have another writer's unsigned intent.
+    pub may_have_unseen_intent: bool,
     /// A sequence needs a second intent, and a round permits only one.
     pub is_round_used_up: bool,
     /// A head that one validator has reported, and that the next view may lack.
@@ -143,6 +145,7 @@ impl Chain {
             intents: Intents::EMPTY,
             round: None,
             previous_round: None,
+            may_have_unseen_intent: false,
             is_round_used_up: false,
             reported_head: None,
             contention: Contention::default(),

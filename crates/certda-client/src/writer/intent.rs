@@ -3,10 +3,14 @@
 use super::WriteError;
 use super::chain::{Chain, Entry, Progress};
 use super::quorum_call::{CallEvent, QuorumCall};
-use super::round::{NO_INTENTS, verify_head};
+use super::round::{NO_INTENTS, Promises, verify_head};
 use super::vote_request::VoteRequests;
-use certda_core::{Certificate, Intent, Refusal, Request, StateHeader, Verified, WriterRound};
+use certda_core::{
+    BlobId, Certificate, Intent, Refusal, Request, StateHeader, StateRoot, SubjectHash, Verified,
+    WriterRound,
+};
 use certda_net::JobClass;
+use tokio::time::{Instant, timeout_at};
 
 pub(super) enum IntentOutcome {
     Accepted,
@@ -104,6 +108,46 @@ impl Chain {
             let result = collect_acceptances(&mut call, round, header.sequence).await;
             (header, call.requests, result)
         })
+    }
+
+    /// Before `synchronize` reports the next sequence as free, overwrites any intent there, which a
+    /// later writer would otherwise finish. Returns whether recovery must choose again.
+    pub async fn cancel_unseen_intent(&mut self, deadline: Instant) -> Result<bool, WriteError> {
+        let is_due = self.may_have_unseen_intent
+            && self.confirmed_at.is_some()
+            && self.window.is_empty()
+            && (self.find_next_call()).is_some_and(|call| call.content.is_none());
+        let Some(round) = self.get_current_round().filter(|_| is_due) else {
+            return Ok(false);
+        };
+        let sequence = self.next_sequence();
+        // This intent has been denied. It may be signed, so later writers must see it.
+        if self.intents.get_at_sequence(sequence).is_some() {
+            self.may_have_unseen_intent = false;
+            return Ok(false);
+        }
+        // It follows no head, so `Intents::retain_chain` discards it.
+        let header = StateHeader {
+            app_id: self.context.app_id,
+            sequence,
+            previous_header_hash: SubjectHash([0xff; 32]),
+            blob_id: BlobId([0; 32]),
+            state_root: StateRoot([0; 32]),
+        };
+        let network_id = self.context.client.network.id();
+        let intent = Intent::sign(&self.context.key, network_id, round, header, None);
+        self.is_round_used_up = true;
+        let mut call = QuorumCall::start(&self.context, Request::AcceptIntent(Box::new(intent)));
+        let outcome = timeout_at(deadline, collect_acceptances(&mut call, round, sequence)).await;
+        match outcome.map_err(|_| call.requests.create_error(None))?? {
+            IntentOutcome::Accepted => {
+                self.may_have_unseen_intent = false;
+                self.take_round(Promises::default(), deadline).await?;
+            }
+            IntentOutcome::Preempted(round) => self.intents.raise_round(round),
+            IntentOutcome::Certified(head) => self.reported_head = Some(*head),
+        }
+        Ok(true)
     }
 
     pub fn handle_intent_result(

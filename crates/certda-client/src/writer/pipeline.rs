@@ -193,7 +193,7 @@ impl Chain {
             && !self.is_recovery_due()
             && let Some(call) = self.find_next_call().filter(|call| call.content.is_none())
         {
-            if !call.has_current_view {
+            if !call.has_current_view || self.may_have_unseen_intent {
                 self.confirmed_at = None;
                 return;
             }

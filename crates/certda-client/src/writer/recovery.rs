@@ -112,6 +112,9 @@ impl Chain {
                 (self.confirmed_at, self.contention) = Default::default();
             }
             result?;
+            if self.cancel_unseen_intent(deadline).await? {
+                continue;
+            }
             self.contention.is_resolved = self.confirmed_at.is_some();
         }
         Ok(())

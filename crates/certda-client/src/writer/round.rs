@@ -141,6 +141,7 @@ impl Chain {
                     },
                 );
             self.previous_round = self.intents.round;
+            self.may_have_unseen_intent |= self.previous_round != self.round;
             let round = self.sign_next_round(inherited_end.unwrap_or(self.replacement_end));
             let head = self.head.clone();
             promises = collect_promises(&self.context, Some(round), head, deadline).await?;

@@ -251,24 +251,26 @@ async fn sign_rival_of_unseen_intent(cluster: &Arc<Cluster>) -> MemoryLog {
     cluster.set_fault(0..1, Fault::Unreachable);
     let log = MemoryLog::default();
     let writer = cluster.open_writer(&log).with_single_round_trip(true);
-    // It stores the head on a quorum first, which `DropsStates` would prevent.
-    let repeat = writer.post_block(create_block(0), ROOT, Some(0));
-    repeat.await.unwrap();
-    cluster.set_fault(2..7, Fault::DropsStates);
+    // `DropsStates` would keep the writer from storing its head, so the locks are removed instead.
+    cluster.set_fault(2..7, Fault::LosesVotes);
     let post = writer.post_block(create_block(2), ROOT, Some(1));
     assert_matches!(post.await, Err(WriteError::NoQuorum { vote_count: 1, .. }));
+    cluster.map_validators(2..7, |validator| validator.app_state.locks = Locks::EMPTY);
+    assert!(!has_requested_denials(cluster));
     cluster.kill_writers();
     cluster.clear_faults();
     assert_eq!(
         cluster.list_signed_headers()[1].blob_id,
         cluster.compute_blob_id(2)
     );
+    // With one more unreachable validator, the next quorum includes validator 0.
+    cluster.set_fault(6..7, Fault::Unreachable);
     log
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_signed_header_in_the_log_takes_precedence_over_an_earlier_intent() {
-    for unreachable in [6..7, 1..2] {
+    for unreachable in [5..6, 1..2] {
         let cluster = Cluster::new();
         let log = sign_rival_of_unseen_intent(&cluster).await;
         cluster.set_fault(unreachable, Fault::Unreachable);
@@ -328,5 +330,42 @@ async fn known_issue_the_first_header_of_a_downgraded_writer_gets_a_rival() {
     assert!(
         !cluster.has_fork_attempt(),
         "known issue: equivocation after a downgrade of the writer"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_that_synchronize_reports_as_free_stays_free() {
+    let cluster = Cluster::new();
+    crash_during_intent(&cluster).await;
+    cluster.set_fault(0..1, Fault::Unreachable);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.kill_writers();
+    cluster.clear_faults();
+    cluster.set_fault(5..7, Fault::Unreachable);
+    assert_eq!(post_after_failover(&cluster).await, 1);
+    cluster.assert_no_equivocation();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a replacement's intent blocks a writer without rounds")]
+async fn known_issue_an_unsigned_replacement_blocks_a_writer_of_an_earlier_release() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    cluster.clear_intents();
+    let writer = cluster.start_writer().await;
+    cluster.set_fault(4..7, Fault::DropsIntents);
+    let result = post_block(&writer, 1).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 4, .. }));
+    assert!(has_requested_denials(&cluster));
+    cluster.kill_writers();
+    // The validators keep their intents, and get no new round.
+    cluster.map_validators(ALL, |validator| {
+        (validator.fault, validator.has_intents) = (None, false)
+    });
+    let result = post_block(&cluster.start_writer().await, 2).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a replacement's intent blocks a writer without rounds"
     );
 }
