@@ -1,6 +1,6 @@
 //! An app that posts through the product's `Writer`, while its process and its log fail.
 
-use super::probe::{list_app_states, list_holders};
+use super::probe::list_app_states;
 use super::process::{Host, Process};
 use super::world::World;
 use bytes::Bytes;
@@ -9,10 +9,7 @@ use certda_core::{
     AppGrant, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified, to_milliseconds,
 };
 use futures::future::join_all;
-use parking_lot::Mutex;
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -27,11 +24,7 @@ pub(super) struct HonestApp {
     log: MemoryLog,
     /// Replaces the log once, unless the directory was lost before.
     backup: Option<MemoryLog>,
-    /// A stale log may look current, so the blocks of these headers must be posted again first.
-    required_headers: Mutex<VecDeque<StateHeader>>,
     has_lost_directory: bool,
-    /// The lost blocks that were posted again and certified.
-    repeated_block_count: AtomicU64,
 }
 
 /// The block that goes with `state_root`, so that the app can produce it again.
@@ -62,9 +55,7 @@ impl HonestApp {
             grant,
             log: MemoryLog::default(),
             backup: Some(MemoryLog::default()),
-            required_headers: Mutex::default(),
             has_lost_directory: false,
-            repeated_block_count: AtomicU64::default(),
         }
     }
 
@@ -107,21 +98,13 @@ impl HonestApp {
     pub async fn check_progress(&self) {
         let (process, writer) = self.start_process();
         let mut last_error = None;
-        let has_progress = loop {
-            let initial_count = self.repeated_block_count.load(Ordering::Relaxed);
-            let post = async {
-                while let Err(error) = self.post_next(&writer).await {
-                    last_error = Some(error);
-                    sleep(Duration::from_millis(100)).await;
-                }
-            };
-            let has_new_state = (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_ok();
-            // Each lost block of a window is a state of its own, and gets the time for one.
-            if has_new_state || self.repeated_block_count.load(Ordering::Relaxed) == initial_count {
-                break has_new_state;
+        let post = async {
+            while let Err(error) = self.post_next(&writer).await {
+                last_error = Some(error);
+                sleep(Duration::from_millis(100)).await;
             }
         };
-        if !has_progress {
+        if (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_err() {
             let app_id = self.key.app_id();
             let detail = format!(
                 "app {app_id} had no state certified in {PROGRESS_TIMEOUT:?}: {last_error:?}"
@@ -141,13 +124,9 @@ impl HonestApp {
         deniers.count() >= self.world.scenario.thresholds.quorum()
     }
 
-    /// Whether `k` honest validators serve the unexpired blob of `header`.
-    async fn is_retrievable(&self, header: &StateHeader) -> bool {
-        let (world, blob_id) = (&self.world, header.blob_id);
-        let timestamp = world.proposals.lock().find_latest_timestamp(blob_id);
-        timestamp.is_some_and(|timestamp| !world.may_be_expired(timestamp))
-            && list_holders(world, blob_id).await.len()
-                >= world.scenario.thresholds.data_fragment_count()
+    fn has_expired_blob(&self, header: &StateHeader) -> bool {
+        let timestamp = (self.world.proposals.lock()).find_latest_timestamp(header.blob_id);
+        timestamp.is_some_and(|timestamp| self.world.may_be_expired(timestamp))
     }
 
     fn start_process(&self) -> (Arc<Process>, Writer) {
@@ -170,36 +149,20 @@ impl HonestApp {
             "app/restart"
         });
         self.log = self.log.create_copy();
-        let app_id = self.key.app_id();
-        let state_count = world.ledger.lock().count_final_states().remove(&app_id);
         if (world.random).draw_chance(world.scenario.directory_loss_probability) {
             tracing::info!(host = self.host, "app directory lost");
             world.count_event("app/lost_directory");
             (self.log, self.backup, self.has_lost_directory) = (MemoryLog::default(), None, true);
-            self.required_headers.get_mut().clear();
-            // Before its first state, the app may look like a new one to its writer.
-            if state_count.is_some() {
-                return;
-            }
         } else if let Some(backup) = self.backup.take_if(|_| world.random.draw_chance(0.25)) {
             tracing::info!(host = self.host, "app log restored");
             world.count_event("app/stale_or_missing_log");
             self.log = backup;
-        } else {
-            return;
         }
-        // No quorum has to know of a header with few votes, so only the app itself can avoid
-        // signing another. A certifiable one is left for the writer to find.
-        let headers = (world.proposals.lock()).list_headers(app_id, state_count.unwrap_or(0));
-        *self.required_headers.get_mut() = headers.into();
     }
 
     /// Posts several states at once, so that the writer pipelines them.
     async fn post_burst(&self, writer: &Writer) {
-        let length = match self.required_headers.lock().is_empty() {
-            true => (self.world.random).draw_count(1..=self.world.scenario.max_burst_length),
-            false => 1,
-        };
+        let length = (self.world.random).draw_count(1..=self.world.scenario.max_burst_length);
         if length > 1 {
             self.world.count_event("app/burst");
         }
@@ -212,58 +175,37 @@ impl HonestApp {
         match &result {
             Ok(certificate) => {
                 world.count_event("app/state_certified");
-                self.required_headers.lock().pop_front();
                 if !(world.ledger.lock()).is_certifiable(certificate.subject, certificate.timestamp)
                 {
                     let detail = format!("the writer returned {certificate:?}");
                     world.report_violation("P1_too_few_votes", detail);
                 }
             }
-            // The app withholds the block while the writer can replace the header or retrieve its blob.
+            // No writer can finish a header whose blob is in no log and has expired.
             Err(WriteError::PendingUnrecoverable { header, .. }) => {
-                if !self.is_replaceable(header).await && !self.is_retrievable(header).await {
+                if self.has_expired_blob(header) && !self.is_replaceable(header).await {
                     self.repeat_block(writer, header).await;
                 }
             }
-            Err(WriteError::SequenceGap { next_sequence, .. })
-                if self.find_expired_header(*next_sequence).is_some() =>
-            {
-                if let Some(header) = self.find_expired_header(*next_sequence) {
-                    self.repeat_block(writer, &header).await;
-                }
-            }
             Err(error) if error.is_retryable() || self.log.has_crashed() => {}
-            Err(WriteError::Read(certda_client::ReadError::Expired { .. })) => {
-                self.required_headers.lock().pop_front();
-            }
             Err(error) => world.report_violation("P4_permanent_error", error.to_string()),
         }
         result.map(drop)
-    }
-
-    /// No writer can finish a header whose blob is in no log and has expired.
-    fn find_expired_header(&self, sequence: u64) -> Option<StateHeader> {
-        let entry = (self.world.ledger.lock()).find_final_entry(self.key.app_id(), sequence)?;
-        let header = entry.subject.state_header().copied();
-        header.filter(|_| self.world.may_be_expired(entry.timestamp))
     }
 
     async fn repeat_block(&self, writer: &Writer, header: &StateHeader) {
         self.world.count_event("app/block_posted_again");
         let block = derive_block(header.state_root);
         let post = writer.post_block(block, header.state_root, Some(header.sequence));
-        (self.repeated_block_count).fetch_add(post.await.is_ok().into(), Ordering::Relaxed);
+        let _ = post.await;
     }
 
     async fn post_state(&self, writer: &Writer) -> Result<Verified<Certificate>, WriteError> {
         let random = &self.world.random;
-        let (state_root, sequence) = match self.required_headers.lock().front() {
-            Some(header) => (header.state_root, Some(header.sequence)),
-            None => (StateRoot(random.draw_bytes()), None),
-        };
+        let state_root = StateRoot(random.draw_bytes());
         let block = derive_block(state_root);
-        if sequence.is_some() || random.draw_chance(0.75) {
-            return writer.post_block(block, state_root, sequence).await;
+        if random.draw_chance(0.75) {
+            return writer.post_block(block, state_root, None).await;
         }
         let blob_certificate = writer.post_blob(block).await?;
         writer.post_state(&blob_certificate, state_root, None).await

@@ -138,6 +138,7 @@ pub(super) async fn query_index(
 }
 
 /// The honest validators that serve a valid fragment of the blob.
+#[cfg(test)]
 pub(super) async fn list_holders(world: &World, blob_id: BlobId) -> Vec<ValidatorIndex> {
     let (codec, mut holders) = (world.network.codec(), Vec::new());
     for index in world.scenario.list_honest() {

@@ -119,10 +119,4 @@ impl Proposals {
         }
         Ok(())
     }
-
-    /// The latest header that the honest app has sent at each sequence from `first_sequence` on.
-    pub fn list_headers(&self, app_id: AppId, first_sequence: u64) -> Vec<StateHeader> {
-        let sequences = self.honest_headers[&app_id].range(first_sequence..);
-        (sequences.filter_map(|(_, sent)| Some(sent.last()?.header))).collect()
-    }
 }
