@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long a call waits for the call with the sequence that the window needs next.
 const GAP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,8 +35,11 @@ impl Chain {
                 continue;
             };
             if let Err(error) = self.recover_chain(deadline).await {
+                self.receive_calls();
                 self.answer_calls();
-                let deadline = deadline.max(Instant::now());
+                // Otherwise each attempt would have only the interval between two calls.
+                let half_timeout = sleep(self.context.client.timeout / 2).deadline();
+                let deadline = deadline.max(half_timeout);
                 self.fail_calls(&error, |call| call.deadline <= deadline);
             } else if let Err(error) = self.run_pipeline().await {
                 self.fail_calls(&error, |_| true);

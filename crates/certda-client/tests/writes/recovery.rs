@@ -187,3 +187,22 @@ async fn the_log_of_another_network_is_refused() {
     let result = post_block(&other_cluster.open_writer(&log), 1).await;
     assert_matches!(result, Err(WriteError::Log { cause }) if cause.contains("network"));
 }
+
+/// After the timeout, the oldest waiting call always has less than a round trip left.
+#[tokio::test(start_paused = true)]
+async fn a_writer_under_load_recovers_after_an_outage_above_the_timeout() {
+    for round_trip_ms in [300, 1500] {
+        let cluster = Cluster::new();
+        cluster.set_round_trip(Duration::from_millis(round_trip_ms));
+        cluster.set_fault(0..3, Fault::Silent);
+        let writer = cluster.open_writer(&MemoryLog::default());
+        let end_outage = async {
+            sleep(2 * TIMEOUT).await;
+            cluster.get_validator(0).fault = None;
+        };
+        let posts = offer_blocks(&writer, false, 300, TIMEOUT / 50);
+        let (results, ()) = futures::future::join(posts, end_outage).await;
+        let failures = results[200..].iter().filter(|(result, _)| result.is_err());
+        assert_eq!(failures.count(), 0);
+    }
+}
