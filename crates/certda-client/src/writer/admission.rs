@@ -51,6 +51,10 @@ struct AdmissionState {
     concurrency_limit: usize,
     /// The shortest round trip since the last write that had no other one ahead of it.
     base_latency: Option<Duration>,
+    /// The round trip of the last certified write.
+    last_latency: Duration,
+    /// The shorter of that one and the last one before its start, so that one pause does not count.
+    sustained_latency: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +78,10 @@ pub(super) struct Reservation {
     upload_bytes: Option<u64>,
     /// Half of the call's timeout is left by then.
     pub start_deadline: Instant,
+    arrived_at: Instant,
+    timeout: Duration,
+    /// For the rest of the block, even if that takes another call.
+    block_round_trip_count: u32,
 }
 
 /// A write that has started. Dropping it reports its latency.
@@ -81,6 +89,7 @@ pub(super) struct Permit {
     admission: Arc<Admission>,
     write: RunningWrite,
     is_first_in_flight: bool,
+    previous_latency: Duration,
 }
 
 impl AdmissionState {
@@ -148,6 +157,8 @@ impl Admission {
             reservation_count: 0,
             running: VecDeque::new(),
             base_latency: None,
+            last_latency: Duration::ZERO,
+            sustained_latency: Duration::ZERO,
             concurrency_limit: MAX_CONCURRENCY,
         });
         Arc::new(Self {
@@ -173,10 +184,12 @@ impl Admission {
         self: &Arc<Self>,
         upload_bytes: Option<u64>,
         sequence: Option<u64>,
+        block_round_trip_count: u32,
         deadline: Instant,
     ) -> Result<Reservation, WriteError> {
-        let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
+        let timeout = deadline.saturating_duration_since(Instant::now());
         let mut state = self.state.lock();
+        let max_delay = timeout / 2;
         if upload_bytes.is_some() && state.estimate_queue_delay(sequence) > max_delay {
             return Err(state.create_error());
         }
@@ -189,6 +202,9 @@ impl Admission {
             key,
             upload_bytes,
             start_deadline: deadline - max_delay,
+            arrived_at: Instant::now(),
+            timeout,
+            block_round_trip_count,
         })
     }
 
@@ -203,6 +219,7 @@ impl Admission {
             admission: self.clone(),
             write,
             is_first_in_flight: state.running.len() == 1,
+            previous_latency: state.last_latency,
         }
     }
 }
@@ -215,7 +232,7 @@ impl Reservation {
         if let Some(upload_bytes) = self.upload_bytes {
             let permit = self.wait_for_upload(upload_bytes, round_trip_count);
             let result = timeout_at(self.start_deadline, permit).await;
-            return result.map_err(|_| admission.state.lock().create_error());
+            return result.map_err(|_| admission.state.lock().create_error())?;
         }
         let delay = {
             let mut state = admission.state.lock();
@@ -232,7 +249,27 @@ impl Reservation {
         Ok(admission.create_permit(round_trip_count))
     }
 
-    async fn wait_for_upload(&self, upload_bytes: u64, round_trip_count: u32) -> Permit {
+    /// Requires twice the duration of recent blocks. A call that has hardly waited always passes, or
+    /// an outdated latency would never be measured again.
+    fn check_remaining_time(&self) -> Result<(), WriteError> {
+        let latency = self.admission.state.lock().sustained_latency;
+        let (delay, block_duration) = (
+            self.arrived_at.elapsed(),
+            latency * self.block_round_trip_count,
+        );
+        if delay <= self.timeout / 10 || delay + 2 * block_duration <= self.timeout {
+            return Ok(());
+        }
+        let cause =
+            format!("the call has waited for {delay:.1?}, and a block takes {block_duration:.1?}");
+        Err(WriteError::Overloaded { cause })
+    }
+
+    async fn wait_for_upload(
+        &self,
+        upload_bytes: u64,
+        round_trip_count: u32,
+    ) -> Result<Permit, WriteError> {
         let admission = &self.admission;
         let _queue_guard = admission.queue.lock().await;
         loop {
@@ -243,8 +280,9 @@ impl Reservation {
             if is_at_limit {
                 admission.permit_released.notified().await;
             } else if delay.is_zero() {
+                self.check_remaining_time()?;
                 admission.state.lock().charge_write(upload_bytes);
-                return admission.create_permit(round_trip_count);
+                return Ok(admission.create_permit(round_trip_count));
             } else {
                 tokio::time::sleep(delay).await;
             }
@@ -257,6 +295,14 @@ impl Drop for Reservation {
         let mut state = self.admission.state.lock();
         state.waiting_writes.remove(&self.key);
         state.waiting_bytes -= self.upload_bytes.unwrap_or(0);
+    }
+}
+
+impl Permit {
+    pub fn record_certificate(&self) {
+        let mut state = self.admission.state.lock();
+        state.last_latency = self.write.compute_latency();
+        state.sustained_latency = state.last_latency.min(self.previous_latency);
     }
 }
 

@@ -1,7 +1,7 @@
 //! What one writer's calls and background tasks share.
 
 use super::WriteError;
-use super::admission::Admission;
+use super::admission::{Admission, Reservation};
 use super::blob_cache::BlobCache;
 use super::clock_offset::ClockOffset;
 use super::expected_posts::ExpectedPosts;
@@ -90,6 +90,17 @@ impl Context {
             true => 1,
             false => 2 + u32::from(has_upload),
         }
+    }
+
+    pub fn reserve_write(
+        &self,
+        upload_bytes: Option<u64>,
+        sequence: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Reservation, WriteError> {
+        // Those of a block in two calls, which is never faster than one.
+        let round_trip_count = u32::from(upload_bytes.is_some()) + self.count_round_trips(false);
+        (self.admission).reserve_write(upload_bytes, sequence, round_trip_count, deadline)
     }
 
     pub fn set_single_round_trip(&self, is_enabled: bool) {

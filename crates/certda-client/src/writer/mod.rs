@@ -175,11 +175,12 @@ impl Writer {
         self.context.start_grant_refresh();
         let deadline = self.context.compute_deadline();
         let size = self.context.check_blob_size(&bytes)?;
-        let reservation = (self.context.admission).reserve_write(Some(size), None, deadline)?;
-        let _permit = reservation.acquire_permit(1).await?;
+        let reservation = self.context.reserve_write(Some(size), None, deadline)?;
+        let permit = reservation.acquire_permit(1).await?;
         drop(reservation);
         let blob = self.context.encode_blob(bytes).await?;
         let certificate = dispersal::certify_blob(&self.context, blob.clone(), deadline).await?;
+        permit.record_certificate();
         self.context.blob_cache.insert_blob(blob);
         Ok(certificate)
     }
@@ -250,7 +251,7 @@ impl Writer {
             return Err(WriteError::WrongBlobCertificate { app_id, subject });
         }
         let deadline = self.context.compute_deadline();
-        let reservation = (self.context.admission).reserve_write(None, sequence, deadline)?;
+        let reservation = self.context.reserve_write(None, sequence, deadline)?;
         let cached_blob = cached_blob.filter(|blob| blob.blob_id() == subject.blob_id());
         let mut prefetch = None;
         let blob = match cached_blob.clone() {
@@ -313,7 +314,7 @@ impl Writer {
     ) -> Result<Verified<Certificate>, WriteError> {
         let deadline = self.context.compute_deadline();
         let (context, size) = (self.context.clone(), self.context.check_blob_size(&bytes)?);
-        let reservation = (context.admission).reserve_write(Some(size), sequence, deadline)?;
+        let reservation = context.reserve_write(Some(size), sequence, deadline)?;
         let blob = async move { context.encode_blob(bytes).await };
         let content = Content {
             blob: blob.boxed().shared(),

@@ -154,6 +154,9 @@ impl Chain {
         };
         match result {
             Ok(certificate) => {
+                if let Some((permit, _)) = &entry.permits {
+                    permit.record_certificate();
+                }
                 entry.progress = Progress::Certified(Box::new((dispersal, certificate)));
                 self.confirmed_at = Some(Instant::now());
                 self.release_certified_entries();

@@ -74,7 +74,7 @@ impl Chain {
             };
             let reservation = match content.reservation {
                 Some(reservation) => reservation,
-                None => (context.admission)
+                None => context
                     .reserve_write(None, Some(sequence), deadline)?
                     .into(),
             };

@@ -24,8 +24,7 @@ pub(super) async fn restore_blob(
     if let [FetchOutcome::Fragments(_)] = reader.fetch_fragments(&blob_ids, 0, &[]).await[..] {
         return Ok(());
     }
-    let reservation =
-        (context.admission).reserve_write(Some(blob.header().size), None, deadline)?;
+    let reservation = context.reserve_write(Some(blob.header().size), None, deadline)?;
     let _permit = reservation.acquire_permit(1).await?;
     drop(reservation);
     let result = certify_blob(context, blob, deadline).await;

@@ -203,19 +203,31 @@ async fn a_quorum_latency_above_one_second_sustains_one_block_a_second() {
 
 /// The round trip stands for the queue that thousands of other apps have built on the validators.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: writes start too late to finish")]
-async fn known_issue_behind_a_long_queue_a_block_is_certified_in_time_or_refused_unsent() {
+async fn behind_a_long_queue_a_block_is_certified_in_time_or_refused_unsent() {
+    for (is_two_call, round_trips) in [(true, 1 + STATE_ROUND_TRIPS), (false, BLOCK_ROUND_TRIPS)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.set_round_trip(TIMEOUT * 4 / 5 / round_trips);
+        let results = offer_blocks(&writer, is_two_call, 8000, Duration::from_millis(12)).await;
+        let (certified, failed): (Vec<_>, Vec<_>) =
+            (results.iter().skip(2000)).partition(|(result, _)| result.is_ok());
+        // One block at a time gives nine in the remaining 72 s, less one at the edge.
+        assert!(certified.len() >= 8, "{}", certified.len());
+        let latencies = Vec::from_iter(certified.iter().map(|(_, latency)| *latency));
+        assert!(latencies.iter().max() <= Some(&TIMEOUT), "{latencies:?}");
+        for (result, _) in failed {
+            assert_matches!(result, Err(WriteError::Overloaded { .. }));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_pause_of_the_quorum_causes_no_refusal() {
     let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    cluster.set_round_trip(TIMEOUT * 2 / 5);
-    let results = offer_blocks(&writer, true, 8000, Duration::from_millis(12)).await;
-    assert!(results.iter().any(|(result, _)| result.is_ok()));
-    let late_results = results.iter().skip(2000).filter(|(result, latency)| {
-        *latency > TIMEOUT || !matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }))
-    });
-    assert_eq!(
-        late_results.count(),
-        0,
-        "known issue: writes start too late to finish"
-    );
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    cluster.set_round_trip(TIMEOUT * 9 / 10);
+    writer.post_blob(create_block(1)).await.unwrap();
+    cluster.set_round_trip(ROUND_TRIP);
+    let results = offer_blocks(&writer, false, 20, Duration::ZERO).await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
