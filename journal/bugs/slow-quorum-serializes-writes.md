@@ -6,7 +6,7 @@ Found by an independent test under load.
 
 **Cause.** Every write slower than the fixed target of 1 s lowered the concurrency limit, and only a faster one raised it.
 
-**Fix.** The target is for one round trip, and is twice the base latency, between 1 and 2.5 s. The base is the latency of the last write that had no other one ahead of it,
+**Fix.** A write above 1 s is slow only if its round trips take 1.5 times the base latency, or 2.5 s. The base is the latency of the last write that had no other one ahead of it,
 or any shorter one since. A limit that has fallen to 1 therefore measures the base again.
 
 **Cost.** A writer cannot tell distance from other apps' queue. When many apps overload the validators, their targets rise to the upper bound, which is below the 3 s after which

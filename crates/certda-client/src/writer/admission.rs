@@ -20,11 +20,13 @@ const REQUEST_BURST: Duration = Duration::from_secs(3);
 /// A full window of states, and as many blobs for the next ones.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
 const MAX_CONCURRENCY: usize = 2 * super::chain::WINDOW_LENGTH as usize;
-/// A write lowers the concurrency limit if its round trips take over twice the base latency, within
-/// these bounds. A request is repeated after 3 s, and validators complete a proposal after 4 s.
-const MIN_TARGET_LATENCY: Duration = Duration::from_secs(1);
+/// Doubles to a full window within three writes.
+const RESTART_CONCURRENCY: usize = 8;
+/// No shorter write lowers the concurrency limit.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
+/// For one round trip. A request is repeated after 3 s, and validators complete a proposal after 4 s.
 const MAX_TARGET_LATENCY: Duration = Duration::from_millis(2500);
-/// Replaces the lower bound for a running write, which is then late. It stops new uploads, without
+/// A running write above the target is late after this long. It then stops new uploads, without
 /// waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 
@@ -123,13 +125,13 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
-    fn compute_target_latency(&self, min_target: Duration) -> Duration {
-        (2 * self.base_latency.unwrap_or_default()).clamp(min_target, MAX_TARGET_LATENCY)
+    fn is_above_target(&self, write: &RunningWrite, min_duration: Duration) -> bool {
+        let target_latency = MAX_TARGET_LATENCY.min(self.base_latency.unwrap_or_default() * 3 / 2);
+        write.started_at.elapsed() > min_duration && write.compute_latency() > target_latency
     }
 
     fn is_at_limit(&self) -> bool {
-        let late_duration = self.compute_target_latency(MIN_LATE_DURATION);
-        let is_late = |write: &RunningWrite| write.compute_latency() > late_duration;
+        let is_late = |write| self.is_above_target(write, MIN_LATE_DURATION);
         self.running.len() >= self.concurrency_limit || self.running.get(1).is_some_and(is_late)
     }
 
@@ -315,7 +317,12 @@ impl Drop for Permit {
         let latency = self.write.compute_latency();
         let base_latency = state.base_latency.filter(|_| !self.is_first_in_flight);
         state.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
-        state.concurrency_limit = match latency > state.compute_target_latency(MIN_TARGET_LATENCY) {
+        // A higher base may be other apps' queue, so the limit grows again from the part in use.
+        if self.is_first_in_flight && self.write.started_at.elapsed() > MIN_SLOW_DURATION {
+            let used_count = state.running.len().max(RESTART_CONCURRENCY);
+            state.concurrency_limit = state.concurrency_limit.min(used_count);
+        }
+        state.concurrency_limit = match state.is_above_target(&self.write, MIN_SLOW_DURATION) {
             true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
         };

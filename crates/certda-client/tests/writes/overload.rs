@@ -231,3 +231,18 @@ async fn one_pause_of_the_quorum_causes_no_refusal() {
     let results = offer_blocks(&writer, false, 20, Duration::ZERO).await;
     assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_starts_gradually_after_a_single_slow_write() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let round_trip = Duration::from_millis(1100);
+    cluster.set_round_trip(round_trip);
+    post_block(&writer, 0).await.unwrap();
+    cluster.clear_requests();
+    let posts = offer_blocks(&writer, false, 64, Duration::ZERO);
+    tokio::time::timeout(round_trip / 2, posts)
+        .await
+        .unwrap_err();
+    assert_eq!(cluster.get_validator(0).count_uploads(), 9);
+}
