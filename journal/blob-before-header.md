@@ -32,4 +32,4 @@ The window of 64 blocks now spans both round trips, which halves the highest rat
 `Writer::with_single_round_trip`, or the file `single-round-trip` in the app directory, restores the old write. It is a property of an app, and a gateway holds many, so it
 is no option of the command line. The writer's tests run in both modes.
 
-Together with [intents](intents.md), a block took 723 to 838 us of a saturated validator's CPU, against 339 us before, in single runs of debug builds on a busy machine.
+Together with [intents](intents.md), a block took 720 to 838 us of a saturated validator's CPU, against 339 us before, in single runs of debug builds on a busy machine.

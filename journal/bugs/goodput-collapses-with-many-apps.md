@@ -16,7 +16,8 @@ certified writes, so one pause refuses nothing, and an app that never waits is n
 | Three round trips, and a [target of twice the base latency](slow-quorum-serializes-writes.md), at least 1 s for each. The duration is checked at a call's arrival | Not run | 7,861 / 5,041 |
 | It is checked at the upload's start | 2,818 / 17,343 | 15,313 / 857 |
 | A target of 1.5 times the base, at least 1 s for the whole write. A slow first write cuts the limit to the part in use | 24,812 / 0 | Not run |
-| The same, but to no less than 8, or a distant app's burst of 64 would take six writes (chosen) | 12,497 / 180 | 15,092 / 19 |
+| The same, but to no less than 8, or a distant app's burst of 64 would take six writes | 12,497 / 180 | 15,092 / 19 |
+| A first write is late after 250 ms for each round trip (chosen) | 28,956 / 54 | Not run |
 
 The third row certified none of the blocks after its first 5 s: the limit had never fallen, so each app sent its backlog at once.
 

@@ -126,7 +126,10 @@ impl AdmissionState {
     }
 
     fn is_above_target(&self, write: &RunningWrite, min_duration: Duration) -> bool {
-        let target_latency = MAX_TARGET_LATENCY.min(self.base_latency.unwrap_or_default() * 3 / 2);
+        let target_latency = MAX_TARGET_LATENCY.min(
+            self.base_latency
+                .map_or(MIN_LATE_DURATION, |base| base * 3 / 2),
+        );
         write.started_at.elapsed() > min_duration && write.compute_latency() > target_latency
     }
 
