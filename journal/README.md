@@ -14,6 +14,8 @@ at its own time. [docs/](../docs) describes the present.
 | [chained-votes.md](chained-votes.md) | Chained votes (S14) |
 | [completion.md](completion.md) | Completing what an app left unfinished (S11, S15) |
 | [replacement.md](replacement.md) | Replacing a header that cannot be finished (S16) |
+| [blob-before-header.md](blob-before-header.md) | Signing a header only once a quorum stores its blob |
+| [intents.md](intents.md) | Agreeing on a header before signing it (S18) |
 | [replacement-review.md](replacement-review.md) | Two forks of the rejected rule that lets a holder vote for a replacement |
 | [agreed-time.md](agreed-time.md) | The time by which validators judge expiry |
 | [current-heads.md](current-heads.md) | Current heads (S17) |

@@ -121,3 +121,24 @@ Models that had written none of these changes read them. They ran no mutations.
 | `current_format` | It pins the tags of version 2 only | **Weaker** until version 3 has a fixture |
 | `power_loss_keeps_*`, and four tests of `ready` after a restart | They accept a disowned torn lock, and the wait at every start | Relaxed for the intended behavior |
 | The gateway's `apps.rs` and `lifecycle.rs` | 401 after a token is deleted; 503 for a failed log write | As strict |
+
+## Changes beside intents and the later fixes
+
+Models that had written none of these changes read them, except where the verdict says otherwise. They ran no mutations.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| The promise check's backlogs and outages | A backlog must drain, and a slow recovery opens no outage | Stricter |
+| Its lost directories | No failed or pending failover is excused, and the cut comes at each round trip | Not reviewed |
+| `check_sequence_gaps` | A gap is true while an earlier state's blob uploads | **Looser**, justified; narrowed after the review |
+| The simulation's check of `ready` | It excuses an undecided blob | **Looser**. It trusted the product, and now needs an injected outage of the holders |
+| `vote_outside_window` | A completion may repeat a future timestamp that an honest vote has | Narrow and justified |
+| `unauthorized_completion` | A verified proof that was refused as late counts as voted | **Looser**; not reviewed |
+| `check_heads`, `check_head`, `vote_despite_fence` | They accept an expired head, and ignore a future fence | **Looser**, for the changed results |
+| `one_late_validator_*` (restored), `slow_quorums_*`, `a_continuous_pipeline_*` | 7.5 s for 5 s, 4.3 s for 2.7 s, and a third of the rate | **Looser**, by the added round trips and the higher latency limit |
+| `a_retry_finds_its_first_attempt_*`, `flush_records_the_returned_state_*` | The other posts are concurrent; after sequential ones the retry needs a sequence | **Looser**, for the changed result |
+| `a_logged_header_yields_*` | It clears the intents | **Looser**: that removed the precondition of a bug which the reviewer found |
+| `lost_directories_neither_block_*` | One signed header for each sequence, instead of a replacement | It no longer exercises a replacement |
+| `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower** |
+| `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser** |
+| `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
