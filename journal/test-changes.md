@@ -133,7 +133,7 @@ Models that had written none of these changes read them, except where the verdic
 | `check_sequence_gaps` | A gap is true while an earlier state's blob uploads | **Looser**, justified; narrowed after the review |
 | The simulation's check of `ready` | It excuses an undecided blob | **Looser**. It trusted the product, and now needs an injected outage of the holders |
 | `vote_outside_window` | A completion may repeat a future timestamp that an honest vote has | Narrow and justified |
-| `unauthorized_completion` | A verified proof that was refused as late counts as voted | **Looser**; not reviewed |
+| `unauthorized_completion` | A verified proof that was refused as late counts as voted | **Looser** |
 | `check_heads`, `check_head`, `vote_despite_fence` | They accept an expired head, and ignore a future fence | **Looser**, for the changed results |
 | `one_late_validator_*` (restored), `slow_quorums_*`, `a_continuous_pipeline_*` | 7.5 s for 5 s, 4.3 s for 2.7 s, and a third of the rate | **Looser**, by the added round trips and the higher latency limit |
 | `a_retry_finds_its_first_attempt_*`, `flush_records_the_returned_state_*` | The other posts are concurrent; after sequential ones the retry needs a sequence | **Looser**, for the changed result |
@@ -142,3 +142,4 @@ Models that had written none of these changes read them, except where the verdic
 | `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower** |
 | `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser** |
 | `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
+| `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Looser** |
