@@ -2,8 +2,8 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, Intent, Intents,
-    LOCK_WINDOW, Lock, LockKind, Locks, Record, RoundPromise, StateHeader, StateProposal,
-    Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
+    LOCK_WINDOW, Lock, LockKind, Locks, Parameters, Record, RoundPromise, StateHeader,
+    StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
@@ -167,6 +167,36 @@ impl AppState {
             .is_some_and(|header| header.sequence >= self.next_sequence())
     }
 
+    /// The proposal of the binding lock, the ancestor or the renewal with `header`.
+    pub fn find_unresolved_state(&self, header: &StateHeader) -> Option<&StateProposal> {
+        let lock = self
+            .locks
+            .find_lock(header)
+            .filter(|lock| lock.is_binding());
+        let renewal = self.unresolved.renewals.get(header);
+        (lock.map(|lock| &lock.proposal))
+            .or(renewal.map(|renewal| &renewal.proposal))
+            .or(self.unresolved.ancestors.get(header))
+    }
+
+    /// The record of a vote for `proposal`, if that is new and outlasts `certificate` of the same header.
+    pub fn create_renewal(
+        &self,
+        proposal: &StateProposal,
+        certificate: &Certificate,
+        parameters: &Parameters,
+    ) -> Option<Record> {
+        let is_renewal = parameters.retention.is_some()
+            && certificate.subject.state_header() == Some(proposal.header())
+            && certificate.timestamp < proposal.timestamp();
+        (is_renewal && self.unresolved.is_new_renewal(proposal)).then(|| {
+            Record::StateRenewal(StateRenewal {
+                proposal: proposal.clone(),
+                certificate: Box::new(certificate.clone()),
+            })
+        })
+    }
+
     /// Whether [`Self::apply_record`] would replace the grant.
     pub fn is_new_grant(&self, grant: &AppGrant) -> bool {
         self.grant
@@ -222,6 +252,7 @@ impl AppState {
                 self.intents.insert_intent(intent);
             }
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
+            Record::StateRenewal(renewal) => self.unresolved.apply_renewal(renewal),
             Record::Settlement { subject, timestamp } => {
                 self.unresolved.apply_settlement(subject, *timestamp);
             }

@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
-    Fragment, Intent, Lock, SignedHeader, Subject, Timestamp, WriterRound,
+    Fragment, Intent, Lock, SignedHeader, StateRenewal, Subject, Timestamp, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -46,6 +46,8 @@ pub enum Record {
     /// A promise to accept no intent of a lower round.
     Round(WriterRound),
     Intent(Intent),
+    /// Stays unresolved until a state certificate that is as late, or a settlement, follows.
+    StateRenewal(StateRenewal),
 }
 
 impl Record {
@@ -61,6 +63,7 @@ impl Record {
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
             Self::Round(round) => Some(round.app_id),
             Self::Intent(intent) => Some(intent.header.app_id),
+            Self::StateRenewal(renewal) => Some(renewal.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),
             Self::Settlement { subject, .. } => Some(subject.app_id()),

@@ -11,22 +11,47 @@ pub struct UnresolvedVotes {
     pub blobs: BTreeMap<BlobId, BlobProposal>,
     /// Locks that a certificate at a later sequence ended. They are final if they are its ancestors.
     pub ancestors: BTreeMap<StateHeader, StateProposal>,
+    /// The store encodes them after the intents.
+    #[borsh(skip)]
+    pub renewals: BTreeMap<StateHeader, StateRenewal>,
+}
+
+/// A vote for a header that is later than the header's certificate. With a retention, a hidden
+/// certificate with that vote would outlast the known one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StateRenewal {
+    pub proposal: StateProposal,
+    /// Shows that the header is final, after its expiry too.
+    pub certificate: Box<Certificate>,
 }
 
 impl UnresolvedVotes {
     pub const EMPTY: Self = Self {
         blobs: BTreeMap::new(),
         ancestors: BTreeMap::new(),
+        renewals: BTreeMap::new(),
     };
 
     pub fn is_new_blob_vote(&self, proposal: &BlobProposal) -> bool {
         (self.blobs.get(&proposal.blob_id)).is_none_or(|held| held.timestamp < proposal.timestamp)
     }
 
+    pub fn is_new_renewal(&self, proposal: &StateProposal) -> bool {
+        (self.renewals.get(proposal.header()))
+            .is_none_or(|held| held.proposal.timestamp() < proposal.timestamp())
+    }
+
+    pub(crate) fn apply_renewal(&mut self, renewal: &StateRenewal) {
+        if self.is_new_renewal(&renewal.proposal) {
+            (self.renewals).insert(*renewal.proposal.header(), renewal.clone());
+        }
+    }
+
     pub(crate) fn apply_certificate(&mut self, certificate: &Certificate) {
         self.remove_blob_vote(certificate.subject.blob_id(), certificate.timestamp);
         self.remove_blob_vote(certificate.subject.stored_blob_id(), certificate.timestamp);
         if let Subject::State(certified) = certificate.subject {
+            self.remove_renewal(&certified, certificate.timestamp);
             let latest = self.ancestors.remove(&certified);
             (self.ancestors).retain(|header, _| header.sequence != certified.sequence);
             // A hidden certificate of a later round would promise the blob for longer.
@@ -44,8 +69,17 @@ impl UnresolvedVotes {
 
     pub(crate) fn apply_settlement(&mut self, subject: &Subject, timestamp: Timestamp) {
         match subject {
-            Subject::State(header) => drop(self.ancestors.remove(header)),
+            Subject::State(header) => {
+                self.ancestors.remove(header);
+                self.remove_renewal(header, timestamp);
+            }
             _ => self.remove_blob_vote(subject.blob_id(), timestamp),
+        }
+    }
+
+    fn remove_renewal(&mut self, header: &StateHeader, timestamp: Timestamp) {
+        if (self.renewals.get(header)).is_some_and(|held| held.proposal.timestamp() <= timestamp) {
+            self.renewals.remove(header);
         }
     }
 

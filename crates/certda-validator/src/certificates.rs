@@ -26,7 +26,7 @@ pub(crate) struct CertificateQueue {
     background_round: Arc<Mutex<()>>,
 }
 
-fn to_refusal(error: CertificateError) -> Refusal {
+pub(crate) fn to_refusal(error: CertificateError) -> Refusal {
     Refusal::InvalidCertificate {
         cause: error.to_string(),
     }
@@ -79,8 +79,13 @@ impl Validator {
         let is_stored = self.run_on_store(JobClass::Read, move |store| {
             store.contains_certificate(&key)
         });
-        if (is_stored.await? || self.is_expired(key.timestamp)) && !is_new_head {
+        if is_stored.await? && !is_new_head {
             return Ok(());
+        }
+        if self.is_expired(key.timestamp) && !is_new_head {
+            return self
+                .accept_expired_certificate(completer, certificate)
+                .await;
         }
         completer.charge_cost(PAIRING_COST);
         (self
@@ -215,12 +220,20 @@ impl Validator {
             // Marked first, because the certificate, once it is the head, hides the evidence.
             self.report_unrecorded_vote(timestamp).await?;
         }
-        let records: Vec<_> = certificates
-            .into_iter()
-            .map(|certificate| Record::Certificate(certificate.into_inner()))
-            .collect();
-        for chunk in records.chunks(ITEMS_PER_APPS_LOCK) {
-            self.log.append(&mut self.log.lock_apps(), chunk)?;
+        for chunk in certificates.chunks(ITEMS_PER_APPS_LOCK) {
+            let (mut apps, mut records) = (self.log.lock_apps(), Vec::with_capacity(chunk.len()));
+            for certificate in chunk {
+                let state = apps.get_state(certificate.subject.app_id());
+                // It comes first, because the certificate ends the lock.
+                let renewal = (certificate.subject.state_header())
+                    .and_then(|header| state.find_unresolved_state(header))
+                    .and_then(|vote| {
+                        state.create_renewal(vote, certificate, self.network.parameters())
+                    });
+                records.extend(renewal);
+                records.push(Record::Certificate(Certificate::clone(certificate)));
+            }
+            self.log.append(&mut apps, &records)?;
         }
         self.certificates.has_appended.notify_waiters();
         Ok(())

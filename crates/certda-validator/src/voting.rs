@@ -273,6 +273,9 @@ impl Validator {
                 (state.handle_proposal(proposal, timestamp, parameters, now)?).record
             }
         });
+        if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {
+            records.extend(state.create_renewal(proposal, head, self.network.parameters()));
+        }
         Ok(())
     }
 
@@ -284,8 +287,10 @@ impl Validator {
         let apps = self.log.lock_apps();
         let state = apps.get_state(subject.app_id());
         let is_retry = state.unresolved.blobs.contains_key(&subject.blob_id())
-            || (subject.state_header())
-                .is_some_and(|header| state.locks.find_lock(header).is_some());
+            || (subject.state_header()).is_some_and(|header| {
+                state.locks.find_lock(header).is_some()
+                    || state.unresolved.renewals.contains_key(header)
+            });
         is_retry
             .then_some(())
             .ok_or(Refusal::TooManyUnresolved { count })

@@ -84,14 +84,23 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
 }
 
 /// An entry that has not changed since version 2 lacks the fields after the unresolved votes.
+/// One of version 3 may lack the renewals.
 fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
     let name = "an app's state";
-    let ((app_id, mut state, unresolved), later_fields): ((_, AppState, _), _) =
-        match unseal_value(bytes, name)? {
-            Some(entry) => entry,
-            None => (unseal_entry(bytes, name)?, Default::default()),
+    let ((app_id, mut state, unresolved), later_fields, renewals): ((_, AppState, _), _, _) =
+        if let Some(entry) = unseal_value(bytes, name)? {
+            entry
+        } else if let Some((first_fields, later_fields)) = unseal_value(bytes, name)? {
+            (first_fields, later_fields, BTreeMap::new())
+        } else {
+            (
+                unseal_entry(bytes, name)?,
+                Default::default(),
+                BTreeMap::new(),
+            )
         };
     state.unresolved = unresolved;
+    state.unresolved.renewals = renewals;
     (state.attested, state.debt, state.intents) = later_fields;
     Ok((app_id, state))
 }
@@ -317,6 +326,7 @@ impl Index {
                         &state.attested,
                         state.debt,
                         &state.intents,
+                        &state.unresolved.renewals,
                     )),
                 );
             }

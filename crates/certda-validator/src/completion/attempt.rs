@@ -115,6 +115,8 @@ impl Validator {
             {
                 return Ok(Outcome::Inconclusive);
             }
+            // An app can stay in debt, and must not delay recovering peers for that long.
+            Err(Shortfall::Refusals) if self.is_renewal(task) => return Ok(Outcome::Inconclusive),
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
         self.submit_completions(vec![certificate]).await?;
@@ -124,6 +126,13 @@ impl Validator {
             self.complete_neighbors(state.header()).await?;
         }
         Ok(Outcome::Resolved)
+    }
+
+    fn is_renewal(&self, task: &Task) -> bool {
+        task.body.subject().state_header().is_some_and(|header| {
+            let apps = self.log.lock_apps();
+            (apps.get_state(header.app_id).unresolved.renewals).contains_key(header)
+        })
     }
 
     /// Whether the timestamp of `task` is ahead, and no round can reach its goal at present.
@@ -175,6 +184,9 @@ impl Validator {
         if self.is_deletable(task.body.timestamp()) {
             return Ok(Some(Outcome::Resolved));
         }
+        if self.is_expired(task.body.timestamp()) {
+            return Ok(Some(Outcome::Expired));
+        }
         Ok(match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
@@ -184,6 +196,9 @@ impl Validator {
                 Position::Resolved => Some(Outcome::Resolved),
                 Position::Unknown => Some(Outcome::Inconclusive),
                 Position::Pending(_) | Position::Ancestor(_) => None,
+                Position::Certified(latest) => {
+                    (!self.is_outdated(&latest, state.timestamp())).then_some(Outcome::Resolved)
+                }
             },
         })
     }
@@ -250,8 +265,9 @@ impl Validator {
             receipts: None,
         };
         if let ProposalBody::State(state) = body {
-            if let Position::Pending(Some(neighbor)) | Position::Ancestor(neighbor) =
-                self.locate_header(state.header()).await?
+            if let Position::Pending(Some(neighbor))
+            | Position::Ancestor(neighbor)
+            | Position::Certified(neighbor) = self.locate_header(state.header()).await?
             {
                 self.broadcast_certificate(neighbor);
             }

@@ -1,16 +1,19 @@
 //! Completes the headers around a certified one together, instead of with a poll and a round each.
 
+use super::Completer;
 use super::goals::{list_ancestors, list_descendants};
 use super::voter::Position;
+use crate::certificates::to_refusal;
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, CONCURRENT_COMPLETION_COUNT, MAX_COMPLETION_BATCH_LENGTH,
-    MAX_PROVEN_ANCESTOR_COUNT, MIN_COMPLETION_AGE, POLL_GRACE_PERIOD,
+    MAX_PROVEN_ANCESTOR_COUNT, MIN_COMPLETION_AGE, PAIRING_COST, POLL_GRACE_PERIOD,
 };
 use crate::validator::Validator;
 use certda_core::{
-    List, ProposalBody, Refusal, Request, Response, StateHeader, StateProposal, SubjectHash,
-    ValidatorIndex,
+    Certificate, List, ProposalBody, Refusal, Request, Response, StateHeader, StateProposal,
+    SubjectHash, ValidatorIndex,
 };
+use certda_net::JobClass;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -26,11 +29,11 @@ impl ProvenAncestors {
         self.0.lock().contains(&header.compute_hash())
     }
 
-    fn add_headers(&self, headers: &[StateHeader]) {
+    fn add_hashes(&self, proven: impl IntoIterator<Item = SubjectHash>) {
         let mut hashes = self.0.lock();
-        for header in headers {
+        for hash in proven {
             hashes.truncate(CONCURRENT_COMPLETION_COUNT * MAX_PROVEN_ANCESTOR_COUNT - 1);
-            hashes.push_front(header.compute_hash());
+            hashes.push_front(hash);
         }
     }
 }
@@ -99,6 +102,25 @@ impl Validator {
         let _ = timeout(POLL_GRACE_PERIOD, responses.count()).await;
     }
 
+    /// An expired state certificate is not stored. It still shows that its header and that one's
+    /// predecessor are final, so `completer` may complete later votes for them.
+    pub(crate) async fn accept_expired_certificate(
+        &self,
+        completer: &Completer,
+        certificate: Certificate,
+    ) -> Result<(), Refusal> {
+        let Some(&header) = certificate.subject.state_header() else {
+            return Ok(());
+        };
+        completer.charge_cost(PAIRING_COST);
+        let network = self.network.clone();
+        let verify = move || certificate.verify(&network);
+        (self.environment.run_job(JobClass::Background, verify).await).map_err(to_refusal)?;
+        let hashes = [header.compute_hash(), header.previous_header_hash];
+        completer.proven_ancestors.add_hashes(hashes);
+        Ok(())
+    }
+
     /// Lets `peer` complete each of `headers` before its successor has a certificate.
     pub(crate) async fn accept_ancestors(
         &self,
@@ -114,7 +136,9 @@ impl Validator {
         {
             return Err(Refusal::WrongPredecessor);
         }
-        completer.proven_ancestors.add_headers(headers);
+        completer
+            .proven_ancestors
+            .add_hashes(headers.iter().map(StateHeader::compute_hash));
         Ok(Response::Done)
     }
 }

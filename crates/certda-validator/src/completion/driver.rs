@@ -56,7 +56,7 @@ impl Validator {
         let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut fragment_checks = FuturesUnordered::new();
         let (mut next_scan_at, mut paused_until) = (Instant::now(), Instant::now());
-        let mut was_in_outage = false;
+        let (mut was_in_outage, mut checked_decrease_count) = (false, 0);
         loop {
             tokio::select! {
                 biased;
@@ -65,6 +65,12 @@ impl Validator {
                     let damage_count = self.store.get_statistics().damage_count;
                     let tasks = self.scan_votes(&mut schedule, paused_until <= Instant::now());
                     polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
+                    let decrease_count = self.get_expiry_cutoff().decrease_count;
+                    if fragment_checks.is_empty() && decrease_count != checked_decrease_count {
+                        // The last check left out votes that are unexpired again.
+                        checked_decrease_count = decrease_count;
+                        self.completion.summary.lock().checked_damage_count = None;
+                    }
                     if fragment_checks.is_empty() && self.completion.may_lack_fragment(None, damage_count) {
                         fragment_checks.push(self.check_promised_fragments(schedule.list_promised_blobs(), damage_count));
                     }
@@ -132,7 +138,11 @@ impl Validator {
             now,
             can_start,
         );
-        schedule.summarize_votes(&mut self.completion.summary.lock(), now);
+        let cutoff = match self.may_cutoff_decrease() {
+            true => Timestamp(0),
+            false => self.get_expiry_cutoff().timestamp,
+        };
+        schedule.summarize_votes(&mut self.completion.summary.lock(), now, cutoff);
         match can_start {
             true => schedule.take_due_tasks(&self.log, now),
             false => Vec::new(),
@@ -178,7 +188,7 @@ impl Validator {
             .filter(|((_, timestamp), status)| {
                 status.promised.is_none()
                     && !super::is_covered(parameters, status, *timestamp)
-                    && !self.is_deletable(*timestamp)
+                    && !self.is_expired(*timestamp)
             });
         let mut summary = self.completion.summary.lock();
         summary.lost_fragments = BTreeSet::from_iter(lost.map(|((blob_id, _), _)| *blob_id));

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Goal {
-    /// A certificate for a pending header that follows the head, or for the top of a run of ancestors.
+    /// A certificate for a pending header that follows the head, the top of a run of ancestors, or a renewal.
     State(StateHeader),
-    /// A certificate for the blob of a lock or an ancestor.
+    /// A certificate for the blob of a lock, an ancestor or a renewal.
     HeaderBlob(StateHeader),
     Blob(BlobId),
 }
@@ -41,7 +41,7 @@ impl Goal {
     pub fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
         let find_proposal = |header| {
             let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);
-            lock.or(state.unresolved.ancestors.get(header)).cloned()
+            lock.or(state.find_unresolved_state(header)).cloned()
         };
         Some(match self {
             Self::State(header) => ProposalBody::State(find_proposal(header)?),
@@ -77,6 +77,15 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
     for (header, proposal) in ancestors {
         let is_eligible = !sequences.contains(&(header.sequence + 1));
         add_header(proposal, is_eligible, true, false);
+    }
+    for (header, renewal) in &state.unresolved.renewals {
+        let vote = UnresolvedVote {
+            timestamp: renewal.proposal.timestamp(),
+            is_ancestor: true,
+            is_own: false,
+            is_limited: !state.unresolved.blobs.contains_key(&header.blob_id),
+        };
+        goals.extend([Goal::HeaderBlob(*header), Goal::State(*header)].map(|goal| (goal, vote)));
     }
     goals.extend(state.unresolved.blobs.values().map(|proposal| {
         let vote = UnresolvedVote {

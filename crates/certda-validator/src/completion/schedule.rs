@@ -50,6 +50,8 @@ pub(super) enum Outcome {
     Inconclusive,
     /// No quorum was available, so the attempt showed nothing.
     Postponed,
+    /// No voter accepts the proposal. The vote stays until it is deletable, in case the clocks are set back.
+    Expired,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -455,6 +457,7 @@ impl Schedule {
                 open_duration
             }
             Outcome::Postponed => turn_delay,
+            Outcome::Expired => CERTIFICATE_TIMEOUT + turn_delay,
             Outcome::ShortOfVotes => {
                 (entry.inconclusive_since, entry.is_given_up) = (None, false);
                 entry.record_failure(&task.goal, now) + stagger

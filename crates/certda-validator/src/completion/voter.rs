@@ -27,7 +27,9 @@ pub(super) enum Position {
     Pending(Option<Certificate>),
     /// Final, because this certificate of its successor names it.
     Ancestor(Certificate),
-    /// Its sequence has a certificate, or the certified successor names another header.
+    /// Its own latest certificate.
+    Certified(Certificate),
+    /// The certificate of its sequence, or of the next, names another header.
     Resolved,
     /// Below the head, with no certificate stored for it or its successor.
     Unknown,
@@ -36,6 +38,17 @@ pub(super) enum Position {
 fn refuse_unclaimed(blob_id: BlobId, signed_at: Timestamp) -> Refusal {
     let cause = format!("too few validators claim blob {blob_id} from {signed_at}");
     Refusal::InvalidFragment { cause }
+}
+
+fn check_request_debt(account: &AppAccount) -> Result<(), Refusal> {
+    match to_milliseconds(
+        account
+            .get_request_debt()
+            .saturating_sub(MAX_UNCHECKED_DEBT),
+    ) {
+        0 => Ok(()),
+        retry_after_ms => Err(Refusal::QuotaExceeded { retry_after_ms }),
+    }
 }
 
 impl Validator {
@@ -76,6 +89,7 @@ impl Validator {
         let account = self.open_account(completion.grant)?;
 
         let status = self.read_blob_status(subject.blob_id()).await?;
+        let mut outdated = None;
         let is_ancestor = match subject.state_header() {
             None if is_covered(self.network.parameters(), &status, signed_at) => {
                 return Ok(Response::Done);
@@ -87,6 +101,11 @@ impl Validator {
                 Position::Resolved => return Ok(Response::Done),
                 Position::Unknown if completer.proven_ancestors.contains_header(header) => true,
                 Position::Unknown => return Err(Refusal::CatchingUp),
+                Position::Certified(latest) if self.is_outdated(&latest, signed_at) => {
+                    outdated = Some(latest);
+                    true
+                }
+                Position::Certified(_) => return Ok(Response::Done),
             },
         };
         let receipt = Receipt::from(&body);
@@ -162,6 +181,14 @@ impl Validator {
                 self.apply_voting_rule(state, records, &body, voted_at, refusal)?;
                 is_new_vote = records.len() > earlier_count;
             }
+            if let (VerifiedBody::State(proposal), Some(outdated)) = (&body, &outdated)
+                && let Some(renewal) = state.create_renewal(proposal, outdated, parameters)
+            {
+                // An app can sign all its states again, so a renewal costs what a lock does.
+                check_request_debt(&account)?;
+                records.push(renewal);
+                is_new_vote = true;
+            }
             if timestamp != signed_at && !is_ancestor {
                 self.completion.record_repeated_vote(blob_id, timestamp);
             }
@@ -187,7 +214,8 @@ impl Validator {
             }
             let is_new_lock = |header| state.locks.find_lock(header).is_none();
             let is_first_vote = match subject.state_header() {
-                Some(header) => !is_ancestor && is_new_lock(header),
+                Some(_) if is_ancestor => is_new_vote,
+                Some(header) => is_new_lock(header),
                 None => is_new_fragment || (is_new_promise && promise.is_renewal),
             };
             account.charge_completion(0, is_first_vote.into(), age);
@@ -309,10 +337,8 @@ impl Validator {
         let mut needs_claims = has_excess && subject.state_header().is_none();
         if debt > MAX_UNCHECKED_DEBT && !is_ancestor {
             // A lock costs one request. Its blob is subject to the same checks as any other.
-            let request_debt = account.get_request_debt();
-            if is_new_lock && request_debt > MAX_UNCHECKED_DEBT {
-                let retry_after_ms = to_milliseconds(request_debt - MAX_UNCHECKED_DEBT);
-                return Err(Refusal::QuotaExceeded { retry_after_ms });
+            if is_new_lock {
+                check_request_debt(account)?;
             }
             needs_claims = true;
         }
@@ -355,22 +381,39 @@ impl Validator {
         Ok(())
     }
 
+    /// Whether a hidden certificate from `signed_at` would outlast `certificate`.
+    pub(super) fn is_outdated(&self, certificate: &Certificate, signed_at: Timestamp) -> bool {
+        !is_kept_from(
+            self.network.parameters(),
+            Some(certificate.timestamp),
+            signed_at,
+        )
+    }
+
     pub(super) async fn locate_header(&self, header: &StateHeader) -> Result<Position, Refusal> {
         let (app_id, sequence): (AppId, _) = (header.app_id, header.sequence);
         self.wait_for_submitted_state(app_id).await;
-        let head = {
+        let (head, renewed) = {
             let apps = self.log.lock_apps();
             let state = apps.get_state(app_id);
             if sequence >= state.next_sequence() {
                 return Ok(Position::Pending(state.head.clone()));
             }
-            state.head.clone()
+            let renewal = state.unresolved.renewals.get(header);
+            (
+                state.head.clone(),
+                renewal.map(|renewal| *renewal.certificate.clone()),
+            )
         };
         self.log.write(&[]).await?;
         let stored = self.run_on_store(JobClass::Read, move |store| {
             store.read_states(app_id, sequence, 2)
         });
         let lowest = stored.await?.into_iter().next().or(head);
+        let own = (lowest.clone()).filter(|lowest| lowest.subject.state_header() == Some(header));
+        if let Some(latest) = own.or(renewed) {
+            return Ok(Position::Certified(latest));
+        }
         Ok(
             match lowest
                 .as_ref()

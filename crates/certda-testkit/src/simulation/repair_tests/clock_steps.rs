@@ -309,3 +309,24 @@ async fn a_certificate_below_a_future_horizon_with_k_holders_is_repaired() {
     let holders = upgrade_with_future_horizon(&[0, 2]).await;
     assert_eq!(holders, to_indexes(&[0, 1, 2, 3]));
 }
+
+/// The running validators delete at twice the rate of their monotonic clocks, and so keep the votes.
+#[tokio::test(start_paused = true)]
+async fn votes_that_a_step_of_all_clocks_expires_delay_ready_only_after_a_step_back() {
+    let world = start_custom_network(4, &[], Some(HOUR)).await;
+    let (app, all) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 4, 1.0);
+    let certificates = app.propose_chain(&chain[..3], None, &all[1..]).await;
+    (app.submit_certificate(certificates[1].as_ref().unwrap(), &all)).await;
+    app.propose_blob(&chain[3], &all[1..]).await.unwrap();
+    step_all_clocks(&world, DAY).await;
+    restart_target(&world);
+    wait_until_validator_is_ready(&world, TARGET).await;
+
+    world.set_common_clock_offset(Duration::ZERO);
+    assert!((world.wait_until(SAMPLING_DURATION, || !is_ready(&world))).await);
+    wait_until_ready(&world).await;
+    let blob_ids = Vec::from_iter(chain.iter().map(|draft| draft.header.blob_id));
+    assert_stored(&world, &blob_ids).await;
+    finish_test(&world);
+}

@@ -7,7 +7,7 @@ use super::*;
 use certda_core::{Completion, Proposal, ProposalBody, Receipt, VoteAggregator};
 use certda_store::Store;
 
-async fn replace_all_disks(world: &Arc<World>, drafts: &[Draft]) {
+pub(super) async fn replace_all_disks(world: &Arc<World>, drafts: &[Draft]) {
     for index in world.scenario.list_honest() {
         replace_disk(world, index).await;
         for draft in drafts {

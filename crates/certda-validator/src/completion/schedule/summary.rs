@@ -24,14 +24,22 @@ pub(in crate::completion) struct Summary {
 }
 
 impl Schedule {
-    pub fn summarize_votes(&self, summary: &mut Summary, wall_time: Timestamp) {
+    /// Leaves out the votes before `expiry_cutoff`, as comparison and repair do.
+    pub fn summarize_votes(
+        &self,
+        summary: &mut Summary,
+        wall_time: Timestamp,
+        expiry_cutoff: Timestamp,
+    ) {
         let resolution_timeout = self.compute_resolution_timeout();
         (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
         summary.excess_counts.clear();
         summary.undecided_blobs.clear();
         for (&app_id, entries) in &self.apps {
             let runs = list_ancestor_runs(entries);
-            for (goal, entry) in entries.iter().filter(|(goal, _)| goal.is_blob()) {
+            let unexpired =
+                (entries.iter()).filter(|(_, entry)| entry.vote.timestamp >= expiry_cutoff);
+            for (goal, entry) in unexpired.clone().filter(|(goal, _)| goal.is_blob()) {
                 if entry.phase != Phase::Finished && !entry.is_given_up {
                     summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
                 }
@@ -53,7 +61,7 @@ impl Schedule {
                 summary.overdue_count += u64::from(entry.phase != Phase::Recent);
             }
             // A catch-up copies a pending header, and no ancestor.
-            let undecided = (entries.iter()).filter(|(goal, entry)| {
+            let undecided = unexpired.filter(|(goal, entry)| {
                 entry.is_undecided && (goal.is_blob() || entry.vote.is_ancestor)
             });
             (summary.undecided_blobs).extend(undecided.map(|(goal, _)| goal.blob_id()));

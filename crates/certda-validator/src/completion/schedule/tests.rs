@@ -66,7 +66,7 @@ async fn ancestor_that_is_given_up_stays_undecided_and_is_retried_every_30_s() {
         schedule.record_outcome(&task.unwrap(), Outcome::Inconclusive, wall_time);
     }
     let mut summary = Summary::default();
-    schedule.summarize_votes(&mut summary, wall_time);
+    schedule.summarize_votes(&mut summary, wall_time, Timestamp(0));
     assert_eq!(Vec::from_iter(summary.undecided_blobs), [header.blob_id]);
     let due_at = Instant::now() + Duration::from_secs(30);
     assert!(schedule.apps[&header.app_id][&goal].phase == Phase::Waiting { due_at });
