@@ -9,6 +9,6 @@
 **Fix.** With a retention, chains are read in slices of 16 to 512 blocks, the app with the oldest unread block first. Each slice costs one more head query.
 Starting all apps at once, as a follower does, was rejected: each reads up to 8,192 certificates ahead, and without retries the queue of their checks would exceed the timeout.
 
-A replay that is slower than the writers still misses blocks. `missed_count` then includes the initial gap, whose end the validators have deleted, so it is an upper bound.
+A replay that is slower than the writers still misses blocks. Their count was [corrected later](missed-count-includes-initial-gap.md).
 
 **Test.** `with_a_retention_no_app_waits_for_the_whole_chains_of_others`.

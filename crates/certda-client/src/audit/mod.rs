@@ -2,6 +2,7 @@
 
 mod availability;
 mod chain;
+mod expired_states;
 mod follower;
 mod inventory;
 mod lateness;

@@ -184,3 +184,24 @@ fn an_expired_block_that_is_still_readable_belongs_to_the_initial_gap() {
     assert_eq!(summary["block_count"], 0);
     assert_eq!(summary["expired_count"], 1);
 }
+
+/// The first run reads nothing of the app, and the validators then report one range of three blocks.
+#[test]
+fn from_oldest_does_not_count_the_initial_gap_after_it_has_grown() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    wait_until_expired(&workspace, 0);
+    wait_until_expired(&workspace, 1);
+    post_blocks(&workspace, 2..3);
+    workspace.run_json("audit replay --all --from 3 --output-dir export");
+    wait_until_expired(&workspace, 2);
+    let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
+    wait_until(|| list_ranges()[0]["last_sequence"] == 2);
+    for _ in 0..2 {
+        let replay = "audit replay --all --from oldest --output-dir export";
+        assert_eq!(run_lines(&workspace, replay, 4)[0]["missed_count"], 1);
+    }
+    let output = workspace.run_command("audit verify-export export --from oldest");
+    assert_exit_code(&output, 4);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("read them: 1."));
+}

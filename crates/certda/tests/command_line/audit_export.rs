@@ -5,7 +5,7 @@ use crate::harness::{Workspace, format_root, get_text, wait_until};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::process::Command;
 
 type PartFiles = BTreeMap<String, Vec<u8>>;
@@ -391,4 +391,64 @@ fn an_export_fails_after_a_replay_that_found_no_quorum() {
     workspace.run_json("localnet resume --dir net 0 1");
     workspace.run_json(export);
     assert_verified_range(&workspace, "export", 0, 0);
+}
+
+#[test]
+fn only_a_replay_of_the_same_apps_completes_one_that_found_no_quorum() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    post_blocks(&workspace, 0..1);
+    let other_app = workspace.run_json("app show --app-dir net/apps/app-1");
+    let other_selector = format!("--app-id {}", get_text(&other_app, "app_id"));
+    let replay = "audit replay --output-dir export";
+    for selector in ["--all", &other_selector] {
+        workspace.run_json("localnet pause --dir net 0 1");
+        run_lines(&workspace, &format!("{replay} {selector} --timeout 1s"), 3);
+        workspace.run_json("localnet resume --dir net 0 1");
+        workspace.run_json(&format!("{replay} --app-id {}", workspace.get_app_id()));
+        run_lines(&workspace, "audit verify-export export", 3);
+        workspace.run_json(&format!("{replay} --all"));
+        assert_verified_range(&workspace, "export", 0, 0);
+    }
+}
+
+#[test]
+fn an_export_fails_after_a_replay_that_was_killed_before_a_quorum_answered() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(export);
+    post_blocks(&workspace, 1..2);
+    let refused = format!("audit replay --app-id {} --from 9", workspace.get_app_id());
+    workspace.assert_failure(&format!("{refused} --output-dir export"), 2, "--from 9");
+    assert_verified_range(&workspace, "export", 0, 0);
+
+    workspace.run_json("localnet kill --dir net");
+    let mut command = workspace.build_command(&format!("{export} --follow --timeout 1s"));
+    let mut replay = command.spawn().unwrap();
+    let mut lines = BufReader::new(replay.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("retrying")));
+    replay.kill().unwrap();
+    replay.wait().unwrap();
+    run_lines(&workspace, "audit verify-export export", 3);
+}
+
+#[test]
+fn an_export_of_another_app_does_not_hide_the_lost_first_part_of_an_archive() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    workspace.write_file("block", "block");
+    let root = format_root(0);
+    workspace.run_json(&format!(
+        "post block --app-dir net/apps/app-1 --state-root {root}"
+    ));
+    workspace.run_json("audit replay --all --output-dir other");
+    post_blocks(&workspace, 0..2);
+    let replay = format!("audit replay --app-id {}", workspace.get_app_id());
+    workspace.run_json(&format!("{replay} --output-dir export --part-size 1B"));
+    for (part_index, directory) in [(1, "first"), (2, "second")] {
+        let name = format_part_name("export", part_index);
+        move_file(&workspace, &name, &format_part_name(directory, part_index));
+    }
+    run_lines(&workspace, "audit verify-export other second", 4);
+    workspace.run_json("audit verify-export other second --from oldest");
+    workspace.run_json("audit verify-export first other second");
 }

@@ -1,5 +1,6 @@
 //! Heads and audits when a state's certificate has not reached the validators (S17).
 
+use crate::audit_export::read_manifest;
 use crate::forced_recovery::call_validator;
 use crate::harness::{Workspace, assert_exit_code, format_root, get_text, wait_until};
 use certda_client::read_network_file;
@@ -181,4 +182,37 @@ fn a_replay_that_is_stopped_before_a_pending_state_leaves_its_export_unverified(
     workspace.run_json("localnet resume --dir net 3");
     workspace.run_json("audit replay --all --output-dir export-0");
     workspace.run_json("audit verify-export export-0");
+}
+
+#[test]
+fn a_replay_of_another_app_does_not_hide_a_killed_one() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    workspace.write_file("other", "other block");
+    let root = format_root(0);
+    let post = format!("post other --app-dir net/apps/app-1 --state-root {root}");
+    let other_app_id = get_text(&workspace.run_json(&post), "app_id");
+    assert!(!post_without_submission(&workspace, 1));
+    workspace.run_json("localnet pause --dir net 3");
+    let format_replay = |app_id| format!("audit replay --app-id {app_id} --output-dir export");
+    let export_first_block = |app_id| {
+        let arguments = format!("{} --follow --timeout 10min", format_replay(app_id));
+        let replay = workspace.build_command(&arguments).spawn().unwrap();
+        wait_until(|| read_manifest(&workspace)["apps"][app_id]["next_sequence"] == 1);
+        replay
+    };
+    let verify_export = || workspace.run_command("audit verify-export export");
+    let app_id = workspace.get_app_id();
+    for (app_id, running_exit_code) in [(&app_id, 0), (&other_app_id, 3)] {
+        let mut replay = export_first_block(app_id);
+        let running_output = verify_export();
+        replay.kill().unwrap();
+        replay.wait().unwrap();
+        assert_exit_code(&verify_export(), 3);
+        assert_exit_code(&running_output, running_exit_code);
+    }
+    workspace.run_json(&format_replay(&other_app_id));
+    assert_exit_code(&verify_export(), 3);
+    workspace.run_json("localnet resume --dir net 3");
+    workspace.run_json(&format_replay(&app_id));
+    assert_exit_code(&verify_export(), 0);
 }

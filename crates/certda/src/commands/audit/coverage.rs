@@ -42,7 +42,9 @@ impl AppCoverage {
     }
 
     pub fn has_unknown_end(&self) -> bool {
-        self.next_sequence.max(self.request.end_sequence) < self.locked_end_sequence
+        self.is_unavailable
+            || self.has_failed
+            || self.next_sequence.max(self.request.end_sequence) < self.locked_end_sequence
     }
 
     pub fn is_complete(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Which expired blocks make an audit fail: all, except those before the start that `--from` names.
 
-use super::manifest::{AppExport, SequenceRange};
+use super::manifest::{AppExport, AppRequest, SequenceRange};
 use crate::exit::ExitReason;
 use anyhow::Result;
 use std::str::FromStr;
@@ -33,6 +33,14 @@ impl Start {
     }
 }
 
+impl AppRequest {
+    /// The end of the known initial gap, or 0 if that leaves no block up to `to`.
+    pub fn get_accepted_end_sequence(&self, to: Option<u64>) -> u64 {
+        let end_sequence = Some(self.initial_gap_end_sequence);
+        (end_sequence.filter(|end| *end <= to.unwrap_or(u64::MAX))).unwrap_or(0)
+    }
+}
+
 impl SequenceRange {
     /// Whether `--from oldest` accepts this expired range, which no block precedes. It must have been
     /// certified before the first run, and must leave a block up to `to`.
@@ -49,14 +57,18 @@ impl SequenceRange {
 }
 
 /// The number of expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
-/// the initial gap.
+/// the initial gap, which without a `request` is any gap before the first block.
 pub fn count_missed_blocks(
     app: &AppExport,
-    initial_state_count: u64,
+    request: Option<&AppRequest>,
     start: Option<Start>,
     to: Option<u64>,
 ) -> u64 {
-    let from = start.and_then(Start::get_sequence).unwrap_or(0);
+    let initial_state_count = request.map_or(u64::MAX, |request| request.initial_state_count);
+    let from = match (start, request) {
+        (Some(Start::Oldest), Some(request)) => request.get_accepted_end_sequence(to),
+        _ => start.and_then(Start::get_sequence).unwrap_or(0),
+    };
     let is_accepted = |range: &SequenceRange| {
         start == Some(Start::Oldest)
             && range.first_sequence == app.first_sequence

@@ -112,41 +112,61 @@ impl Export {
         self.apps.get(&app_id)
     }
 
-    /// Moves the start of `options` to where the export of `app_id` ends. An export has no gaps, so
-    /// an explicit `from` must lie within it, and `options.to` cannot precede it. With `--all`, one
-    /// `from` accepts a gap of one app, and may be past the end of another.
-    pub fn resume_app(
-        &self,
-        app_id: AppId,
+    /// Durably records that the run for `app_id`, or for all apps, has not read their heads, so that
+    /// a kill at any later time leaves them unverified. A refused range records nothing.
+    pub async fn begin_run(
+        &mut self,
+        app_id: Option<AppId>,
         from: Option<u64>,
-        options: &mut ReplayOptions,
+        to: Option<u64>,
     ) -> Result<()> {
-        let Some(app) = self.get_app(app_id).filter(|app| app.next_sequence > 0) else {
-            return Ok(());
-        };
-        let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
-        let max_from = if options.stop_at_head {
-            u64::MAX
-        } else {
-            next_sequence
-        };
-        let invalid_option = match (from, options.to) {
-            (Some(from), _) if !(first_sequence..=max_from).contains(&from) => {
-                Some(format!("--from {from}"))
-            }
-            (_, Some(to)) if to < first_sequence => Some(format!("--to {to}")),
-            _ => None,
-        };
-        if let Some(option) = invalid_option {
+        self.check_range(app_id, from, to)?;
+        match app_id {
+            Some(app_id) => self.set_unknown_end(app_id, true),
+            None => self.position.has_unlisted_apps = true,
+        }
+        (self.position.selected_app_id, self.has_changed) = (app_id, true);
+        self.commit_changes(false).await?;
+        self.wait_for_checkpoint().await
+    }
+
+    /// An export has no gaps, so `from` must lie within it, and `to` cannot precede it. With
+    /// `--all`, one `from` accepts a gap of one app, and may be past the end of another.
+    fn check_range(
+        &self,
+        selected_app_id: Option<AppId>,
+        from: Option<u64>,
+        to: Option<u64>,
+    ) -> Result<()> {
+        for (&app_id, app) in self.apps.iter().filter(|(_, app)| app.next_sequence > 0) {
+            let (first_sequence, next_sequence) = (app.first_sequence, app.next_sequence);
+            let max_from = match selected_app_id {
+                None => u64::MAX,
+                Some(selected_app_id) if selected_app_id == app_id => next_sequence,
+                Some(_) => continue,
+            };
+            let option = match (from, to) {
+                (Some(from), _) if !(first_sequence..=max_from).contains(&from) => {
+                    format!("--from {from}")
+                }
+                (_, Some(to)) if to < first_sequence => format!("--to {to}"),
+                _ => continue,
+            };
             return Err(ExitReason::Usage.to_error(format!(
                 "{option} does not continue the export of app {app_id} in {}, which starts at \
                  sequence {first_sequence} and resumes at {next_sequence}; use another --output-dir",
                 self.directory.display()
             )));
         }
-        options.from = next_sequence;
-        options.previous = self.position.last_headers.get(&app_id).copied();
         Ok(())
+    }
+
+    /// Moves the start of `options` to where the export of `app_id` ends.
+    pub fn resume_app(&self, app_id: AppId, options: &mut ReplayOptions) {
+        if let Some(app) = self.get_app(app_id).filter(|app| app.next_sequence > 0) {
+            options.from = app.next_sequence;
+            options.previous = self.position.last_headers.get(&app_id).copied();
+        }
     }
 
     /// Replaces the fields of `request` that an earlier run has determined.
@@ -171,13 +191,17 @@ impl Export {
         self.has_changed = true;
     }
 
-    pub fn set_unknown_end(&mut self, has_unknown_end: bool) {
-        self.has_changed |= self.position.has_unknown_end != has_unknown_end;
-        self.position.has_unknown_end = has_unknown_end;
+    pub fn set_unknown_end(&mut self, app_id: AppId, has_unknown_end: bool) {
+        self.has_changed |= match has_unknown_end {
+            true => self.position.unknown_end_apps.insert(app_id),
+            false => self.position.unknown_end_apps.remove(&app_id),
+        };
     }
 
-    pub fn mark_all_apps_requested(&mut self) {
-        self.position.has_all_apps = true;
+    /// An app that `is_listed` refuses has no state, so it has no unknown end either.
+    pub fn mark_all_apps_requested(&mut self, is_listed: impl FnMut(&AppId) -> bool) {
+        (self.position.has_all_apps, self.position.has_unlisted_apps) = (true, false);
+        self.position.unknown_end_apps.retain(is_listed);
         self.has_changed = true;
     }
 

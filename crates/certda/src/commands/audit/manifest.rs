@@ -39,9 +39,15 @@ pub struct ExportPosition {
     /// From version 3: a run had `--all`, so an app without a request began after that run.
     #[serde(default)]
     pub has_all_apps: bool,
-    /// From version 3: the latest run did not determine every app's head.
+    /// From version 3: the latest run with `--all` did not list the apps.
+    #[serde(default, alias = "has_unknown_end")]
+    pub has_unlisted_apps: bool,
+    /// From version 3: the apps whose latest run may have had to go past its `end_sequence`.
     #[serde(default)]
-    pub has_unknown_end: bool,
+    pub unknown_end_apps: BTreeSet<AppId>,
+    /// From version 3: the `--app-id` of the latest run, or `None` for `--all`.
+    #[serde(default)]
+    pub selected_app_id: Option<AppId>,
 }
 
 /// The blocks of one app that a replay was asked for.
@@ -51,6 +57,9 @@ pub struct AppRequest {
     pub initial_state_count: u64,
     /// The validators' time at the first run. `--from oldest` accepts no later expiry.
     pub initial_time_ms: u64,
+    /// Every state before this sequence is known to have expired at `initial_time_ms`.
+    #[serde(default)]
+    pub initial_gap_end_sequence: u64,
     /// The lowest start that any run has named.
     pub first_sequence: u64,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.

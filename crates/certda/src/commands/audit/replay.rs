@@ -28,10 +28,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 
 /// Hides the round trips at the start of each app. With `--follow` all apps run at once.
 const MAX_CONCURRENT_APPS: usize = 16;
+/// Each search asks every validator.
+const MAX_CONCURRENT_GAP_SEARCHES: usize = 64;
 /// Bounds the work that a crash loses.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The summary lists this many findings; each one is also logged.
@@ -58,6 +61,8 @@ struct ReplaySummary {
 /// What happens next in any of the running replays.
 enum Event {
     Item(AppId, Box<Result<ReplayItem, ReplayError>>),
+    /// With the gap's exclusive end, and the range to replay.
+    InitialGapFound(AppId, u64, Box<ReplayOptions>),
     SliceFinished(AppId),
     StatesCounted(AppId, u64),
     AppsListed(Vec<SelectedApp>),
@@ -74,6 +79,8 @@ struct Replay {
     /// Apart from `events`, so that they do not prolong the replay.
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
     queue: AppQueue,
+    running_slice_count: usize,
+    gap_search_permits: Arc<Semaphore>,
     apps: BTreeMap<AppId, AppCoverage>,
     progress_bar: ProgressBar,
     started_at: Instant,
@@ -103,6 +110,8 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         events: SelectAll::new(),
         state_counts: FuturesUnordered::new(),
         queue: AppQueue::default(),
+        running_slice_count: 0,
+        gap_search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_GAP_SEARCHES)),
         apps: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
         started_at: Instant::now(),
@@ -111,15 +120,18 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         arguments,
     };
     let mut signals = listen_for_signals()?;
+    if let Some(export) = &mut replay.export {
+        let arguments = &replay.arguments;
+        let from = arguments.get_from_sequence();
+        (export.begin_run(arguments.app_id, from, arguments.to)).await?;
+    }
     let apps = tokio::select! {
         apps = select_apps(&reader, &replay.arguments) => apps,
         _ = signals.next() => Err(ExitReason::Unavailable.to_error("interrupted before a quorum answered")),
     };
-    let has_unknown_end = apps.is_err();
     match apps {
         Ok((apps, start_time)) => {
-            replay.add_apps(apps, Some(start_time))?;
-            replay.record_unknown_end();
+            replay.add_apps(apps, Some(start_time));
             if replay.arguments.all && replay.arguments.follow {
                 replay
                     .events
@@ -134,7 +146,9 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     }
     replay.record_unverified_states();
     if let Some(export) = &mut replay.export {
-        export.set_unknown_end(has_unknown_end);
+        for &app_id in replay.apps.keys() {
+            export.set_unknown_end(app_id, false);
+        }
         export.close().await?;
     }
     replay.finish()
@@ -161,28 +175,29 @@ fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
 
 impl Replay {
     /// Only the first listing has a `start_time`. An app that appears later had no state then.
-    fn add_apps(&mut self, apps: Vec<SelectedApp>, start_time: Option<Timestamp>) -> Result<()> {
+    fn add_apps(&mut self, apps: Vec<SelectedApp>, start_time: Option<Timestamp>) {
         for app in apps {
             let app_id = app.app_id;
             if !self.apps.contains_key(&app_id) {
                 let request = AppRequest {
                     initial_state_count: start_time.map_or(0, |_| app.state_count),
                     initial_time_ms: start_time.map_or(0, |time| time.0),
+                    initial_gap_end_sequence: 0,
                     first_sequence: self.arguments.get_from_sequence().unwrap_or(0),
                     end_sequence: 0,
                 };
                 let request = (self.export.as_ref())
                     .map_or(request, |export| export.resume_request(app_id, request));
-                self.add_app(app, request)?;
+                self.add_app(app, request);
             }
         }
         if let Some(export) = self.export.as_mut().filter(|_| self.arguments.all) {
-            export.mark_all_apps_requested();
+            export.mark_all_apps_requested(|app_id| self.apps.contains_key(app_id));
         }
-        Ok(())
+        self.record_unknown_ends();
     }
 
-    fn add_app(&mut self, app: SelectedApp, mut request: AppRequest) -> Result<()> {
+    fn add_app(&mut self, app: SelectedApp, mut request: AppRequest) {
         let SelectedApp {
             app_id,
             state_count,
@@ -205,16 +220,12 @@ impl Replay {
         request.end_sequence = end_sequence.unwrap_or(0);
         let mut is_before_first_block = true;
         if let Some(export) = &mut self.export {
-            export.resume_app(app_id, arguments.get_from_sequence(), &mut options)?;
+            export.resume_app(app_id, &mut options);
             export.record_request(app_id, request);
             if let Some(app) = export.get_app(app_id) {
                 is_before_first_block = app.is_empty();
-                let missed_count = count_missed_blocks(
-                    app,
-                    request.initial_state_count,
-                    arguments.from,
-                    arguments.to,
-                );
+                let missed_count =
+                    count_missed_blocks(app, Some(&request), arguments.from, arguments.to);
                 self.add_missed_blocks(missed_count);
             }
         }
@@ -240,14 +251,51 @@ impl Replay {
         }
         self.apps.insert(app_id, coverage);
         self.extend_progress(app_id, request.end_sequence);
+        if self.network.parameters().retention.is_some()
+            && is_before_first_block
+            && request.initial_gap_end_sequence < request.initial_state_count
+            && (self.export.is_some() || self.arguments.from == Some(Start::Oldest))
+        {
+            self.start_gap_search(app_id, request, options);
+        } else {
+            self.queue_app(app_id, request, options);
+        }
+    }
+
+    /// Finds the end of the initial gap before the validators delete the states after it. That is
+    /// a task of its own, since neither other apps' blocks nor a slow output may delay it.
+    fn start_gap_search(&mut self, app_id: AppId, request: AppRequest, options: ReplayOptions) {
+        let (auditor, permits) = (self.auditor.clone(), self.gap_search_permits.clone());
+        let search = async move {
+            let _permit = permits.acquire().await;
+            let sequences = request.initial_gap_end_sequence..request.initial_state_count;
+            let time = Timestamp(request.initial_time_ms);
+            let end_sequence = auditor.skip_expired_states(app_id, sequences, time).await;
+            Event::InitialGapFound(app_id, end_sequence, Box::new(options))
+        };
+        let (task, event) = search.remote_handle();
+        tokio::spawn(task);
+        self.events.push(event.into_stream().boxed());
+    }
+
+    fn handle_initial_gap(&mut self, app_id: AppId, end_sequence: u64, options: ReplayOptions) {
+        let Some(app) = self.apps.get_mut(&app_id) else {
+            return;
+        };
+        app.request.initial_gap_end_sequence = end_sequence;
+        let request = app.request;
+        (self.export.iter_mut()).for_each(|export| export.record_request(app_id, request));
+        self.queue_app(app_id, request, options);
+    }
+
+    fn queue_app(&mut self, app_id: AppId, request: AppRequest, options: ReplayOptions) {
         let has_retention = self.network.parameters().retention.is_some();
         let is_sliced = has_retention && self.arguments.all && !options.follow;
         let sliced_end_sequence = if is_sliced { request.end_sequence } else { 0 };
         self.queue.add_app(app_id, options, sliced_end_sequence);
-        if self.arguments.follow || self.events.len() < MAX_CONCURRENT_APPS {
+        if self.arguments.follow || self.running_slice_count < MAX_CONCURRENT_APPS {
             self.start_next_slice();
         }
-        Ok(())
     }
 
     /// Lists the apps whose range is not verified, in the summary and in the export.
@@ -337,10 +385,17 @@ impl Replay {
         if app.is_before_first_block {
             return true;
         }
-        self.add_missed_blocks(range.count_overlap(0, self.arguments.to));
-        self.progress_bar.suspend(|| {
-            tracing::warn!(%app_id, range.first_sequence, range.last_sequence, "missed expired blocks");
-        });
+        let from = match self.arguments.from {
+            Some(Start::Oldest) => app.request.get_accepted_end_sequence(self.arguments.to),
+            _ => 0,
+        };
+        self.add_missed_blocks(range.count_overlap(from, self.arguments.to));
+        if from <= last_sequence {
+            let first_sequence = first_sequence.max(from);
+            self.progress_bar.suspend(|| {
+                tracing::warn!(%app_id, first_sequence, last_sequence, "missed expired blocks");
+            });
+        }
         false
     }
 
@@ -350,6 +405,7 @@ impl Replay {
             let events = items.map(move |item| Event::Item(app_id, Box::new(item)));
             let events = events.chain(stream::iter([Event::SliceFinished(app_id)]));
             self.events.push(events.boxed());
+            self.running_slice_count += 1;
         }
     }
 
@@ -381,7 +437,11 @@ impl Replay {
                         app.locked_end_sequence = app.locked_end_sequence.min(state_count);
                     }
                 }
+                Some(Event::InitialGapFound(app_id, end_sequence, options)) => {
+                    self.handle_initial_gap(app_id, end_sequence, *options);
+                }
                 Some(Event::SliceFinished(app_id)) => {
+                    self.running_slice_count -= 1;
                     if !self.queue.queue_next_slice(app_id)
                         && let Some(app) = self.apps.get_mut(&app_id)
                         && !app.has_failed
@@ -390,7 +450,7 @@ impl Replay {
                     }
                     self.start_next_slice();
                 }
-                Some(Event::AppsListed(apps)) => self.add_apps(apps, None)?,
+                Some(Event::AppsListed(apps)) => self.add_apps(apps, None),
                 None => return Ok(()),
             }
         }
@@ -586,14 +646,19 @@ impl Replay {
     }
 
     /// For a run that is killed, which cannot record its unverified states.
-    fn record_unknown_end(&mut self) {
+    fn record_unknown_ends(&mut self) {
         if let Some(export) = &mut self.export {
-            export.set_unknown_end(self.apps.values().any(AppCoverage::has_unknown_end));
+            let pending_apps =
+                BTreeSet::from_iter(self.summary.pending_states.iter().map(|state| state.app_id));
+            for (app_id, app) in &self.apps {
+                let has_unknown_end = app.has_unknown_end() || pending_apps.contains(app_id);
+                export.set_unknown_end(*app_id, has_unknown_end);
+            }
         }
     }
 
     async fn start_checkpoint(&mut self) -> Result<()> {
-        self.record_unknown_end();
+        self.record_unknown_ends();
         let bytes = ByteSize(self.summary.bytes);
         self.progress_bar.set_message(format!("blocks, {bytes},"));
         match &mut self.export {

@@ -5,7 +5,8 @@ use super::coverage::{UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::is_replay_running;
 use super::manifest::{
-    AppExport, AppFileNames, ExportPosition, MANIFEST_FILE, Manifest, VERSION_1_MANIFEST_FILE,
+    AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, Manifest,
+    VERSION_1_MANIFEST_FILE,
 };
 use super::part::{
     ExportFiles, FIRST_PART_INDEX, get_open_path, get_sealed_path, list_sealed_parts,
@@ -21,7 +22,7 @@ use certda_net::get_system_environment;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -64,16 +65,12 @@ pub async fn run_verify_export(
     let paths = arguments.paths.iter().map(|path| path.to_string_lossy());
     check_no_findings(finding_count, &Vec::from_iter(paths).join(", "))?;
     check_no_unverified_states(&export.list_unverified_states())?;
-    if export.has_unknown_end {
-        return Err(ExitReason::Unavailable
-            .to_error("the latest replay did not determine every app's head; run it again"));
-    }
+    export.check_no_unknown_ends()?;
     export.check_no_absent_parts(arguments.from)?;
     let missed_counts = export.apps.iter().map(|(app_id, app)| {
-        let initial_state_count = export.initial_state_counts.get(app_id);
         count_missed_blocks(
             &app.range,
-            *initial_state_count.unwrap_or(&u64::MAX),
+            export.first_requests.get(app_id),
             arguments.from,
             None,
         )
@@ -88,10 +85,11 @@ pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<Ch
         progress_bar: create_progress_bar(0)?.with_message("blocks,"),
         apps: BTreeMap::new(),
         listed_apps: Vec::new(),
-        initial_state_counts: BTreeMap::new(),
+        first_requests: BTreeMap::new(),
         end_sequences: BTreeMap::new(),
-        has_unknown_end: false,
-        first_archived_index: None,
+        has_unlisted_apps: false,
+        unknown_end_apps: BTreeSet::new(),
+        incomplete_archive: None,
     };
     for path in paths {
         let metadata = path.metadata();
@@ -114,12 +112,13 @@ pub struct CheckedExport {
     /// What each export's manifest lists, in archived parts too.
     listed_apps: Vec<(AppId, AppExport)>,
     /// From the first export that has a request for each app.
-    initial_state_counts: BTreeMap<AppId, u64>,
+    first_requests: BTreeMap<AppId, AppRequest>,
     /// The sequence after the last one that a replay which has ended had to export.
     end_sequences: BTreeMap<AppId, u64>,
-    has_unknown_end: bool,
-    /// The index of the first part, if the chain begins in a directory without a manifest.
-    first_archived_index: Option<u32>,
+    has_unlisted_apps: bool,
+    unknown_end_apps: BTreeSet<AppId>,
+    /// A directory without a manifest that continues absent parts, and the index of its first part.
+    incomplete_archive: Option<(PathBuf, u32)>,
 }
 
 impl CheckedExport {
@@ -131,7 +130,7 @@ impl CheckedExport {
             block_count: app.block_count,
             bytes: app.bytes,
             invalid_encoding_count: app.range.invalid_sequences.len(),
-            expired_count: count_missed_blocks(&app.range, 0, None, None),
+            expired_count: count_missed_blocks(&app.range, None, None, None),
             has_equivocation: app.range.has_equivocation,
             last_header_hash: app.last_header.map(|header| header.compute_hash()),
         };
@@ -180,9 +179,7 @@ impl CheckedExport {
             "{} has neither a {MANIFEST_FILE} nor a part",
             directory.display()
         );
-        if position.is_none() && self.apps.is_empty() {
-            self.first_archived_index = first_index;
-        }
+        let is_first_path = self.apps.is_empty();
         if let Some(manifest) = &version_1_manifest {
             self.check_version_1_files(directory, manifest).await?;
         }
@@ -194,6 +191,17 @@ impl CheckedExport {
             self.check_sealed_part(&find_part(directory, index)).await?;
         }
         let Some(position) = position else {
+            let lacks_start = |(app_id, app): (_, &CheckedApp)| {
+                app.range.first_sequence > 0 && !earlier_ends.contains_key(app_id)
+            };
+            // Under `--from`, an app may also begin in a later part of a complete series.
+            let is_continuation = (self.list_ends())
+                .any(|(app_id, end)| earlier_ends.get(&app_id).is_some_and(|old| *old < end));
+            if let Some(index) = first_index.filter(|index| *index > FIRST_PART_INDEX)
+                && (is_first_path || (!is_continuation && self.apps.iter().any(lacks_start)))
+            {
+                (self.incomplete_archive).get_or_insert((directory.to_owned(), index));
+            }
             return Ok(());
         };
         if position.open_part_bytes > 0 || !position.open_part_apps.is_empty() {
@@ -210,13 +218,18 @@ impl CheckedExport {
             let result = self.check_equivocation_copy(directory, app_id);
             result.map_err(|error| reject_file(directory, &error))?;
         }
-        self.has_unknown_end |= position.has_unknown_end && !is_running;
+        // A running replay will complete only the apps that it has selected.
+        let selected_app_id = position.selected_app_id;
+        let has_ended = |app_id: &AppId| {
+            !is_running || selected_app_id.is_some_and(|selected| selected != *app_id)
+        };
+        self.has_unlisted_apps |=
+            position.has_unlisted_apps && (!is_running || selected_app_id.is_some());
+        (self.unknown_end_apps).extend(position.unknown_end_apps.into_iter().filter(has_ended));
         for (app_id, request) in position.requests {
-            self.initial_state_counts
-                .entry(app_id)
-                .or_insert(request.initial_state_count);
+            self.first_requests.entry(app_id).or_insert(request);
             let listed_end = listed_apps.get(&app_id).map_or(0, |app| app.next_sequence);
-            if !is_running && listed_end < request.end_sequence {
+            if has_ended(&app_id) && listed_end < request.end_sequence {
                 let end_sequence = self.end_sequences.entry(app_id).or_default();
                 *end_sequence = request.end_sequence.max(*end_sequence);
             }
@@ -294,6 +307,15 @@ impl CheckedExport {
         self.end_sequences.iter().filter_map(find_state).collect()
     }
 
+    fn check_no_unknown_ends(&self) -> Result<()> {
+        let message = match self.unknown_end_apps.first() {
+            _ if self.has_unlisted_apps => "with --all did not list the apps".to_owned(),
+            Some(app_id) => format!("of app {app_id} did not determine its head"),
+            None => return Ok(()),
+        };
+        Err(ExitReason::Unavailable.to_error(format!("the latest replay {message}; run it again")))
+    }
+
     async fn check_version_1_files(&mut self, directory: &Path, manifest: &Manifest) -> Result<()> {
         let files = ExportFiles::Directory(directory.to_owned());
         let result = self.check_files(files, &manifest.apps, 0).await;
@@ -348,13 +370,13 @@ impl CheckedExport {
         let Some(from) = start.map_or(Some(0), Start::get_sequence) else {
             return Ok(());
         };
-        if let Some(index) = self.first_archived_index
-            && index > FIRST_PART_INDEX
+        if let Some((directory, index)) = &self.incomplete_archive
             && start.is_none()
         {
             return Err(ExitReason::NotFound.to_error(format!(
-                "the first directory begins with part {index}. Name the earlier parts before it, \
-                 or accept their absence with `--from oldest`"
+                "{} begins with part {index}. Name the earlier parts before it, \
+                 or accept their absence with `--from oldest`",
+                directory.display()
             )));
         }
         let present_apps = self.apps.iter().map(|(app_id, app)| (app_id, &app.range));
