@@ -15,6 +15,8 @@ use tokio::time::Instant;
 pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// A waiting write occupies a connection, and one app must not occupy all of them.
 pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
+/// Part of the base memory. A larger log is read alone.
+const LOG_READ_BYTES: u64 = 32 << 20;
 
 /// Waiting blobs must leave memory and waiting slots to the states that follow them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +64,8 @@ pub struct WriteBudget {
     total: SizeClasses,
     /// For the reloads of all stalled apps together. It holds no body, whose duration a client controls.
     stalled_share: SizeClasses,
+    /// Held only while a disk is read, so no client controls the wait for it.
+    log_reads: ByteBudget,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
     pub queue_timeout: Duration,
@@ -104,6 +108,7 @@ impl WriteBudget {
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
             stalled_share: SizeClasses::new(stalled_names, share_capacities, max_blob_bytes),
+            log_reads: ByteBudget::new("log read", LOG_READ_BYTES),
             share_capacities,
             max_blob_bytes,
             queue_timeout,
@@ -123,14 +128,6 @@ impl WriteBudget {
 
     fn is_half_full(&self) -> bool {
         self.total.small.is_half_full() || self.total.large.is_half_full()
-    }
-
-    /// The largest reservation that fits a share.
-    pub fn get_max_reservation_bytes(&self) -> u64 {
-        match self.share_capacities[1] > MAX_SMALL_BODY_BYTES {
-            true => self.share_capacities[1].max(self.max_blob_bytes),
-            false => self.max_blob_bytes,
-        }
     }
 
     pub fn create_app_share(&self) -> AppShare {
@@ -161,15 +158,34 @@ impl WriteBudget {
         Ok(reservations)
     }
 
-    /// Waits for the memory of a stalled app's unloaded blobs. Each of `sizes` counts in its own size
-    /// class, up to the capacity of the stalled apps' share.
+    /// Waits for the memory to read a log whose larger file has `log_bytes`, without keeping it.
+    pub async fn reserve_log_read(&self, log_bytes: u64) -> Reservation {
+        let size = log_bytes.saturating_mul(2).min(LOG_READ_BYTES);
+        self.log_reads.wait_for_bytes(size).await
+    }
+
+    /// Waits for the memory of the blocks that were pending when the app with `share` was added.
+    pub async fn reserve_pending_blocks(
+        &self,
+        share: &AppShare,
+        sizes: &[u64],
+    ) -> Vec<Reservation> {
+        self.reserve_sizes(&share.classes, sizes).await
+    }
+
+    /// Waits for the memory of a stalled app's unloaded blobs.
     pub async fn reserve_reload(&self, sizes: &[u64]) -> Vec<Reservation> {
+        self.reserve_sizes(&self.stalled_share, sizes).await
+    }
+
+    /// Each of `sizes` counts in its own size class, up to the capacity of `share`.
+    async fn reserve_sizes(&self, share: &SizeClasses, sizes: &[u64]) -> Vec<Reservation> {
         let (small_sizes, large_sizes): (Vec<u64>, Vec<u64>) =
             (sizes.iter()).partition(|size| **size <= MAX_SMALL_BODY_BYTES);
         let mut reservations = Vec::new();
         for (sizes, share, total) in [
-            (small_sizes, &self.stalled_share.small, &self.total.small),
-            (large_sizes, &self.stalled_share.large, &self.total.large),
+            (small_sizes, &share.small, &self.total.small),
+            (large_sizes, &share.large, &self.total.large),
         ] {
             if !sizes.is_empty() {
                 let size = share.get_capacity_bytes().min(sizes.iter().sum());

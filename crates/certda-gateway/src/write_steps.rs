@@ -65,10 +65,7 @@ impl GatewayContext {
             let budget = &self.write_budget;
             let reservations = match &*log {
                 None => return Ok(()),
-                Some(UnloadedLog::Unread(size)) => {
-                    let size = budget.get_max_reservation_bytes().min(*size);
-                    self.reserve_blob(app, size).await?
-                }
+                Some(UnloadedLog::Unread(size)) => self.reserve_unread_log(app, *size).await,
                 Some(UnloadedLog::Stalled(blobs)) => budget.reserve_reload(&blobs.sizes).await,
             };
             app.pending_reservations.lock().extend(reservations);
@@ -81,6 +78,17 @@ impl GatewayContext {
                 "the app's pending blocks got no memory for {timeout:?}; retry later"
             ))
         })?
+    }
+
+    /// The files of a log never shrink, and hold many blocks, so a large one may need no large budget.
+    async fn reserve_unread_log(&self, app: &HeldApp, log_bytes: u64) -> Vec<Reservation> {
+        let (budget, mut sizes) = (&self.write_budget, vec![log_bytes]);
+        if log_bytes > MAX_SMALL_BODY_BYTES {
+            let _reservation = budget.reserve_log_read(log_bytes).await;
+            // After an error, the writer's next call reads the log again, and reports it.
+            sizes = app.writer.read_pending_sizes().await.unwrap_or(sizes);
+        }
+        budget.reserve_pending_blocks(&app.share, &sizes).await
     }
 
     /// Frees the pending blobs of an app that cannot be synchronized, if others may need their memory.

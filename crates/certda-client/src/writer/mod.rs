@@ -224,6 +224,13 @@ impl Writer {
         self.chain.unload_blobs().await
     }
 
+    /// The sizes of the pending blocks that the next call about states loads from the write-ahead log.
+    /// Before the first such call it reads the log, and keeps none of its blocks.
+    pub async fn read_pending_sizes(&self) -> Result<Vec<u64>, WriteError> {
+        let deadline = self.context.compute_deadline();
+        self.chain.read_pending_sizes(deadline).await
+    }
+
     /// [`Self::post_state`] for a caller that accounts for memory: the blob is retrieved only if
     /// `cached_blob` is not its encoding.
     pub async fn post_state_with_blob(

@@ -77,7 +77,7 @@ impl Chain {
     /// Returns once the head is current, and the window starts with the header to finish, if any.
     pub async fn recover_chain(&mut self, deadline: Instant) -> Result<(), WriteError> {
         if !self.is_log_loaded {
-            self.load_log(deadline).await?;
+            self.load_log(true, deadline).await?;
         }
         self.contention.is_resolved = false;
         while !self.contention.is_resolved {
@@ -120,15 +120,23 @@ impl Chain {
         Ok(())
     }
 
-    async fn load_log(&mut self, deadline: Instant) -> Result<(), WriteError> {
+    /// Without `should_load_blobs`, it leaves the blocks to `reload_blobs`.
+    pub async fn load_log(
+        &mut self,
+        should_load_blobs: bool,
+        deadline: Instant,
+    ) -> Result<(), WriteError> {
         let state = timeout_at(deadline, self.log.read_state()).await;
         let state = state.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })??;
         let mut entries = Vec::new();
         for logged in &state.entries {
             let mut entry = Entry::new(logged.header, logged.denials.clone(), None);
             entry.is_logged = true;
-            if let Some(block) = logged.block.clone() {
-                entry.blob = Some(self.context.encode_blob(block).await?);
+            match logged.block.clone() {
+                Some(block) if should_load_blobs => {
+                    entry.blob = Some(self.context.encode_blob(block).await?);
+                }
+                block => entry.unloaded_size = block.map(|block| block.len() as u64),
             }
             entries.push(entry);
         }

@@ -194,6 +194,16 @@ impl ChainHandle {
         }
     }
 
+    pub async fn read_pending_sizes(&self, deadline: Instant) -> Result<Vec<u64>, WriteError> {
+        let chain = timeout_at(deadline, self.chain.lock()).await;
+        let stage = "the app's earlier state posts";
+        let mut chain = chain.map_err(|_| WriteError::Timeout { stage })?;
+        if !chain.is_log_loaded {
+            chain.load_log(false, deadline).await?;
+        }
+        Ok(chain.list_unloaded_sizes())
+    }
+
     async fn send_call(
         &self,
         call_token: &Arc<()>,

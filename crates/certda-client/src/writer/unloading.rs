@@ -23,6 +23,10 @@ impl Chain {
                 entry.unloaded_size = Some(blob.header().size);
             }
         }
+        self.list_unloaded_sizes()
+    }
+
+    pub fn list_unloaded_sizes(&self) -> Vec<u64> {
         self.window
             .iter()
             .filter_map(|entry| entry.unloaded_size)

@@ -8,6 +8,8 @@ use certda_net::{CallError, SharedTransport, Transport};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 #[tokio::test]
@@ -38,11 +40,44 @@ async fn slow_large_uploads_delay_no_small_blocks_of_a_stalled_app() {
 }
 
 #[tokio::test]
+async fn slow_large_uploads_delay_no_small_blocks_of_an_added_app_with_a_large_log() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let directory = network.get_path("added");
+    std::fs::rename(network.get_path("apps/app-0"), &directory).unwrap();
+    let writer = Writer::open(network.create_client(), &directory);
+    let writer = writer.await.unwrap();
+    let post = writer.post_block(vec![0; LARGE_BYTES].into(), StateRoot([1; 32]), Some(0));
+    let app_id = post.await.unwrap().subject.app_id().to_string();
+    writer.flush().await;
+    drop(writer);
+    leave_pending_blocks(&network, &directory, 1..4, 640 << 10).await;
+
+    let options = "--apps-dir apps --max-buffered 4MiB --timeout 3s --client-timeout 600s";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+    std::fs::rename(&directory, network.get_path("apps/app-0")).unwrap();
+    let path = build_block_path(4).replace("{app}", &app_id);
+    wait_until("block 4", async || {
+        gateway.put(&path, "block").send().await.unwrap().status() == 200
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn an_unread_log_reserves_more_than_the_blob_limit() {
     const LOG_BYTES: usize = 3 * MAX_BLOB_BYTES;
     let network = TestNetwork::start();
+    leave_pending_blocks(
+        &network,
+        &network.get_path("apps/app-0"),
+        0..3,
+        MAX_BLOB_BYTES,
+    )
+    .await;
     network.run_localnet("kill");
-    std::fs::write(network.get_path("apps/app-0/wal.0"), vec![0; LOG_BYTES]).unwrap();
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
     (gateway.wait_for_metric("buffered_write_bytes", LOG_BYTES)).await;
 }
@@ -91,6 +126,26 @@ fn create_dropping_client(network: &TestNetwork) -> (Client, Arc<StateDroppingTr
     (client, transport)
 }
 
+/// Logs the blocks of `sequences`, whose blobs and intents reach the validators, and whose headers do not.
+async fn leave_pending_blocks(
+    network: &TestNetwork,
+    directory: &Path,
+    sequences: Range<u8>,
+    block_bytes: usize,
+) {
+    let (client, transport) = create_dropping_client(network);
+    let writer = Writer::open(client, directory).await.unwrap();
+    let posts = join_all(sequences.clone().map(|sequence| {
+        let block = vec![sequence; block_bytes].into();
+        writer.post_block(block, StateRoot([1; 32]), Some(sequence.into()))
+    }));
+    let has_all_intents = async || transport.sequences.lock().len() == sequences.len();
+    tokio::select! {
+        results = posts => panic!("expected pending posts, found {results:?}"),
+        () = wait_until("the intents", has_all_intents) => {}
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: a takeover exceeds the write budget")]
 async fn known_issue_a_takeover_exceeds_the_write_budget() {
@@ -102,18 +157,7 @@ async fn known_issue_a_takeover_exceeds_the_write_budget() {
     for name in ["app.key", "grant.toml"] {
         std::fs::copy(directory.join(name), standby_directory.join(name)).unwrap();
     }
-    let (client, transport) = create_dropping_client(&network);
-    let writer = Writer::open(client, &directory).await.unwrap();
-    let posts = join_all((0..BLOCK_COUNT).map(|sequence| {
-        let block = vec![sequence; MAX_BLOB_BYTES].into();
-        writer.post_block(block, StateRoot([1; 32]), Some(sequence.into()))
-    }));
-    let has_all_intents = async || transport.sequences.lock().len() == usize::from(BLOCK_COUNT);
-    tokio::select! {
-        results = posts => panic!("expected pending posts, found {results:?}"),
-        () = wait_until("the intents", has_all_intents) => {}
-    }
-    drop(writer);
+    leave_pending_blocks(&network, &directory, 0..BLOCK_COUNT, MAX_BLOB_BYTES).await;
 
     let (client, transport) = create_dropping_client(&network);
     let mut config = GatewayConfig::default();
