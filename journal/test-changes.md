@@ -142,4 +142,4 @@ Models that had written none of these changes read them, except where the verdic
 | `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower** |
 | `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser** |
 | `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
-| `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Looser** |
+| `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Was looser; restored.** Both end the relocation on the limited disk, and fail on any error. A sweep over the free space then [found such an error](bugs/space-is-not-freed.md) |

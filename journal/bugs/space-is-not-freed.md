@@ -13,5 +13,7 @@
 - **A full disk that lost its index expired nothing.** A segment was deleted only once a checkpoint held its locks, and the rebuilt index had no space for its first one. That lock loss
   is durable already, so expired segments no longer wait. Test: `a_full_disk_that_lost_its_index_frees_expired_segments`.
 
-**Open.** The rebuild of more than 60,000 records writes checkpoints to bound its memory, and fails the start if they do not fit. The lost index's own space and the headroom suffice unless other
-files took them. No fix was attempted: `known_issue_a_full_disk_that_lost_the_index_of_a_long_log_opens`.
+**A later test** ran a relocation with every amount of free space. With 13,750 bytes it ended in `DiskFull`: the checkpoint after the release did not fit, and freed the segment only then.
+Votes were refused until the next maintenance. That checkpoint is now repeated at once. Test: `a_relocation_that_starts_ends_with_any_free_space`.
+
+A full disk without its index also [did not start](full-disk-without-index-does-not-start.md).

@@ -351,6 +351,8 @@ impl Store {
             ))
         })?;
         let result = base.write_batch(&changes);
+        // While it is shared, a batch that was not written would be copied.
+        drop(changes);
         self.lock_index(|index| index.tables.unfreeze_changes(result.is_ok()));
         result?;
         self.log.set_checkpointed(committed);

@@ -37,6 +37,8 @@ struct SegmentScan {
     offset: u32,
     /// That of the index at the start. After a rise, the records that were skipped may be live.
     horizon_decrease_count: u64,
+    /// Likewise.
+    late_promise_count: u64,
     /// What the last step returned, in the order of the segment.
     unconfirmed: Vec<(Location, RecordKey)>,
 }
@@ -81,12 +83,17 @@ impl Store {
                 segment_id,
                 offset: 0,
                 horizon_decrease_count: self.peek_index(|index| index.horizon_decrease_count),
+                late_promise_count: self.peek_index(|index| index.late_promise_count),
                 unconfirmed: Vec::new(),
             }),
         };
         // Copies get segments of their own. Otherwise they would make new writes mixed in turn.
         if relocation.is_active != scan.is_some() {
-            self.close_segment()?;
+            match self.close_segment() {
+                // A checkpoint that did not fit has freed the released segments.
+                Err(StoreError::DiskFull) => self.close_segment()?,
+                result => result?,
+            }
             relocation.is_active = scan.is_some();
         }
         let Some(mut scan) = scan else {
@@ -99,6 +106,7 @@ impl Store {
             self.update_index(|index| {
                 let segment = index.segments.get(&segment_id);
                 if index.horizon_decrease_count == scan.horizon_decrease_count
+                    && index.late_promise_count == scan.late_promise_count
                     && segment.is_some_and(|segment| index.can_release_segment(segment))
                 {
                     index.release_segment(segment_id);

@@ -342,8 +342,11 @@ impl Replay<'_> {
         self.unsaved_record_count += 1;
         if self.unsaved_record_count > MAX_BACKLOG_RECORD_COUNT && self.torn_losses.is_empty() {
             self.unsaved_record_count = 0;
-            self.mark.save(self.disk)?;
-            self.index.write_checkpoint()?;
+            let result = (self.mark.save(self.disk)).and_then(|()| self.index.write_checkpoint());
+            if !self.index.allow_full_disk(result)? && self.mark.lock_loss.is_some() {
+                // A rebuild that resumed from its own checkpoint must expire segments as a new one does.
+                self.index.loaded_segment_id = 0;
+            }
         }
         Ok(())
     }

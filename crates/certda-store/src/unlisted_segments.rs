@@ -40,6 +40,8 @@ pub(crate) fn index_unlisted_segment(
     let read_range = |offset, length| file.read_range(offset, length);
     let mut scanner = Scanner::new(&read_range, salt, SEGMENT_HEADER_BYTES..end);
     let mut unreadable_offset = None;
+    // The changes that the last checkpoint had no space for.
+    let mut unsaved_count = 0;
     while let Some(ScannedRange { range, frame }) = scanner.scan_next()? {
         let Some(record) = frame.and_then(|(header, bytes)| header.decode_record(&bytes)) else {
             unreadable_offset.get_or_insert(range.start);
@@ -61,9 +63,11 @@ pub(crate) fn index_unlisted_segment(
         if is_restored && read_version(&segment_header) == Some(1) {
             convert_record(index, disk, codec, &summary)?;
         }
-        if index.tables.count_changes() as u64 > 4 * MAX_BACKLOG_RECORD_COUNT {
-            mark.save(disk)?;
-            write_checkpoint_without(index, segment_id)?;
+        if index.tables.count_changes() as u64 > unsaved_count + 4 * MAX_BACKLOG_RECORD_COUNT {
+            let result =
+                (mark.save(disk)).and_then(|()| write_checkpoint_without(index, segment_id));
+            index.allow_full_disk(result)?;
+            unsaved_count = index.tables.count_changes() as u64;
         }
     }
     Ok(())
@@ -81,9 +85,9 @@ fn is_needed(record: &Record, is_restored: bool) -> bool {
 /// The segment stays unlisted on the disk, so that a start after a crash reads all of it again.
 fn write_checkpoint_without(index: &mut Index, segment_id: SegmentId) -> io::Result<()> {
     let segment = index.segments.remove(&segment_id);
-    index.write_checkpoint()?;
+    let result = index.write_checkpoint();
     if let Some(segment) = segment {
         index.add_segment(segment_id, segment);
     }
-    Ok(())
+    result
 }

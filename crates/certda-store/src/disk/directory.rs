@@ -1,5 +1,6 @@
 //! A directory of the real file system.
 
+use super::deferred_index::DeferredIndex;
 use super::identity::RESERVED_BYTES;
 use super::lsm_index::LsmIndex;
 use super::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, to_usize};
@@ -164,7 +165,11 @@ impl Disk for DirectoryDisk {
     }
 
     fn open_index(&self) -> io::Result<Arc<dyn KeyValueIndex>> {
-        Ok(Arc::new(LsmIndex::open(self.path.join(INDEX_DIRECTORY))?))
+        let path = self.path.join(INDEX_DIRECTORY);
+        Ok(match LsmIndex::has_manifest(&path)? {
+            true => Arc::new(LsmIndex::open(path)?),
+            false => Arc::new(DeferredIndex::new(path)),
+        })
     }
 
     fn remove_index(&self) -> io::Result<()> {

@@ -21,6 +21,7 @@ use std::sync::{Arc, mpsc};
 use std::{fs, io, thread};
 use xxhash_rust::xxh3::xxh3_128;
 
+const MANIFEST_POINTER_FILE: &str = "current";
 const CACHE_BYTES: u64 = 8 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 const BLOOM_BITS_PER_KEY: f32 = 10.0;
@@ -45,6 +46,11 @@ struct SharedTree {
 }
 
 impl LsmIndex {
+    /// Without one, [`Self::open`] writes an empty tree to `path`.
+    pub(super) fn has_manifest(path: &Path) -> io::Result<bool> {
+        fs::exists(path.join(MANIFEST_POINTER_FILE)).map_err(describe_error("access", path))
+    }
+
     pub(super) fn open(path: PathBuf) -> io::Result<Self> {
         move_foreign_entries(&path)?;
         check_manifest(&path).map_err(|error| convert_error(&path)(error.into()))?;
@@ -215,7 +221,7 @@ impl KeyValueIndex for LsmIndex {
 /// The library writes a checksum of its manifest, but does not check it. A flipped sequence number
 /// there would silently bring back old values.
 fn check_manifest(path: &Path) -> io::Result<()> {
-    let Some(pointer) = allow_missing(fs::read(path.join("current")))? else {
+    let Some(pointer) = allow_missing(fs::read(path.join(MANIFEST_POINTER_FILE)))? else {
         return Ok(());
     };
     let (version_id, checksum, _checksum_type): (u64, u128, u8) = borsh::from_slice(&pointer)?;

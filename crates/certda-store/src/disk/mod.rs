@@ -1,6 +1,7 @@
 //! What the store needs from a disk: plain files and an ordered key-value index.
 
 mod compaction;
+mod deferred_index;
 mod directory;
 mod identity;
 mod lsm_index;

@@ -105,9 +105,14 @@ impl Index {
     }
 
     pub(super) fn add_promise(&mut self, blob_id: BlobId, timestamp: Timestamp) -> io::Result<()> {
+        let mut previous = None;
         self.update_blob(blob_id, None, |entry| {
+            previous = entry.get_intact_promise();
             entry.promised = entry.promised.max(Some(timestamp))
-        })
+        })?;
+        self.late_promise_count +=
+            u64::from(previous.is_some_and(|promised| self.is_deletable(promised)));
+        Ok(())
     }
 
     /// Records the promise of a fragment that was damaged before it could be indexed.

@@ -16,7 +16,7 @@ pub(crate) use certificates::StateEntry;
 
 use crate::disk::{Changes, KeyValueIndex};
 use crate::envelope::{read_version, seal_value, unseal_value};
-use crate::error::report_corrupt_index;
+use crate::error::{is_disk_full, report_corrupt_index};
 use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
@@ -27,6 +27,9 @@ use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
 use usage::UsageCounters;
+
+/// Each takes about 200 bytes of memory.
+const MAX_UNSAVED_CHANGE_COUNT: usize = 1_000_000;
 
 /// Written with every batch.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -70,6 +73,8 @@ pub(crate) struct Index {
     pub missing_floor: Vec<u8>,
     /// Since `open`.
     pub horizon_decrease_count: u64,
+    /// Promises since `open` on stored fragments that had become deletable.
+    pub late_promise_count: u64,
     /// Whether the horizon was compared with a clock since `open`. Nothing is deleted before that.
     is_horizon_checked: bool,
     retention: Option<Retention>,
@@ -121,6 +126,7 @@ impl Index {
             damage_count: 0,
             missing_floor: vec![keys::MISSING],
             horizon_decrease_count: 0,
+            late_promise_count: 0,
             is_horizon_checked: false,
             retention,
             changed_segments: BTreeSet::new(),
@@ -348,9 +354,30 @@ impl Index {
     /// A whole checkpoint, for a caller that has no concurrent readers.
     pub fn write_checkpoint(&mut self) -> io::Result<()> {
         let changes = self.begin_checkpoint()?;
-        self.tables.base.write_batch(&changes)?;
-        self.tables.unfreeze_changes(true);
-        Ok(())
+        let result = self.tables.base.write_batch(&changes);
+        // While it is shared, a batch that was not written would be copied.
+        drop(changes);
+        self.tables.unfreeze_changes(result.is_ok());
+        result
+    }
+
+    /// Takes the `result` of a checkpoint during a start, and returns whether it was written. On a
+    /// full disk, up to `MAX_UNSAVED_CHANGE_COUNT` changes stay in memory until expiry frees space.
+    pub fn allow_full_disk(&self, result: io::Result<()>) -> io::Result<bool> {
+        match result {
+            Err(error) if is_disk_full(&error) => {
+                let change_count = self.tables.count_changes();
+                if change_count <= MAX_UNSAVED_CHANGE_COUNT {
+                    return Ok(false);
+                }
+                tracing::error!(
+                    change_count,
+                    "the index fits neither on the disk nor in memory; free disk space and restart"
+                );
+                Err(error)
+            }
+            result => result.map(|()| true),
+        }
     }
 }
 

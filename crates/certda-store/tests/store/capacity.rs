@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, Store, StoreError};
-use std::time::Duration;
+use std::{path::PathBuf, process::Command, time::Duration};
 
 /// Commits blocks until the disk is full, and returns how many fit.
 fn fill_disk(store: &Store, chain: &[Block]) -> usize {
@@ -380,28 +380,100 @@ fn a_full_disk_that_lost_its_index_frees_expired_segments() {
     assert_eq!(count_freed_segments(true), 3);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a long log is not indexed again on a full disk")]
-fn known_issue_a_full_disk_that_lost_the_index_of_a_long_log_opens() {
-    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
-    let promise = Record::Promise {
-        blob_id: BlobId::ZERO,
+/// Commits promises for `blob_count` different blobs, in segments of 31,000.
+fn commit_promises(fixture: &Fixture, blob_count: u64) {
+    let promises = Vec::from_iter((0..blob_count).map(|index| Record::Promise {
+        blob_id: BlobId(hash_with_domain("test", &index)),
         timestamp: START,
-    };
-    // A rebuild writes a checkpoint after 60,000 records.
-    for _ in 0..2 {
-        commit_records(&fixture.open_intact(), &vec![promise.clone(); 31_000]);
+    }));
+    for records in promises.chunks(31_000) {
+        commit_records(&fixture.open_intact(), records);
     }
+}
+
+/// Asserts that a store that has just rebuilt its index on a full disk serves `block`, and accepts
+/// appends once that has expired.
+fn check_reads_and_expiry(fixture: &Fixture, block: &Block) {
+    let opened = fixture.open_store();
+    assert!(opened.lock_loss.is_some());
+    assert_eq!(opened.apps[&block.header.app_id].next_sequence(), 1);
+    let store = opened.store;
+    assert_eq!(read_fragment(&store, block).as_ref(), Some(&block.fragment));
+    assert_eq!(store.append(&block.to_records()), Err(StoreError::DiskFull));
+    // Each call also sweeps 256 expired entries.
+    for elapsed in (0..1000).map(Duration::from_mins) {
+        let result = store.maintain_storage(START + elapsed, elapsed);
+        assert!(matches!(result, Ok(()) | Err(StoreError::DiskFull)));
+    }
+    let timestamp = START + Duration::from_mins(1000);
+    let next = Block::new(&fixture.network, 1, Some(block), 8000, timestamp);
+    commit_records(&store, &next.to_records());
+    drop(store);
+    let opened = fixture.open_store();
+    assert!(opened.lock_loss.is_some());
+    assert_eq!(read_fragment(&opened.store, &next), Some(next.fragment));
+}
+
+#[test]
+fn a_full_disk_that_lost_the_index_of_a_long_log_opens() {
+    // A rebuild attempts a checkpoint after each 60,000 records. 4 MiB hold the first one only.
+    for free_bytes in [0, 4 << 20] {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+        let block = Block::new(&fixture.network, 1, None, 8000, START);
+        commit_promises(&fixture, 310_000);
+        commit_records(&fixture.open_intact(), &block.to_records());
+        disk.remove_index().unwrap();
+        limit_free_space(&disk, free_bytes);
+        drop(fixture.open_store());
+        disk.crash(0);
+        check_reads_and_expiry(&fixture, &block);
+    }
+}
+
+/// Unmounts its path when it is dropped.
+struct Mount(PathBuf);
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+#[ignore = "mounts a tmpfs; .ci/privileged runs it"]
+fn a_file_system_with_no_free_byte_opens_without_an_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let mut command = Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", "size=16m", "tmpfs"]);
+    assert!(command.arg(path).status().unwrap().success());
+    let _mount = Mount(path.into());
+    let data_parent = tempfile::tempdir_in(path).unwrap();
+    let network = create_network_with_retention(4, Some(Duration::from_secs(60)));
+    let fixture = Fixture::new(network, Medium::Directory(data_parent));
+    let block = Block::new(&fixture.network, 1, None, 8 << 20, START);
+    commit_records(&fixture.open_intact(), &block.to_records());
+    // A start closes the segment.
+    drop(fixture.open_intact());
+    fixture.open_disk().remove_index().unwrap();
+    let error = std::fs::write(path.join("filler"), vec![0; 16 << 20]).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    check_reads_and_expiry(&fixture, &block);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an index that fits neither on the disk nor in memory")]
+fn known_issue_a_full_disk_that_lost_an_index_of_a_million_entries_opens() {
+    let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+    commit_promises(&fixture, 1_100_000);
     disk.remove_index().unwrap();
-    let space = disk.get_space().unwrap();
-    disk.set_capacity(Some(space.total_bytes - space.free_bytes));
-    let open =
-        || certda_store::Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR);
+    limit_free_space(&disk, 0);
+    let open = || Store::open(fixture.open_disk(), fixture.network.clone(), VALIDATOR);
     let error = open().err();
     disk.set_capacity(None);
     assert_eq!(open().err(), None);
     assert_eq!(
         error, None,
-        "known issue: a long log is not indexed again on a full disk"
+        "known issue: an index that fits neither on the disk nor in memory"
     );
 }

@@ -32,6 +32,13 @@ fn relocate_records(store: &Store) -> usize {
     steps.map(commit_step).sum()
 }
 
+/// [`relocate_records`] as a validator runs it on a disk that refuses appends.
+fn relocate_into_headroom(store: &Store) {
+    while let Some(copies) = store.prepare_relocation().unwrap() {
+        store.commit_copies(&copies).unwrap();
+    }
+}
+
 /// Asserts that every unexpired block of `written` is whole, and that each state can be read or is
 /// shown to have expired.
 fn check_blocks(store: &Store, written: &[Block]) {
@@ -351,7 +358,7 @@ fn a_relocation_starts_only_with_free_space_for_its_copies() {
         disk.set_capacity(Some(capacity_bytes));
         let elapsed = Duration::from_secs(EXPIRY_SECONDS as u64 + 60);
         let _ = store.maintain_storage(START + elapsed, elapsed);
-        store.prepare_relocation() != Ok(None)
+        store.prepare_relocation().unwrap().is_some()
     };
     let stored_bytes = store.get_statistics().stored_bytes;
     let mut free_bytes = Vec::new();
@@ -366,8 +373,7 @@ fn a_relocation_starts_only_with_free_space_for_its_copies() {
         (live_bytes..2 * live_bytes).contains(&last_refused_bytes),
         "{last_refused_bytes}"
     );
-    disk.set_capacity(None);
-    store.flush().unwrap();
+    relocate_into_headroom(&store);
     finish_relocation(&fixture, &store);
     check_live_blocks(&store, &live);
 }
@@ -396,14 +402,37 @@ fn a_full_disk_frees_the_expired_part_of_a_mixed_segment() {
     // The live records take about 9 KB, so their copies would fit.
     disk.set_capacity(Some(space.total_bytes - space.free_bytes + 14_000));
     store.flush().unwrap();
-    // The checkpoint after the release may not fit before the segment is freed.
-    while let Ok(Some(copies)) = store.prepare_relocation() {
-        store.commit_copies(&copies).unwrap();
-    }
+    relocate_into_headroom(&store);
     store.flush().unwrap();
     assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
     assert_eq!(store.get_statistics().write_error, None);
     check_live_blocks(&store, &live);
+}
+
+#[test]
+fn a_relocation_that_starts_ends_with_any_free_space() {
+    for free_bytes in (0..30_000).step_by(250) {
+        let (fixture, disk, _, live) = create_mixed_store();
+        // After a start, the active segment has no preallocated space to give back.
+        let store = fixture.open_intact();
+        maintain_at(&store, EXPIRY_SECONDS as u64 + 60);
+        commit_records(&store, &[live[1].to_lock_record()]);
+        let space = certda_store::Disk::get_space(&disk).unwrap();
+        disk.set_capacity(Some(space.total_bytes - space.free_bytes + free_bytes));
+        let relocate = || {
+            let mut has_started = false;
+            while let Some(copies) = store.prepare_relocation()? {
+                store.commit_copies(&copies)?;
+                has_started = true;
+            }
+            Ok::<_, certda_store::StoreError>(has_started)
+        };
+        let result = relocate();
+        let is_freed = fixture.list_segments()[0] != "segment-0000000001.log";
+        assert_eq!(result, Ok(is_freed), "{free_bytes}");
+        assert!(is_freed || free_bytes < 20_000, "{free_bytes}");
+        check_live_blocks(&store, &live);
+    }
 }
 
 #[test]
@@ -452,4 +481,56 @@ fn consecutive_relocations_leave_space_for_votes() {
         relocate_and_vote().err(),
         Some(certda_store::StoreError::DiskFull)
     );
+}
+
+/// A later record for a live or an expired fragment is committed before each operation of a relocation.
+#[test]
+fn a_fragment_outlasts_a_promise_from_any_point_of_a_relocation() {
+    let chain = create_fixture().2;
+    let create_promise = |block: &Block, timestamp| Record::Promise {
+        blob_id: block.header.blob_id,
+        timestamp,
+    };
+    let create_copy = |block: &Block, timestamp| Record::Fragment {
+        fragment: block.fragment.clone(),
+        timestamp,
+    };
+    // The slack is 30 s. Beyond it a vote stores a copy, but `append` accepts a promise too.
+    for (block_index, promised_second) in [(200, 230), (200, 300), (0, 300)] {
+        let block = &chain[block_index];
+        let timestamp = START + Duration::from_secs(promised_second);
+        for record in [create_promise, create_copy].map(|create| create(block, timestamp)) {
+            for (operation_index, has_crash) in (0..7).flat_map(|i| [(i, false), (i, true)]) {
+                let (fixture, disk, mut store, _) = create_mixed_store();
+                let mut copies = Vec::new();
+                for index in 0..7 {
+                    // Once the expired fragment is gone, a vote must store it again.
+                    if index == operation_index && read_fragment(&store, block).is_none() {
+                        commit_records(&store, &[create_copy(block, timestamp)]);
+                    } else if index == operation_index {
+                        commit_records(&store, std::slice::from_ref(&record));
+                    }
+                    match index % 2 {
+                        0 => copies = store.prepare_relocation().unwrap().unwrap_or_default(),
+                        _ => commit_records(&store, &copies),
+                    }
+                }
+                if has_crash {
+                    drop(store);
+                    disk.crash(operation_index);
+                    store = fixture.open_intact();
+                }
+                let end_second = promised_second as usize + RETENTION_SECONDS;
+                for second in (EXPIRY_SECONDS + 70..=end_second).step_by(10) {
+                    commit_blocks(&store, &chain[second..=second]);
+                    maintain_at(&store, second as u64);
+                    relocate_records(&store);
+                }
+                assert_ne!(fixture.list_segments()[0], "segment-0000000001.log");
+                let case = (block_index, promised_second, operation_index, has_crash);
+                assert_eq!(get_promise(&store, block), Some(timestamp), "{case:?}");
+                assert_eq!(read_fragment(&store, block).as_ref(), Some(&block.fragment));
+            }
+        }
+    }
 }
