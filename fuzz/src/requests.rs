@@ -17,7 +17,9 @@ pub fn check_input(input: &[u8]) {
                 assert_eq!(grant.verify(network).is_ok(), grant == FIXTURE.grant);
             }
         }
-        Some(Request::Propose(proposal)) => check_proposal(proposal.body.timestamp(), proposal),
+        Some(Request::Propose(proposal) | Request::StoreBlob(proposal)) => {
+            check_proposal(proposal.body.timestamp(), proposal)
+        }
         Some(Request::Complete(completion)) => {
             check_proposal(completion.timestamp, completion.proposal)
         }

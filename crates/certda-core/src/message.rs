@@ -136,6 +136,8 @@ pub enum Request {
     /// `Done` if `headers` descend from the predecessor of a stored certificate. The sender may then
     /// complete them together. Needs a validator's authentication.
     ProveAncestors { headers: List<StateHeader> },
+    /// `Done` once the vote for a blob is synced, without its signature. Otherwise like `Propose`.
+    StoreBlob(Proposal),
 }
 
 impl Request {

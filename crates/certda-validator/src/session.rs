@@ -225,6 +225,11 @@ impl ValidatorSession {
                     .await)
                     .map(Response::Vote)
             }
+            Request::StoreBlob(proposal) => {
+                let account = self.get_account(proposal.body.subject().app_id()).await?;
+                (validator.store_blob(&self.connection, &account, proposal)).await?;
+                Ok(Response::Done)
+            }
             Request::SubmitCertificate {
                 certificate,
                 signature_hint,

@@ -27,6 +27,40 @@ impl Validator {
         proposal: Proposal,
     ) -> Result<Vote, Refusal> {
         let arrived_at = Instant::now();
+        let (subject, timestamp) = (proposal.body.subject(), proposal.body.timestamp());
+        let position = self.record_vote(connection, account, proposal).await?;
+        let SignedVote { message, vote } =
+            self.sign_after_sync(position, &subject, timestamp).await?;
+        account.cache_message(subject, timestamp, message);
+        (self.metrics.vote_seconds).observe(arrived_at.elapsed().as_secs_f64());
+        Ok(vote)
+    }
+
+    /// Like [`Self::handle_proposal`], for a writer that needs no certificate of the blob.
+    pub(crate) async fn store_blob(
+        self: &Arc<Self>,
+        connection: &ConnectionAccount,
+        account: &Arc<AppAccount>,
+        proposal: Proposal,
+    ) -> Result<(), Refusal> {
+        let arrived_at = Instant::now();
+        let ProposalBody::Blob(BlobProposal { timestamp, .. }) = proposal.body else {
+            let cause = "the body of StoreBlob is a state, expected a blob".to_owned();
+            return Err(Refusal::MalformedRequest { cause });
+        };
+        let position = self.record_vote(connection, account, proposal).await?;
+        (self.wait_for_vote_sync(self.log.sync(position), timestamp, async {})).await?;
+        (self.metrics.vote_seconds).observe(arrived_at.elapsed().as_secs_f64());
+        Ok(())
+    }
+
+    /// Checks `proposal`, and appends its fragment and its vote. Returns the position to sync.
+    async fn record_vote(
+        self: &Arc<Self>,
+        connection: &ConnectionAccount,
+        account: &Arc<AppAccount>,
+        proposal: Proposal,
+    ) -> Result<LogPosition, Refusal> {
         let Proposal { body, fragment } = proposal;
         let (subject, timestamp) = (body.subject(), body.timestamp());
         let order = self
@@ -77,14 +111,7 @@ impl Validator {
             decision => decision?,
         };
         account.has_new_predecessor.notify_waiters();
-
-        let SignedVote { message, vote } =
-            self.sign_after_sync(position, &subject, timestamp).await?;
-        account.cache_message(subject, timestamp, message);
-        self.metrics
-            .vote_seconds
-            .observe(arrived_at.elapsed().as_secs_f64());
-        Ok(vote)
+        Ok(position)
     }
 
     /// States that this validator has no vote at a sequence, so that the app can replace a header (S16).
@@ -124,10 +151,21 @@ impl Validator {
         statement: &impl Statement,
         timestamp: Timestamp,
     ) -> Result<SignedVote, Refusal> {
-        let started_at = Instant::now();
         let (commit_start, synced) = self.log.sync_with_start(position);
         let message = statement.encode_vote_message(self.network.id(), timestamp);
-        let vote = self.signer.sign_vote(message, commit_start).await;
+        let signing = self.signer.sign_vote(message, commit_start);
+        self.wait_for_vote_sync(synced, timestamp, signing).await
+    }
+
+    /// Returns the output of `signing` once a vote at `timestamp` may leave the process.
+    async fn wait_for_vote_sync<T>(
+        &self,
+        synced: impl Future<Output = Result<(), Refusal>>,
+        timestamp: Timestamp,
+        signing: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let started_at = Instant::now();
+        let vote = signing.await;
         synced.await?;
         let delay = started_at
             .elapsed()

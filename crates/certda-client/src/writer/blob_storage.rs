@@ -7,7 +7,7 @@ use super::WriteError;
 use super::chain::{Chain, Entry, Progress};
 use super::context::Context;
 use super::dispersal::Dispersal;
-use super::submission::start_submission;
+use super::submission::{continue_uploads, start_submission};
 use super::vote_request::VoteRequests;
 use certda_core::{Certificate, StateHeader, Subject, Verified};
 use std::time::Duration;
@@ -15,6 +15,11 @@ use tokio::time::Instant;
 
 /// A blob is stored again once the retention divided by this has passed.
 const RENEWAL_DIVISOR: u32 = 8;
+/// Validators complete a blob whose votes no certificate has resolved after 4 s. A state certificate
+/// that takes less than this, from the blob's proposal, reaches them and is verified in time.
+const MAX_PROMPT_LATENCY: Duration = Duration::from_millis(2500);
+/// The latency of an earlier block does not predict that of a window with more blob bytes.
+const MAX_PROMPT_WINDOW_BYTES: u64 = 4 << 20;
 
 /// Whether a quorum stores the blob of an entry.
 #[derive(Clone)]
@@ -44,6 +49,19 @@ impl BlobStorage {
     }
 }
 
+impl Entry {
+    fn is_delayed(&self) -> bool {
+        (self.blob_proposed_at).is_some_and(|time| time.elapsed() > MAX_PROMPT_LATENCY)
+    }
+
+    /// Called at the quorum for the header.
+    pub fn record_block_latency(&self, context: &Context) {
+        if self.blob_proposed_at.is_some() {
+            context.observations.lock().was_last_block_prompt = !self.is_delayed();
+        }
+    }
+}
+
 impl Chain {
     /// Whether the blob of the entry at `index` permits its signature. If that blob has waited too
     /// long, it is stored again, together with the later ones that have.
@@ -66,15 +84,24 @@ impl Chain {
         if self.context.is_single_round_trip() {
             return None;
         }
-        let is_due = |entry: &&mut Entry| {
+        let is_due = |entry: &Entry| {
             matches!(entry.progress, Progress::Unsent | Progress::Announced)
                 && matches!(entry.storage, BlobStorage::Unknown)
                 && entry.blob.is_some()
         };
-        let entry = self.window.iter_mut().find(is_due)?;
+        let index = self.window.iter().position(is_due)?;
+        let blobs = self.window.iter().filter_map(|entry| entry.blob.as_ref());
+        // The state's certificate covers the blob, so only a delayed state needs a blob certificate.
+        let needs_certificate = !self.context.observations.lock().was_last_block_prompt
+            || self.window.iter().any(Entry::is_delayed)
+            || blobs.map(|blob| blob.header().size).sum::<u64>() > MAX_PROMPT_WINDOW_BYTES;
+        let entry = &mut self.window[index];
         let (app_id, blob_id) = (entry.header.app_id, entry.header.blob_id);
         let (subject, upload) = (Subject::Blob { app_id, blob_id }, entry.take_upload());
-        let dispersal = Dispersal::new(&self.context, subject, entry.blob.clone(), upload, None);
+        let mut dispersal =
+            Dispersal::new(&self.context, subject, entry.blob.clone(), upload, None);
+        dispersal.needs_certificate = needs_certificate;
+        entry.blob_proposed_at.get_or_insert_with(Instant::now);
         entry.storage = BlobStorage::InFlight(dispersal.requests.clone());
         Some((entry.header, dispersal))
     }
@@ -83,9 +110,12 @@ impl Chain {
         &mut self,
         header: &StateHeader,
         dispersal: Dispersal,
-        result: Result<Verified<Certificate>, WriteError>,
+        result: Result<Option<Verified<Certificate>>, WriteError>,
     ) -> Result<(), WriteError> {
-        start_submission(dispersal, &result.map_err(WriteError::mark_pending)?);
+        match result.map_err(WriteError::mark_pending)? {
+            Some(certificate) => start_submission(dispersal, &certificate),
+            None => continue_uploads(dispersal),
+        }
         if let Some(entry) = self.window.iter_mut().find(|entry| entry.header == *header) {
             // From the quorum, not the timestamp: a slow upload must not be due again when it ends.
             entry.storage = BlobStorage::from_age(&self.context, Duration::ZERO);

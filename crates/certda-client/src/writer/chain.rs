@@ -83,6 +83,8 @@ pub(super) struct Entry {
     /// A dispersal has offered the fragments to every validator.
     pub is_uploaded: bool,
     pub storage: BlobStorage,
+    /// When the chain first proposed the blob.
+    pub blob_proposed_at: Option<Instant>,
     pub is_logged: bool,
     /// A new header that has never been synced, and so has no signature.
     pub is_discardable: bool,
@@ -112,6 +114,7 @@ impl Entry {
             upload: Upload::Eager,
             is_uploaded: false,
             storage: BlobStorage::Unknown,
+            blob_proposed_at: None,
             is_logged: false,
             is_discardable: false,
             permits: None,

@@ -53,6 +53,10 @@ pub(super) struct Observations {
     /// How long the last proposal took to reach its quorum.
     pub quorum_latency: Duration,
     pub response_times: ResponseTimes,
+    /// The last block's state was certified before the votes for its blob could become overdue.
+    pub was_last_block_prompt: bool,
+    /// Refused `StoreBlob` as malformed, as a validator of an earlier release does.
+    pub validators_without_store_blob: BTreeSet<ValidatorIndex>,
     pub clock_offset: ClockOffset,
     /// Later than the last denials, and no earlier than any lock seen.
     pub min_timestamp: Timestamp,

@@ -95,6 +95,10 @@ pub(super) struct Dispersal<S = Subject> {
     pub denials: Option<Denials>,
     pub requests: VoteRequests,
     pub round: Round<S>,
+    /// If `false`, validators get `StoreBlob`, and their answers count without signatures.
+    pub needs_certificate: bool,
+    /// They get `Propose` instead. This copy shows which request a refusal answers.
+    validators_without_store_blob: BTreeSet<ValidatorIndex>,
     /// Honest validators' times arrive during this wait, even if faulty ones answer first.
     clock_report_timeout: Duration,
     /// How long a round lasts after a refusal that only a later round can overcome or confirm.
@@ -184,6 +188,12 @@ impl<S: VoteSubject> Dispersal<S> {
                 validators.map(create_request).collect(),
             ),
             round,
+            needs_certificate: true,
+            validators_without_store_blob: (context
+                .observations
+                .lock()
+                .validators_without_store_blob)
+                .clone(),
             subject,
             denials,
             context: context.clone(),
@@ -198,6 +208,15 @@ impl<S: VoteSubject> Dispersal<S> {
         &mut self,
         deadline: Option<Instant>,
     ) -> Result<Verified<Certificate<S>>, WriteError> {
+        let certificate = self.collect_answers(deadline).await?;
+        certificate.ok_or_else(|| self.requests.create_error(None))
+    }
+
+    /// Like [`Self::collect_quorum`], but returns a certificate only if `needs_certificate` is set.
+    pub async fn collect_answers(
+        &mut self,
+        deadline: Option<Instant>,
+    ) -> Result<Option<Verified<Certificate<S>>>, WriteError> {
         let deadline = deadline.unwrap_or_else(|| tokio::time::sleep(Duration::MAX).deadline());
         let (mut clock_sample, mut has_clock_sample) = (Fuse::terminated(), false);
         loop {
@@ -218,12 +237,13 @@ impl<S: VoteSubject> Dispersal<S> {
                 () = self.exchange_messages(deadline.min(check_at).min(self.round.ends_at)) => {}
             }
             let quorum_latency = self.round.started_at.elapsed();
-            if let Some(certificate) = self.check_quorum(deadline).await {
+            let certificate = self.check_quorum(deadline).await;
+            if certificate.is_some() || (!self.needs_certificate && self.requests.has_quorum()) {
                 tracing::debug!(
                     app_id = %self.context.app_id,
                     latency_ms = to_milliseconds(quorum_latency),
                     last_signer = (self.round.voters.iter())
-                        .rfind(|voter| certificate.signers.contains(**voter))
+                        .rfind(|voter| certificate.iter().all(|own| own.signers.contains(**voter)))
                         .map(|voter| voter.0),
                     "reached a quorum"
                 );
@@ -308,16 +328,41 @@ impl<S: VoteSubject> Dispersal<S> {
                 .data
                 .len();
         }
+        let request = match request {
+            Request::Propose(proposal) if self.uses_store_blob(validator) => {
+                Request::StoreBlob(proposal)
+            }
+            request => request,
+        };
         let response = self.context.client.transport.call(validator, &request);
         let answer = response.map(move |result| (validator, attempt, result));
         self.round.answers.push(answer.boxed());
         fragment_bytes
     }
 
+    fn uses_store_blob(&self, validator: ValidatorIndex) -> bool {
+        !self.needs_certificate && !self.validators_without_store_blob.contains(&validator)
+    }
+
     fn handle_answer(&mut self, (validator, attempt, result): Answer) {
         let mut requests = self.requests.lock();
         let (request, now) = (&mut requests[validator.to_usize()], Instant::now());
         let error = match result {
+            // A wrong response counts too, since a liar could as well sign and discard the fragment.
+            Ok(_) if !self.needs_certificate => {
+                self.round.voters.push(validator);
+                let response_times = &mut self.context.observations.lock().response_times;
+                response_times.record_vote(validator, now - request.sent_at());
+                return request.handle_vote();
+            }
+            Err(CallError::Refused(Refusal::MalformedRequest { .. }))
+                if self.uses_store_blob(validator) =>
+            {
+                self.validators_without_store_blob.insert(validator);
+                let mut observations = self.context.observations.lock();
+                observations.validators_without_store_blob.insert(validator);
+                return request.handle_unknown_request(now);
+            }
             Ok(Response::Vote(vote)) => {
                 let mut aggregator = self.round.aggregator.lock();
                 aggregator.add_vote(validator, &vote);

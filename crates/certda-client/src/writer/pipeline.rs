@@ -75,7 +75,7 @@ impl Chain {
             while let Some((header, mut dispersal)) = self.create_next_blob_dispersal() {
                 dispersal.send_due_requests().await;
                 blob_dispersals.push(async move {
-                    let result = dispersal.collect_quorum(None).await;
+                    let result = dispersal.collect_answers(None).await;
                     (header, dispersal, result)
                 });
             }
@@ -157,6 +157,7 @@ impl Chain {
                 if let Some((permit, _)) = &entry.permits {
                     permit.record_certificate();
                 }
+                entry.record_block_latency(&self.context);
                 entry.progress = Progress::Certified(Box::new((dispersal, certificate)));
                 self.confirmed_at = Some(Instant::now());
                 self.release_certified_entries();

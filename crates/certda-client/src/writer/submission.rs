@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::futures::OwnedNotified;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(50);
@@ -179,13 +179,8 @@ pub(super) fn start_submission(dispersal: Dispersal, certificate: &Verified<Cert
     let context = dispersal.context.clone();
     let grace_period = compute_grace_period(dispersal.round.started_at.elapsed());
     let submissions = &context.submissions;
-    let unit_count = (dispersal.blob.as_ref())
-        .map_or(0, |blob| blob.header().size)
-        .div_ceil(BYTES_PER_PERMIT);
-    let permit_count = u32::try_from(unit_count).unwrap_or(u32::MAX);
-    let permits = submissions.permits.clone();
     let flush_requested = submissions.flush_requested.clone().notified_owned();
-    let Ok(permit) = permits.try_acquire_many_owned(permit_count.clamp(1, PERMIT_COUNT)) else {
+    let Some(permit) = acquire_background_permit(&dispersal) else {
         return submit_certificate(&context, certificate);
     };
     submissions.schedule_certificate(certificate);
@@ -194,6 +189,28 @@ pub(super) fn start_submission(dispersal: Dispersal, certificate: &Verified<Cert
         finish_dispersal(dispersal, certificate, grace_period, flush_requested).await;
         drop(permit);
     });
+}
+
+/// Like [`start_submission`], for a blob that has no certificate.
+pub(super) fn continue_uploads(dispersal: Dispersal) {
+    let context = dispersal.context.clone();
+    let grace_period = compute_grace_period(dispersal.round.started_at.elapsed());
+    if let Some(permit) = acquire_background_permit(&dispersal) {
+        context.client.environment.spawn(async move {
+            let now = Instant::now();
+            finish_uploads(dispersal, now + grace_period, now + BACKGROUND_TIMEOUT).await;
+            drop(permit);
+        });
+    }
+}
+
+fn acquire_background_permit(dispersal: &Dispersal) -> Option<OwnedSemaphorePermit> {
+    let unit_count = (dispersal.blob.as_ref())
+        .map_or(0, |blob| blob.header().size)
+        .div_ceil(BYTES_PER_PERMIT);
+    let permit_count = u32::try_from(unit_count).unwrap_or(u32::MAX);
+    let permits = dispersal.context.submissions.permits.clone();
+    (permits.try_acquire_many_owned(permit_count.clamp(1, PERMIT_COUNT))).ok()
 }
 
 async fn finish_dispersal(
@@ -220,7 +237,16 @@ async fn finish_dispersal(
         exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
         submit_fullest_certificate(&context, &aggregator, &certificate).await;
     }
+    finish_uploads(dispersal, grace_deadline, deadline).await;
+    if !is_state {
+        let _ = timeout_at(deadline, flush_requested).await;
+        submit_fullest_certificate(&context, &aggregator, &certificate).await;
+    }
+}
 
+/// Waits for first answers until `grace_deadline`, and for retries until `deadline`.
+async fn finish_uploads(mut dispersal: Dispersal, grace_deadline: Instant, deadline: Instant) {
+    let context = dispersal.context.clone();
     let is_waiting = |dispersal: &Dispersal| dispersal.list_unanswered().next().is_some();
     exchange_while(&mut dispersal, grace_deadline, is_waiting).await;
     context.observations.lock().silent_validators = dispersal.list_unanswered().collect();
@@ -233,12 +259,6 @@ async fn finish_dispersal(
             .any(VoteRequest::is_retrying)
     };
     exchange_while(&mut dispersal, deadline, is_retrying).await;
-    drop(dispersal);
-
-    if !is_state {
-        let _ = timeout_at(deadline, flush_requested).await;
-        submit_fullest_certificate(&context, &aggregator, &certificate).await;
-    }
 }
 
 /// Handles the answers that have already arrived even if `deadline` has passed.

@@ -76,6 +76,15 @@ impl VoteRequests {
         self.requests.lock()
     }
 
+    /// Whether `q` validators have voted at the current timestamp. No signature is checked.
+    pub fn has_quorum(&self) -> bool {
+        let requests = self.lock();
+        let votes = requests
+            .iter()
+            .filter(|request| request.phase == Phase::Voted);
+        votes.count() >= self.thresholds.quorum()
+    }
+
     /// Whether more than `f` validators, and so an honest one, gave a refusal that `is_counted` accepts.
     pub fn has_honest_refusal(&self, is_counted: impl Fn(&Refusal) -> bool) -> bool {
         let requests = self.lock();
@@ -207,6 +216,12 @@ impl VoteRequest {
         let cause = "the vote's signature is invalid".to_owned();
         (self.phase, self.due_at) = (Phase::Failed, None);
         self.error = Some(CallError::InvalidResponse { cause });
+    }
+
+    /// The validator could not decode the request, so it needs another one with the fragment.
+    pub fn handle_unknown_request(&mut self, now: Instant) {
+        (self.phase, self.due_at) = (Phase::Failed, Some(now));
+        self.next_attachments.fragment = true;
     }
 
     pub fn handle_error(&mut self, attempt: u32, error: CallError, now: Instant) {

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod blob_storage;
+mod block_cost;
 mod clocks;
 mod cluster;
 mod dispersal;

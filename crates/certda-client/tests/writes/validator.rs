@@ -60,6 +60,23 @@ impl Validator {
     ) -> Option<Result<Response, CallError>> {
         self.requests.push(request.clone());
         let now = Timestamp(now.0.saturating_add_signed(self.clock_skew_ms));
+        let Request::StoreBlob(proposal) = request else {
+            return self.answer_request(network, request, now);
+        };
+        if !self.has_intents {
+            let cause = "unknown request".to_owned();
+            return Some(Err(Refusal::MalformedRequest { cause }.into()));
+        }
+        let answer = self.answer_request(network, &Request::Propose(proposal.clone()), now)?;
+        Some(answer.map(|_| Response::Done))
+    }
+
+    fn answer_request(
+        &mut self,
+        network: &Network,
+        request: &Request,
+        now: Timestamp,
+    ) -> Option<Result<Response, CallError>> {
         let is_state_proposal = get_state_proposal(request).is_some();
         Some(match (self.fault.clone(), request) {
             (Some(Fault::Silent), _) => return None,
@@ -150,7 +167,7 @@ impl Validator {
 
     pub fn list_proposals(&self) -> impl Iterator<Item = &Proposal> {
         self.requests.iter().filter_map(|request| match request {
-            Request::Propose(proposal) => Some(proposal),
+            Request::Propose(proposal) | Request::StoreBlob(proposal) => Some(proposal),
             _ => None,
         })
     }

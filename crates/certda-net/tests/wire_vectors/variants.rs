@@ -12,7 +12,7 @@ pub fn list_requests() -> Vec<Request> {
             signature: Ed25519Signature([0xe3; 64]),
         }),
         Request::Propose(Proposal {
-            body: blob_body,
+            body: blob_body.clone(),
             fragment: Some(create_fragment()),
         }),
         Request::SubmitCertificate {
@@ -128,6 +128,10 @@ pub fn list_requests() -> Vec<Request> {
         Request::ProveAncestors {
             headers: List(vec![create_signed_header(0x51).header]),
         },
+        Request::StoreBlob(Proposal {
+            body: blob_body,
+            fragment: Some(create_fragment()),
+        }),
     ]
 }
 

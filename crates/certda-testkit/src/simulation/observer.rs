@@ -31,7 +31,7 @@ impl World {
     pub fn observe_request(&self, sender: Host, receiver: ValidatorIndex, request: &Request) {
         let is_own_request = sender == receiver.to_usize() && self.scenario.is_honest(receiver);
         match request {
-            Request::Propose(proposal) => {
+            Request::Propose(proposal) | Request::StoreBlob(proposal) => {
                 self.proposals.lock().add_signature(&proposal.body);
                 let ProposalBody::State(state) = &proposal.body else {
                     return;
@@ -83,7 +83,7 @@ impl World {
         let (mut vote, mut requested_denial, mut receipt_signers) = (None, None, None);
         let (mut proof_request, mut renewal) = (None, None);
         match request {
-            Request::Propose(proposal) => {
+            Request::Propose(proposal) | Request::StoreBlob(proposal) => {
                 vote = Some(create_vote(&proposal.body, proposal.body.timestamp()));
             }
             Request::Complete(completion) => {
@@ -122,6 +122,7 @@ impl World {
             self.proposals.lock().add_proof_request(request);
         }
         let (world, is_completion) = (self.clone(), matches!(request, Request::Complete(_)));
+        let is_store_blob = matches!(request, Request::StoreBlob(_));
         move |response| {
             if let Some(request) = description {
                 let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
@@ -139,6 +140,11 @@ impl World {
                 world.proposals.lock().remove_proof_request(request);
             }
             match response {
+                Response::Done if is_honest && is_store_blob => {
+                    if let Some(vote) = vote {
+                        world.observe_vote(vote, false, None);
+                    }
+                }
                 Response::Vote(_) if is_honest => {
                     if let Some(renewal) = renewal {
                         world.check_proof_renewal(&renewal);

@@ -214,7 +214,7 @@ impl Session for ByzantineSession {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
         let (adversary, session) = (self.adversary.clone(), self.honest_session.clone());
-        if let Request::Propose(proposal) = &request {
+        if let Request::Propose(proposal) | Request::StoreBlob(proposal) = &request {
             adversary.record_blob(proposal.body.subject().blob_id());
         }
         let behavior = *adversary.behavior.borrow();
@@ -223,6 +223,11 @@ impl Session for ByzantineSession {
         if behavior == ValidatorBehavior::Honest || is_exempt || is_one_way {
             return session.handle_request(request, is_one_way);
         }
+        // A writer counts a vote like `Done`, so each behavior treats both requests alike.
+        let request = match request {
+            Request::StoreBlob(proposal) => Request::Propose(proposal),
+            request => request,
+        };
         // The real validator refuses `CatchUp` once a certificate holds a vote that the adversary
         // signed without it. `ListApps` returns the same page, and is not refused.
         let forwarded_request = match request {
