@@ -11,6 +11,6 @@ that sequence, and later writers discard it. The writer then takes a new round, 
 
 **Cost.** Two more round trips in a writer's first `synchronize()`.
 
-**Limit.** Only the next sequence is overwritten. If the app posts X there again, a later writer can still finish the intent of X's successor, unless `synchronize()` ran in between.
+**Limit.** That overwrote only the next sequence. The intent now [cancels the later ones too](reposted-block-revives-successor.md).
 
 **Test.** `a_sequence_that_synchronize_reports_as_free_stays_free`.

@@ -6,14 +6,17 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, Certificate, Denials, Ed25519SecretKey, Ed25519Signature, LOCK_WINDOW, NetworkId,
-    StateHeader, encode,
+    AppId, BlobId, Certificate, Denials, Ed25519SecretKey, Ed25519Signature, LOCK_WINDOW,
+    NetworkId, StateHeader, StateRoot, SubjectHash, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// For the head's sequence, and for the lock window.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
 const MAX_INTENT_COUNT: usize = 1 + LOCK_WINDOW as usize;
+/// From the first sequence that a cancellation covers to its own. A writer's window is half as long,
+/// so no intent overwrites a cancellation before the head covers the cancelled ones.
+const CANCELLATION_OFFSET: u64 = LOCK_WINDOW - 1;
 
 /// One writer's turn. The rounds of an app are ordered by their fields.
 #[derive(
@@ -87,6 +90,25 @@ impl Intent {
         intent
     }
 
+    /// "No intent of a round below `round` has been signed at `first_sequence` or above."
+    pub fn sign_cancellation(
+        key: &Ed25519SecretKey,
+        network_id: NetworkId,
+        round: WriterRound,
+        first_sequence: u64,
+    ) -> Self {
+        let sequence = first_sequence.saturating_add(CANCELLATION_OFFSET);
+        let header = create_cancellation_header(key.app_id(), sequence);
+        Self::sign(key, network_id, round, header, None)
+    }
+
+    /// The `first_sequence` of [`Self::sign_cancellation`], or `None` for any other intent.
+    fn get_first_cancelled_sequence(&self) -> Option<u64> {
+        let header = self.header;
+        (header.sequence.checked_sub(CANCELLATION_OFFSET))
+            .filter(|_| header == create_cancellation_header(header.app_id, header.sequence))
+    }
+
     fn encode_message(&self, network_id: NetworkId) -> Vec<u8> {
         let fields = (self.round, self.header, &self.denials);
         encode(&("certda/v1/intent", network_id, fields))
@@ -103,6 +125,17 @@ impl Intent {
         self.header.app_id == app_id
             && (verified_round == Some(self.round) || self.round.is_signed_by(app_id, network_id))
             && (app_id.public_key()).is_valid_signature(&message, &self.signature)
+    }
+}
+
+/// It follows no head, so it is never signed.
+fn create_cancellation_header(app_id: AppId, sequence: u64) -> StateHeader {
+    StateHeader {
+        app_id,
+        sequence,
+        previous_header_hash: SubjectHash([0xff; 32]),
+        blob_id: BlobId([0xff; 32]),
+        state_root: StateRoot([0xff; 32]),
     }
 }
 
@@ -159,9 +192,16 @@ impl Intents {
         (self.accepted).retain(|held| held.header.sequence >= next_sequence);
     }
 
-    /// Keeps the intents that form a chain after `head`. In a quorum's promises no other can have
-    /// been signed, because a writer signs a header only after its predecessor.
+    /// Keeps the uncancelled intents that form a chain after `head`. In a quorum's promises no other
+    /// can have been signed, because a writer signs a header only after its predecessor.
     pub fn retain_chain(&mut self, head: Option<&StateHeader>) {
+        let cancellations: Vec<_> = (self.accepted.iter())
+            .filter_map(|held| Some((held.round, held.get_first_cancelled_sequence()?)))
+            .collect();
+        for (round, first_sequence) in cancellations {
+            (self.accepted)
+                .retain(|held| held.round >= round || held.header.sequence < first_sequence);
+        }
         let mut previous = head.copied();
         self.accepted.retain(|held| {
             let is_linked = held.header.is_successor_of(previous.as_ref());

@@ -5,10 +5,7 @@ use super::chain::{Chain, Entry, Progress};
 use super::quorum_call::{CallEvent, QuorumCall};
 use super::round::{NO_INTENTS, Promises, verify_head};
 use super::vote_request::VoteRequests;
-use certda_core::{
-    BlobId, Certificate, Intent, Refusal, Request, StateHeader, StateRoot, SubjectHash, Verified,
-    WriterRound,
-};
+use certda_core::{Certificate, Intent, Refusal, Request, StateHeader, Verified, WriterRound};
 use certda_net::JobClass;
 use tokio::time::{Instant, timeout_at};
 
@@ -110,8 +107,8 @@ impl Chain {
         })
     }
 
-    /// Before `synchronize` reports the next sequence as free, overwrites any intent there, which a
-    /// later writer would otherwise finish. Returns whether recovery must choose again.
+    /// Before `synchronize` reports the next sequence as free, cancels the intents from there on, which
+    /// a later writer would otherwise finish. Returns whether recovery must choose again.
     pub async fn cancel_unseen_intent(&mut self, deadline: Instant) -> Result<bool, WriteError> {
         let is_due = self.may_have_unseen_intent
             && self.confirmed_at.is_some()
@@ -126,16 +123,8 @@ impl Chain {
             self.may_have_unseen_intent = false;
             return Ok(false);
         }
-        // It follows no head, so `Intents::retain_chain` discards it.
-        let header = StateHeader {
-            app_id: self.context.app_id,
-            sequence,
-            previous_header_hash: SubjectHash([0xff; 32]),
-            blob_id: BlobId([0; 32]),
-            state_root: StateRoot([0; 32]),
-        };
         let network_id = self.context.client.network.id();
-        let intent = Intent::sign(&self.context.key, network_id, round, header, None);
+        let intent = Intent::sign_cancellation(&self.context.key, network_id, round, sequence);
         self.is_round_used_up = true;
         let mut call = QuorumCall::start(&self.context, Request::AcceptIntent(Box::new(intent)));
         let outcome = timeout_at(deadline, collect_acceptances(&mut call, round, sequence)).await;

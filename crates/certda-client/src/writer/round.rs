@@ -176,10 +176,15 @@ impl Chain {
         (self.round, self.is_round_used_up) = (Some(round), false);
         self.intents.accepted = promises.intents.accepted;
         let head_header = self.head_header().copied();
+        // The acceptors of a cancelled replacement refuse its rivals until an intent overwrites it.
+        let min_replacement_end = (self.intents.accepted.iter())
+            .rfind(|intent| intent.denials.is_some())
+            .map_or(0, |intent| intent.header.sequence.saturating_add(1));
         self.intents.retain_chain(head_header.as_ref());
         if (self.intents.accepted.iter()).any(|intent| !self.has_entry(&intent.header)) {
             self.context.unreturned.lock().mark_returns_unknown();
         }
-        self.replacement_end = inherited_end.unwrap_or(self.replacement_end);
+        self.replacement_end =
+            min_replacement_end.max(inherited_end.unwrap_or(self.replacement_end));
     }
 }

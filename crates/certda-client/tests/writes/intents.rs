@@ -6,7 +6,7 @@ use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::*;
 use certda_core::*;
-use futures::future::join;
+use futures::future::{join, join_all};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -344,6 +344,48 @@ async fn a_sequence_that_synchronize_reports_as_free_stays_free() {
     cluster.clear_faults();
     cluster.set_fault(5..7, Fault::Unreachable);
     assert_eq!(post_after_failover(&cluster).await, 1);
+    cluster.assert_no_equivocation();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reposting_lost_blocks_after_synchronize_revives_no_successor() {
+    for repost_count in [1, 2, 63] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        cluster.set_fault(1..7, Fault::DropsIntents);
+        join_all((1..65).map(|block_number| post_block(&writer, block_number))).await;
+        let intents = cluster.get_validator(0).app_state.intents.clone();
+        assert!(intents.get_at_sequence(64).is_some());
+        cluster.kill_writers();
+        cluster.clear_faults();
+        cluster.set_fault(0..1, Fault::Unreachable);
+        let writer = cluster.open_writer(&MemoryLog::default());
+        assert_eq!(writer.synchronize().await.unwrap(), 1);
+        cluster.kill_writers();
+
+        let writer = cluster.open_writer(&MemoryLog::default());
+        for block_number in 1..=repost_count {
+            let sequence = Some(block_number.into());
+            let post = writer.post_block(create_block(block_number), ROOT, sequence);
+            post.await.unwrap();
+        }
+        writer.flush().await;
+        cluster.kill_writers();
+        cluster.clear_faults();
+        cluster.set_fault(5..7, Fault::Unreachable);
+        let expected_sequence = u64::from(repost_count) + 1;
+        assert_eq!(post_after_failover(&cluster).await, expected_sequence);
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_signed_after_a_cancellation_is_finished() {
+    let cluster = Cluster::new();
+    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, cluster.start_writer().await, 1..65, 0..2).await;
+    cluster.set_fault(0..2, Fault::Unreachable);
+    assert_eq!(post_after_failover(&cluster).await, 65);
     cluster.assert_no_equivocation();
 }
 
