@@ -8,6 +8,22 @@ from .holders import find_required_samples
 from .records import ABANDONING_BEHAVIORS, HIDDEN_STATE_BEHAVIORS
 
 
+def count_failovers(history: History) -> dict[str, int]:
+    """Classifies the blocks of lost directories by how far their writes had advanced."""
+    is_acknowledged = {
+        (call.app_id, call.sequence): bool(call.artifact) for call in history.get_calls("lost_post")
+    }
+    results = Counter(
+        (is_acknowledged.get((call.app_id, call.sequence)), call.outcome)
+        for call in history.get_calls("replacement_post")
+    )
+    return {
+        "lost blocks that other bytes superseded": results[False, "ok"],
+        "unacknowledged lost blocks that were finished": results[False, "conflict"],
+        "acknowledged lost blocks": results[True, "conflict"],
+    }
+
+
 def count_workloads(history: History) -> dict[str, int]:
     window_sizes = Counter((write.app_id, write.scheduled_ms) for write in history.writes)
     posts = history.get_calls("dishonest_post")
@@ -24,6 +40,7 @@ def count_workloads(history: History) -> dict[str, int]:
         },
         "pipelined writes": sum(size for size in window_sizes.values() if size > 1),
         "directory losses": len(history.get_calls("directory_loss")),
+        **count_failovers(history),
         "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
         "availability audits that exit with 0": sum(
             call.outcome == "ok" for call in history.get_calls("availability")

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from promise_check import app_faults, liveness
+from promise_check import app_faults, coverage, liveness
 from promise_check.faults import Fault
 from promise_check.history import History
 from promise_check.records import Call
@@ -150,3 +150,19 @@ def test_a_gap_is_true_while_an_earlier_blob_uploads(
     blob = Call("post_blob", app_id=APP_ID, sequence=blob_sequence, end_ms=end_ms)
     history = History(NETWORK, [blob, replace(GAP, start_ms=GAP.end_ms - wait_ms)], [])
     assert len(list(app_faults.check_sequence_gaps(history))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("lost_post", "replacement", "expected_counts"),
+    [
+        (EARLIER_FAILURE, REPLACEMENT, [1, 0, 0]),
+        (EARLIER_FAILURE, CONFLICT, [0, 1, 0]),
+        (WRITES[0], CONFLICT, [0, 0, 1]),
+        (WRITES[1], CONFLICT, [0, 0, 0]),
+    ],
+)
+def test_counts_each_kind_of_failover(
+    lost_post: Call, replacement: Call, expected_counts: list[int]
+) -> None:
+    history = History(NETWORK, [replace(lost_post, operation="lost_post"), replacement], [])
+    assert list(coverage.count_failovers(history).values()) == expected_counts
