@@ -31,9 +31,17 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
-/// Whether the operation failed for lack of a resource, so that a retry is safe.
+/// Whether the operation failed for lack of a resource or in a read of the index, so that a retry is safe.
 pub(crate) fn is_transient(error: &io::Error) -> bool {
     is_disk_full(error) || error.kind() == io::ErrorKind::ResourceBusy
+}
+
+/// For the error of an operation that wrote nothing to the disk. Only corruption stays final.
+pub(crate) fn make_transient(error: io::Error) -> io::Error {
+    match is_corrupt_index(&error) {
+        true => error,
+        false => io::Error::new(io::ErrorKind::ResourceBusy, error),
+    }
 }
 
 pub(crate) fn is_corrupt_index(error: &io::Error) -> bool {

@@ -81,6 +81,22 @@ impl Maintenance {
             dropped_segments: Vec::new(),
         }
     }
+
+    /// Records the last rollover in `index`, which holds every committed record. Each checkpoint
+    /// repeats this, since a read error may have ended the previous one before it.
+    fn record_rollover(&self, index: &mut Index) {
+        let cursor = &mut index.progress.cursor;
+        if let Some(open) = &self.segment
+            && cursor.segment_id < open.segment_id
+        {
+            (cursor.segment_id, cursor.offset) = (open.segment_id, SEGMENT_HEADER_BYTES);
+        }
+        for closed_id in &self.closed_segments {
+            index.update_segment(*closed_id, |segment| {
+                segment.min_file_length = segment.get_used_length()
+            });
+        }
+    }
 }
 
 impl Store {
@@ -156,7 +172,7 @@ impl Store {
             return Err(error);
         }
         let result = work(&mut state).and_then(|()| self.provide_space(&state));
-        result.map_err(|error| {
+        let result = result.map_err(|error| {
             self.handle_index_error(&error);
             let is_refusing = is_disk_full(&error) || !is_transient(&error);
             let error = StoreError::from(error);
@@ -164,7 +180,10 @@ impl Store {
                 self.log.refuse_appends(error.clone());
             }
             error
-        })
+        });
+        // Without checkpoints the backlog fills, so an error is reported while it lasts.
+        self.published.lock().0.write_error = result.clone().err();
+        result
     }
 
     /// Looks for deleted or truncated files: the active segment always, the others in turn.
@@ -297,8 +316,7 @@ impl Store {
 
     /// Rollover and expiry happen only here, so the checkpoint lists the segments that must exist.
     fn write_checkpoint(&self, state: &mut Maintenance) -> io::Result<()> {
-        let dropped = self.update_index(Index::drop_segments)?;
-        state.dropped_segments.extend(dropped);
+        self.update_index(|index| index.drop_segments(&mut state.dropped_segments))?;
         let result = self.write_index_batch(state);
         let is_covered = |segment_id: &SegmentId| *segment_id < state.checkpointed_segment_id;
         // With no space for a checkpoint, only expiry can free some.
@@ -317,8 +335,9 @@ impl Store {
         for segment_id in state.dropped_segments.extract_if(.., |id| is_covered(id)) {
             remove_segment(&*self.disk, segment_id)?;
         }
-        while let Some(segment_id) = state.closed_segments.pop() {
-            self.release_preallocation(segment_id)?;
+        while let Some(segment_id) = state.closed_segments.last() {
+            self.release_preallocation(*segment_id)?;
+            state.closed_segments.pop();
         }
         Ok(())
     }
@@ -341,6 +360,7 @@ impl Store {
         }
         let committed = self.log.get_committed();
         let (changes, base, segment_id, damage_count) = self.update_index(|index| {
+            state.record_rollover(index);
             let changes = index.begin_checkpoint()?;
             let segment_id = index.progress.cursor.segment_id;
             Ok((
@@ -390,18 +410,7 @@ impl Store {
         state
             .closed_segments
             .extend(state.segment.replace(open).map(|open| open.segment_id));
-        self.update_index(|index| {
-            let cursor = &mut index.progress.cursor;
-            if cursor.segment_id < segment_id {
-                (cursor.segment_id, cursor.offset) = (segment_id, SEGMENT_HEADER_BYTES);
-            }
-            for closed_id in &state.closed_segments {
-                index.update_segment(*closed_id, |segment| {
-                    segment.min_file_length = segment.get_used_length()
-                });
-            }
-            Ok(())
-        })
+        Ok(())
     }
 
     fn release_preallocation(&self, segment_id: SegmentId) -> io::Result<()> {

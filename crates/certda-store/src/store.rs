@@ -1,7 +1,7 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
 use crate::commit_marker::{CommitMarker, create_initial_marker};
-use crate::error::is_corrupt_index;
+use crate::error::{is_corrupt_index, make_transient};
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
 use crate::mark::{Mark, Owner};
@@ -202,7 +202,7 @@ impl Store {
             statistics.writable_bytes = 0;
         }
         StoreStatistics {
-            write_error,
+            write_error: write_error.or(statistics.write_error),
             lacks_space: self.log.lacks_space(),
             committed_bytes: self.log.get_committed().bytes,
             ..statistics
@@ -219,6 +219,7 @@ impl Store {
             self.update_index(|_| Ok(()))?;
         }
         self.peek_index(read)
+            .map_err(make_transient)
             .inspect_err(|error| self.handle_index_error(error))
     }
 
@@ -233,6 +234,7 @@ impl Store {
         update: impl FnOnce(&mut Index) -> io::Result<T>,
     ) -> io::Result<T> {
         self.lock_index(|index| self.fold_committed(index).and_then(|()| update(index)))
+            .map_err(make_transient)
             .inspect_err(|error| self.handle_index_error(error))
     }
 

@@ -4,7 +4,7 @@ use super::compaction::{LEVEL_COUNT, Levels, Merge, choose_batch_merge, choose_l
 use super::directory::{describe_error, measure_space};
 use super::table_check::TableCheck;
 use super::{Changes, KeyValue, KeyValueIndex};
-use crate::error::{allow_missing, is_disk_full, report_corrupt_index};
+use crate::error::{allow_missing, is_corrupt_index, is_disk_full, report_corrupt_index};
 use lsm_tree::compaction::PullDown;
 use lsm_tree::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
@@ -29,10 +29,13 @@ const BLOOM_BITS_PER_KEY: f32 = 10.0;
 const MAX_UNMERGED_BATCH_COUNT: usize = 200;
 /// Covers a table's metadata and the new version file.
 const BATCH_OVERHEAD_BYTES: u64 = 256 << 10;
+/// Each failed merge leaves its partial tables behind until the next open.
+const MAX_MERGE_RETRY_COUNT: u32 = 5;
 
 pub(super) struct LsmIndex {
     shared: Arc<SharedTree>,
     table_check: Mutex<TableCheck>,
+    batch_merge_backoff: Mutex<MergeBackoff>,
     compactor: Option<(mpsc::SyncSender<()>, thread::JoinHandle<()>)>,
 }
 
@@ -43,6 +46,14 @@ struct SharedTree {
     busy_levels: Mutex<[bool; LEVEL_COUNT]>,
     /// Why a background merge failed. The next batch reports it.
     merge_error: Mutex<Option<io::Error>>,
+}
+
+/// The consecutive failures of one kind of merge, such as in an outage of the disk's reads.
+#[derive(Default)]
+struct MergeBackoff {
+    failure_count: u32,
+    /// Batches until the next attempt.
+    remaining_batch_count: u32,
 }
 
 impl LsmIndex {
@@ -82,8 +93,9 @@ impl LsmIndex {
         let thread = thread::Builder::new()
             .name("index-compactor".into())
             .spawn(move || {
+                let mut backoff = MergeBackoff::default();
                 for () in receiver {
-                    if let Err(error) = thread_shared.run_merges(choose_level_merge) {
+                    if let Err(error) = thread_shared.run_merges(choose_level_merge, &mut backoff) {
                         *thread_shared.merge_error.lock() = Some(error);
                     }
                 }
@@ -91,6 +103,7 @@ impl LsmIndex {
         Ok(Self {
             shared,
             table_check: Mutex::default(),
+            batch_merge_backoff: Mutex::default(),
             compactor: Some((sender, thread)),
         })
     }
@@ -108,7 +121,15 @@ impl Drop for LsmIndex {
 
 impl SharedTree {
     /// Runs the merges that `choose` returns. Those that do not fit on the disk wait.
-    fn run_merges(&self, choose: fn(&Levels) -> Option<Merge>) -> io::Result<()> {
+    fn run_merges(
+        &self,
+        choose: fn(&Levels) -> Option<Merge>,
+        backoff: &mut MergeBackoff,
+    ) -> io::Result<()> {
+        backoff.remaining_batch_count = backoff.remaining_batch_count.saturating_sub(1);
+        if backoff.remaining_batch_count > 0 {
+            return Ok(());
+        }
         while let Some(Merge { source, target }) = self.claim_merge(choose)? {
             let to_level = |level| u8::try_from(level).unwrap_or(u8::MAX);
             let strategy = Arc::new(PullDown(to_level(source), to_level(target)));
@@ -117,8 +138,18 @@ impl SharedTree {
             (busy_levels[source], busy_levels[target]) = (false, false);
             match result.map_err(convert_error(&self.path)) {
                 Err(error) if is_disk_full(&error) => break,
+                Err(error)
+                    if !is_corrupt_index(&error)
+                        && backoff.failure_count < MAX_MERGE_RETRY_COUNT =>
+                {
+                    tracing::warn!(%error, "a merge of the index failed, and will be repeated");
+                    backoff.failure_count += 1;
+                    backoff.remaining_batch_count = 1 << backoff.failure_count;
+                    break;
+                }
                 result => result?,
             }
+            backoff.failure_count = 0;
         }
         Ok(())
     }
@@ -185,7 +216,7 @@ impl KeyValueIndex for LsmIndex {
     fn write_batch(&self, changes: &Changes) -> io::Result<()> {
         let shared = &self.shared;
         shared.merge_error.lock().take().map_or(Ok(()), Err)?;
-        shared.run_merges(choose_batch_merge)?;
+        shared.run_merges(choose_batch_merge, &mut self.batch_merge_backoff.lock())?;
         let batch_bytes: usize = changes
             .iter()
             .map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len))

@@ -179,16 +179,16 @@ impl Index {
         });
     }
 
-    /// Forgets the droppable segments, and returns them. Their files may be removed after the
+    /// Forgets the droppable segments, and adds them to `dropped`. Their files may be removed after the
     /// next checkpoint.
-    pub fn drop_segments(&mut self) -> io::Result<Vec<SegmentId>> {
-        let dropped = self.list_droppable_segments();
-        for segment_id in &dropped {
-            self.expire_segment_heads(*segment_id)?;
-            self.segments.remove(segment_id);
-            self.changed_segments.insert(*segment_id);
+    pub fn drop_segments(&mut self, dropped: &mut Vec<SegmentId>) -> io::Result<()> {
+        for segment_id in self.list_droppable_segments() {
+            self.expire_segment_heads(segment_id)?;
+            self.segments.remove(&segment_id);
+            self.changed_segments.insert(segment_id);
+            dropped.push(segment_id);
         }
-        Ok(dropped)
+        Ok(())
     }
 
     /// Checks the next `limit` entries, at most a page. Returns whether a pass ended.
@@ -206,14 +206,16 @@ impl Index {
             .filter(|_| !is_finished)
             .map(|(key, _)| compute_successor(key));
         let mut has_found_loss = false;
-        for (key, value) in entries {
+        let result: io::Result<()> = entries.into_iter().try_for_each(|(key, value)| {
             has_found_loss |= self.sweep_entry(key, &value)?;
-        }
+            Ok(())
+        });
         // The inventory has just changed, possibly long after the damage was counted.
         if has_found_loss && is_after_damage {
             self.count_damage();
             self.update_summaries()?;
         }
+        result?;
         self.progress.sweep_key = next_key.unwrap_or_default();
         self.progress.damage_pass_count -= u8::from(is_finished && is_after_damage);
         Ok(is_finished)

@@ -11,6 +11,7 @@ mod damage;
 mod expiry;
 mod fixture;
 mod index;
+mod index_errors;
 mod lock_loss;
 mod migration;
 mod model;

@@ -1,0 +1,109 @@
+//! Read errors of the index during maintenance.
+
+use crate::fixture::*;
+use certda_store::{KeyValueIndex, Store, StoreError, open_directory};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::{fs, io, path::Path, sync::Arc, time::Duration};
+
+/// The reads fail from each lookup on of a call that expires two segments and closes a third.
+#[test]
+fn maintenance_resumes_after_a_read_error_at_any_lookup() {
+    let mut failure_count = 0;
+    for lookup_index in 0.. {
+        let (fixture, disk) = Fixture::in_memory(Some(Duration::from_secs(60)));
+        let chain = create_chain(&fixture.network, 1, 102, 100);
+        // Each start begins a segment.
+        for blocks in chain[..4].chunks(2) {
+            commit_blocks(&fixture.open_intact(), blocks);
+        }
+        let store = Arc::new(fixture.open_intact());
+        commit_blocks(&store, &chain[80..=100]);
+        store.maintain_storage(START, Duration::ZERO).unwrap();
+        // The checkpoint records the length of the preallocated file.
+        store.flush().unwrap();
+        store.record_quorum_time(chain[100].timestamp);
+
+        let lookup_count = Arc::new(AtomicU64::new(0));
+        let (counter, hook_disk) = (lookup_count.clone(), disk.clone());
+        let (weak_store, network) = (Arc::downgrade(&store), fixture.network.clone());
+        let has_committed = AtomicBool::new(false);
+        disk.set_lookup_hook(move || {
+            // A commit during the rollover leaves a record to fold before the checkpoint.
+            if hook_disk
+                .get_file_content("segment-0000000004.log")
+                .is_some()
+                && !has_committed.swap(true, Ordering::Relaxed)
+            {
+                let block = Block::new(&network, 2, None, 100, START + Duration::from_secs(100));
+                commit_records(
+                    &weak_store.upgrade().unwrap(),
+                    &[block.to_fragment_record()],
+                );
+            }
+            if counter.fetch_add(1, Ordering::Relaxed) == lookup_index {
+                hook_disk.fail_reads(true);
+            }
+        });
+        let result = store.maintain_storage(chain[100].timestamp, Duration::from_secs(100));
+        disk.set_lookup_hook(|| {});
+        disk.fail_reads(false);
+        failure_count += u64::from(result.is_err());
+        assert_eq!(store.get_statistics().write_error, result.clone().err());
+        assert!(result.is_ok() || result == Err(StoreError::Failed("injected read error".into())));
+
+        maintain_at(&store, 120);
+        assert_eq!(store.get_statistics().write_error, None);
+        commit_blocks(&store, &chain[101..]);
+        assert_eq!(fixture.list_segments()[0], "segment-0000000003.log");
+        let check_store = |store: &Store| {
+            for block in &chain[80..] {
+                assert_eq!(read_fragment(store, block).as_ref(), Some(&block.fragment));
+            }
+            store.update_summaries().unwrap();
+            assert_eq!(list_keys(store).len(), chain[80..].len());
+            assert_eq!(store.get_statistics().damage_count, 0);
+        };
+        check_store(&store);
+        drop(store);
+        check_store(&fixture.open_intact());
+        if lookup_count.load(Ordering::Relaxed) <= lookup_index {
+            return assert!(failure_count > 3, "{failure_count}");
+        }
+    }
+}
+
+/// Key 0 makes the batches overlap, so that each is a run.
+fn write_batch(index: &dyn KeyValueIndex, key: u8) -> io::Result<()> {
+    index.write_batch(&[0, key].map(|key| (vec![key], Some(vec![key]))).into())
+}
+
+/// Writes up to `batch_count` batches to a new index in `path`, while the table of the first is
+/// unreadable. Returns the index, and how many succeeded.
+fn write_during_outage(path: &Path, batch_count: u8) -> (Arc<dyn KeyValueIndex>, usize) {
+    let index = open_directory(path).unwrap().open_index().unwrap();
+    write_batch(&*index, 0).unwrap();
+    let (table_path, moved_path) = (path.join("index/tables/0"), path.join("table"));
+    // A directory can be opened, and fails every read.
+    fs::rename(&table_path, &moved_path).unwrap();
+    fs::create_dir(&table_path).unwrap();
+    let written_keys = (1..batch_count).take_while(|key| write_batch(&*index, *key).is_ok());
+    let written_count = 1 + written_keys.count();
+    fs::remove_dir(&table_path).unwrap();
+    fs::rename(&moved_path, &table_path).unwrap();
+    (index, written_count)
+}
+
+#[test]
+fn a_merge_that_cannot_read_a_table_is_repeated_a_bounded_number_of_times() {
+    let directory = tempfile::tempdir().unwrap();
+    let (index, written_count) = write_during_outage(directory.path(), 20);
+    assert_eq!(written_count, 20);
+    (20..50).for_each(|key| write_batch(&*index, key).unwrap());
+    assert!(!directory.path().join("index/tables/0").exists());
+    let expected = Vec::from_iter((0..50).map(|key| (vec![key], vec![key])));
+    assert_eq!(index.scan_range(&[0], &[255], 255).unwrap(), expected);
+
+    // The first merge is due after four batches.
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(write_during_outage(directory.path(), 200).1, 4 + 62);
+}

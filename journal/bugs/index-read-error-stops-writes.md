@@ -1,0 +1,14 @@
+# A transient read error in the index stopped writes until a restart
+
+**Found by** an independent test of the store. Reads of the index's tables failed with EIO for 3 s on four validators, and no block was certified afterwards.
+
+**Cause.** Maintenance treated every error as a failed write, which is final. So did a checkpoint for the error of a merge.
+
+**Fix.** An error in a lookup fails that call only, and is reported as the validator's `problem` while it lasts. A failed merge is repeated after 2, 4, 8, 16 and 32 checkpoints.
+
+Three steps could not be repeated after an error, and now can. By reading, dropping several segments forgot to remove the earlier files, a sweep forgot the
+loss that it had found, and a rollover left a minimum length that would have made its closed segment look truncated, which is a lock loss.
+
+**Cost.** Each failed merge leaves its partial tables until the next start. That is why the sixth consecutive failure is still final.
+
+**Tests.** `maintenance_resumes_after_a_read_error_at_any_lookup` and `a_merge_that_cannot_read_a_table_is_repeated_a_bounded_number_of_times` fail without the fix.
