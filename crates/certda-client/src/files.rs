@@ -66,6 +66,9 @@ impl std::fmt::Display for KeyRole {
 struct KeyFile {
     role: KeyRole,
     secret_seed: String,
+    /// Absent in the keys of earlier releases, and of other roles.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    needs_token_file: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,17 +89,26 @@ pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
 pub const NEW_APP_FILE: &str = "new-app";
 /// An empty file in an app directory that turns on [`crate::Writer::with_single_round_trip`].
 pub const SINGLE_ROUND_TRIP_FILE: &str = "single-round-trip";
+/// A file in an app directory with the token for the app's writes through a gateway, or with [`NO_TOKEN`].
+pub const APP_TOKEN_FILE: &str = "gateway.token";
+/// The text of the [`APP_TOKEN_FILE`] of an app without a token.
+pub const NO_TOKEN: &str = "none";
 
 /// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's key
-/// gets a [`NEW_APP_FILE`] beside it.
+/// gets a [`NEW_APP_FILE`] beside it, and an [`APP_TOKEN_FILE`] unless there is one.
 pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let seed = get_system_environment().generate_seed();
-    let secret_seed = hex::encode(seed);
-    let text = format_versioned_file(path, KeyFile { role, secret_seed })?;
+    let key_file = KeyFile {
+        role,
+        secret_seed: hex::encode(seed),
+        needs_token_file: role == KeyRole::App,
+    };
+    let text = format_versioned_file(path, key_file)?;
     write_temporary_file(path, text.as_bytes(), SECRET_FILE_MODE)
         .and_then(|file| Ok(file.persist_noclobber(path)?))
         .and_then(|file| match role {
-            KeyRole::App => File::create(path.with_file_name(NEW_APP_FILE)),
+            KeyRole::App => create_token_file(&path.with_file_name(APP_TOKEN_FILE))
+                .and_then(|()| File::create(path.with_file_name(NEW_APP_FILE))),
             _ => Ok(file),
         })
         .and_then(|_| sync_parent_directory(path))
@@ -107,6 +119,20 @@ pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError
             _ => FileError::new(path, error),
         })?;
     Ok(seed)
+}
+
+/// Its mode is that of a secret, since a shell redirection that adds a token keeps the mode.
+fn create_token_file(path: &Path) -> io::Result<()> {
+    let file = write_temporary_file(path, format!("{NO_TOKEN}\n").as_bytes(), SECRET_FILE_MODE)?;
+    match file.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
+        _ => Ok(()),
+    }
+}
+
+/// Whether the directory of the key file at `path` is incomplete without an [`APP_TOKEN_FILE`].
+pub fn needs_token_file(path: &Path) -> Result<bool, FileError> {
+    read_versioned_file(path, "key").map(|file: KeyFile| file.needs_token_file)
 }
 
 /// Returns the secret seed, if the file has `role`.
@@ -249,8 +275,28 @@ mod tests {
             read_key_file(&path, KeyRole::Admin).unwrap_err().cause,
             "expected a key with role admin, found role app"
         );
-        assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+        assert_eq!(directory.path().read_dir().unwrap().count(), 3);
         assert!(directory.path().join(NEW_APP_FILE).exists());
+    }
+
+    #[test]
+    fn an_app_key_gets_a_private_token_file_and_replaces_none() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, token_path] =
+            [APP_KEY_FILE, APP_TOKEN_FILE].map(|name| directory.path().join(name));
+        create_key_file(&path, KeyRole::App).unwrap();
+        assert_eq!(
+            token_path.metadata().unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        std::fs::remove_file(&token_path).unwrap();
+        assert!(create_key_file(&path, KeyRole::App).is_err());
+        assert!(!token_path.exists());
+
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&token_path, "token").unwrap();
+        create_key_file(&path, KeyRole::App).unwrap();
+        assert_eq!(read_text_file(&token_path).unwrap(), "token");
     }
 
     #[test]

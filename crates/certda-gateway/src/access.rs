@@ -5,7 +5,7 @@ use crate::error::{ApiError, Reason};
 use axum::http::{HeaderMap, header};
 use axum_extra::headers::authorization::{Basic, Bearer};
 use axum_extra::headers::{Authorization, HeaderMapExt, Host};
-use certda_client::FileError;
+use certda_client::{APP_TOKEN_FILE, FileError, NO_TOKEN};
 use std::net::IpAddr;
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -73,6 +73,11 @@ impl WriteAccess {
             || matches!(app_token, AppToken::Valid(token) if is_presented(token))
         {
             return Ok(());
+        }
+        if matches!(app_token, AppToken::Unusable(_)) && self.gateway_token.is_none() {
+            return Err(Reason::Unauthorized.with_message(format!(
+                "the app's {APP_TOKEN_FILE} is missing or invalid: it must hold a token or `{NO_TOKEN}`"
+            )));
         }
         Err(Reason::Unauthorized.with_message(
             "writes need the app's or the gateway's token, as `Authorization: Bearer TOKEN` or as \

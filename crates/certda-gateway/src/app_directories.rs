@@ -2,14 +2,13 @@
 
 use crate::access::AppToken;
 use crate::{APP_TOKEN_FILE, BearerToken, StartError};
-use certda_client::{APP_KEY_FILE, FileError, KeyRole, LOG_FILES, read_key_file};
+use certda_client::{APP_KEY_FILE, FileError, KeyRole, NO_TOKEN, needs_token_file, read_key_file};
 use certda_core::{AppId, Ed25519SecretKey};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const MAX_TOKEN_FILE_BYTES: u64 = 64 << 10;
 
@@ -34,8 +33,8 @@ pub struct AppDirectory {
     pub identity: Result<DirectoryIdentity, FileError>,
     pub has_token_file: bool,
     pub token: AppToken,
-    /// The latest change of the key or the write-ahead log. A copy advances it, and a move does not.
-    pub changed_at: SystemTime,
+    /// `false` for a key of an earlier release.
+    pub needs_token_file: bool,
 }
 
 pub type Listing = BTreeMap<PathBuf, AppDirectory>;
@@ -66,8 +65,6 @@ fn read_directory(path: &Path) -> AppDirectory {
     let token_path = path.join(APP_TOKEN_FILE);
     // Only a listing proves the absence: opening the file fails alike if the directory was moved.
     let is_listed = list_children(path).map(|children| children.contains(&token_path));
-    let files = [APP_KEY_FILE].into_iter().chain(LOG_FILES);
-    let change_times = files.filter_map(|name| read_change_time(&path.join(name)));
     AppDirectory {
         has_key_file: has_key_file(path),
         identity,
@@ -77,17 +74,8 @@ fn read_directory(path: &Path) -> AppDirectory {
             Ok(false) => AppToken::Absent,
             Err(error) => AppToken::Unusable(FileError::new(path, error)),
         },
-        changed_at: change_times.max().unwrap_or(UNIX_EPOCH),
+        needs_token_file: needs_token_file(&path.join(APP_KEY_FILE)).unwrap_or(true),
     }
-}
-
-fn read_change_time(path: &Path) -> Option<SystemTime> {
-    let metadata = path.metadata().ok()?;
-    let (seconds, nanoseconds) = (
-        metadata.ctime().try_into(),
-        metadata.ctime_nsec().try_into(),
-    );
-    UNIX_EPOCH.checked_add(Duration::new(seconds.ok()?, nanoseconds.ok()?))
 }
 
 fn list_children(parent: &Path) -> io::Result<Vec<PathBuf>> {
@@ -116,7 +104,10 @@ fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
 
 fn read_token(path: &Path) -> AppToken {
     let read_file = |file| io::read_to_string(io::Read::take(file, MAX_TOKEN_FILE_BYTES));
+    let is_no_token =
+        |text: &str| (text.trim_start_matches('\u{feff}').trim()).eq_ignore_ascii_case(NO_TOKEN);
     let result = match File::open(path).and_then(read_file) {
+        Ok(text) if is_no_token(&text) => return AppToken::Absent,
         Ok(text) => BearerToken::parse(&text).map_err(|error| FileError::new(path, error)),
         Err(error) => Err(FileError::new(path, error)),
     };

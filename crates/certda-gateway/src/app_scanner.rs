@@ -4,7 +4,6 @@
 use crate::access::AppToken;
 use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listing};
 use crate::context::GatewayContext;
-use crate::creation_watcher::CreationWatcher;
 use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
 use crate::token_guard::TokenGuard;
@@ -22,8 +21,6 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// While a new directory waits for its token file.
-const INCOMPLETE_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// Opening a directory that another process has locked takes the writer's whole lock timeout.
 const MAX_CONCURRENT_OPENS: usize = 16;
 /// Each synchronization queries every validator, so hundreds at once would fill the queues.
@@ -36,8 +33,6 @@ pub struct AppScanner {
     context: Arc<GatewayContext>,
     sources: AppSources,
     token_guard: TokenGuard,
-    creation_watcher: Arc<Mutex<CreationWatcher>>,
-    watch_error: Option<std::io::Error>,
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
@@ -58,8 +53,6 @@ impl AppScanner {
             context,
             sources: config.apps.clone(),
             token_guard: TokenGuard::default(),
-            creation_watcher: Arc::default(),
-            watch_error: None,
             held_directories: BTreeMap::new(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
@@ -92,44 +85,24 @@ impl AppScanner {
 
     pub async fn run_scans(mut self) {
         self.is_first_scan = false;
-        let mut interval = SCAN_INTERVAL;
         loop {
-            tokio::time::sleep(interval).await;
+            tokio::time::sleep(SCAN_INTERVAL).await;
             while self.synchronizations.try_join_next().is_some() {}
             let (listing, listing_error) = self.list_directories().await;
             let errors = self.apply_listing(&listing).await;
             self.log_warnings(&listing, listing_error, &errors);
-            interval = match listing
-                .keys()
-                .any(|path| self.token_guard.is_incomplete(path))
-            {
-                true => INCOMPLETE_SCAN_INTERVAL,
-                false => SCAN_INTERVAL,
-            };
         }
     }
 
     async fn list_directories(&mut self) -> (Listing, Option<StartError>) {
         let sources = self.sources.clone();
         let held_paths = self.held_directories.keys().cloned().collect();
-        let is_absence_permissive = self.context.access.is_open(&AppToken::Absent);
-        let watcher = self.creation_watcher.clone();
-        let result = tokio::task::spawn_blocking(move || {
-            let mut watcher = watcher.lock();
-            let parent = sources
-                .parent_directory
-                .as_ref()
-                .filter(|_| is_absence_permissive);
-            let watch_error = parent.and_then(|parent| watcher.watch_directory(parent).err());
-            // Forgets the directories that are gone before the listing starts.
-            watcher.list_created_paths();
-            let listing = sources.list_directories(held_paths);
-            (listing, watcher.list_created_paths(), watch_error)
-        });
-        let ((mut listing, error), created_paths, watch_error) =
+        let result = tokio::task::spawn_blocking(move || sources.list_directories(held_paths));
+        let (mut listing, error) =
             (result.await).expect("listing the app directories does not panic");
-        self.watch_error = watch_error;
-        (self.token_guard).check_listing(&mut listing, &created_paths, is_absence_permissive);
+        if self.context.access.is_open(&AppToken::Absent) {
+            self.token_guard.check_listing(&mut listing);
+        }
         (listing, error)
     }
 
@@ -138,7 +111,7 @@ impl AppScanner {
         self.update_held_apps(listing);
         let mut opens = Vec::new();
         for (path, directory) in listing {
-            if !self.held_directories.contains_key(path) && !self.token_guard.is_incomplete(path) {
+            if !self.held_directories.contains_key(path) {
                 let duplicate_app_id = self.find_duplicate_app_id(listing, directory);
                 opens.push(open_app(&self.context, path, directory, duplicate_app_id));
             }
@@ -216,17 +189,13 @@ impl AppScanner {
             } else if self.context.access.lacks_token(&directory.token) {
                 let path = path.join(APP_TOKEN_FILE);
                 warnings.insert(format!(
-                    "{} does not exist, so the app's writes are refused",
+                    "{} has no token, so the app's writes are refused",
                     path.display()
                 ));
             }
         }
         if let Some(error) = listing_error {
             warnings.insert(error.to_string());
-        } else if let Some(error) = &self.watch_error {
-            warnings.insert(format!(
-                "cannot watch --apps-dir ({error}), so a copied app is open until its {APP_TOKEN_FILE} arrives"
-            ));
         } else if let Some(parent) = &self.sources.parent_directory
             && listing.is_empty()
         {

@@ -12,8 +12,6 @@ pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 3100);
 /// Self-assigned: ASCII `c`.
 pub const DEFAULT_ALT_DA_LAYER: u8 = 0x63;
-/// An optional file in an app directory, with a token that authorizes only that app's writes.
-pub const APP_TOKEN_FILE: &str = "gateway.token";
 
 pub struct GatewayConfig {
     pub listen: SocketAddr,

@@ -14,7 +14,6 @@ mod body_digest;
 mod budget;
 mod config;
 mod context;
-mod creation_watcher;
 mod download;
 mod error;
 mod held_apps;
@@ -36,6 +35,7 @@ mod write_steps;
 
 pub use access::BearerToken;
 pub use app_directories::AppSources;
+pub use certda_client::APP_TOKEN_FILE;
 pub use config::*;
 pub use routes::generate_openapi;
 pub use server::Gateway;

@@ -2,7 +2,9 @@
 
 use crate::input::is_standard_stream;
 use anyhow::{Context, Result, ensure};
-use certda_client::{APP_GRANT_FILE, LOG_FILES, is_key_file, write_file_atomically};
+use certda_client::{
+    APP_GRANT_FILE, APP_TOKEN_FILE, LOG_FILES, is_key_file, write_file_atomically,
+};
 use rustix::fs::{Stat, fstat, stat};
 use serde::Serialize;
 use serde_json::Value;
@@ -97,7 +99,9 @@ pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
 
 /// [`check_output`] for a command that opens a writer on `app_directory`, which may create the log.
 pub fn check_output_beside_app(path: &Path, app_directory: &Path) -> Result<()> {
-    let mut names = LOG_FILES.into_iter().chain([APP_GRANT_FILE]);
+    let mut names = LOG_FILES
+        .into_iter()
+        .chain([APP_GRANT_FILE, APP_TOKEN_FILE]);
     names.try_for_each(|name| check_output(path, &[Some(&app_directory.join(name))]))
 }
 

@@ -4,7 +4,6 @@ use crate::support::*;
 use certda_client::read_grant_file;
 use reqwest::RequestBuilder;
 use std::fs::{copy, create_dir, remove_file, rename, write};
-use std::time::{Duration, Instant};
 
 const TOKENS: [&str; 3] = [
     "token-of-the-first-app",
@@ -140,45 +139,46 @@ async fn an_apps_token_authorizes_only_that_app_and_changes_without_a_restart() 
     expect_error(put_first(), 401, "unauthorized").await;
     drop(gateway);
     let gateway = network.start_gateway("--apps-dir apps").await;
-    expect_json(put_blob(&gateway, &first)).await;
+    expect_error(put_blob(&gateway, &first), 401, "unauthorized").await;
+    write(&token_path, "\u{feff}None\r\n").unwrap();
+    wait_for_status(|| put_blob(&gateway, &first), 200).await;
 }
 
-#[tokio::test]
-async fn a_copied_app_is_not_open_while_its_token_file_may_still_arrive() {
-    let network = TestNetwork::start();
-    let [first, _] = read_app_ids(&network);
-    std::fs::create_dir_all(network.get_path("served/a")).unwrap();
-    let gateway = network.start_gateway("--apps-dir served").await;
-    // Halfway to the next scan. The assertion holds after any delay.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let start = Instant::now();
+/// Copies the first app to `directory`, up to its token file.
+fn copy_key_and_grant(network: &TestNetwork, directory: &str) {
+    std::fs::create_dir_all(network.get_path(directory)).unwrap();
     for name in ["grant.toml", "app.key"] {
         let get_path = |directory| network.get_path(directory).join(name);
-        copy(get_path("apps/app-0"), get_path("served/a")).unwrap();
+        copy(get_path("apps/app-0"), get_path(directory)).unwrap();
     }
-    wait_for_status(|| put_blob(&gateway, &first), 200).await;
-    // File times lag by up to a clock tick.
-    assert!(start.elapsed() > Duration::from_millis(1900));
 }
 
-/// Copies the first app to `served/a` up to its token file, and returns the status of a write.
-async fn write_during_copy(is_gateway_started_first: bool) -> u16 {
+/// The status of a write without a token, once the gateway holds the app.
+async fn get_first_status(gateway: &TestGateway, app_id: &str) -> u16 {
+    let mut status = 403;
+    wait_until("the app", async || {
+        let response = put_blob(gateway, app_id).send().await.unwrap();
+        status = response.status().as_u16();
+        status != 403
+    })
+    .await;
+    status
+}
+
+/// Returns the status of a write while a copy to `served/a` lacks its token file.
+async fn write_during_copy(
+    existing_directory: &str,
+    options: &str,
+    is_gateway_started_first: bool,
+) -> u16 {
     let network = TestNetwork::start();
     let [first, _] = read_app_ids(&network);
-    std::fs::create_dir(network.get_path("served")).unwrap();
-    let copy_files = || {
-        std::fs::create_dir(network.get_path("served/a")).unwrap();
-        for name in ["grant.toml", "app.key"] {
-            let get_path = |directory| network.get_path(directory).join(name);
-            copy(get_path("apps/app-0"), get_path("served/a")).unwrap();
-        }
-    };
+    std::fs::create_dir_all(network.get_path(existing_directory)).unwrap();
+    let copy_files = || copy_key_and_grant(&network, "served/a");
     (!is_gateway_started_first).then(copy_files);
-    let gateway = network.start_gateway("--apps-dir served").await;
+    let gateway = network.start_gateway(options).await;
     is_gateway_started_first.then(copy_files);
-    let get_status = async || put_blob(&gateway, &first).send().await.unwrap().status();
-    wait_until("the app", async || get_status().await != 403).await;
-    let status = get_status().await.as_u16();
+    let status = get_first_status(&gateway, &first).await;
     write(network.get_path("served/a/gateway.token"), TOKENS[0]).unwrap();
     wait_for_status(|| put_blob(&gateway, &first).bearer_auth(TOKENS[0]), 200).await;
     status
@@ -186,17 +186,55 @@ async fn write_during_copy(is_gateway_started_first: bool) -> u16 {
 
 #[tokio::test]
 async fn an_app_whose_copy_pauses_before_its_token_file_is_never_open() {
-    assert_eq!(write_during_copy(true).await, 401);
+    let statuses = tokio::join!(
+        write_during_copy("served", "--apps-dir served", true),
+        write_during_copy("served/a", "--apps-dir served", true),
+        write_during_copy("served", "--app-dir apps/app-1 --app-dir served/a", true),
+    );
+    assert_eq!(statuses, (401, 401, 401));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a half-copied app looks like one without a token")]
-async fn known_issue_a_gateway_that_starts_during_a_copy_opens_the_app() {
-    let status = write_during_copy(false).await;
-    assert_eq!(
-        status, 401,
-        "known issue: a half-copied app looks like one without a token"
-    );
+async fn a_gateway_that_starts_during_a_copy_does_not_open_the_app() {
+    let status = write_during_copy("served", "--apps-dir served", false).await;
+    assert_eq!(status, 401);
+}
+
+#[tokio::test]
+async fn a_temporary_copy_does_not_close_an_app_without_a_token() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    copy_key_and_grant(&network, "apps/a-copy");
+    // The removal of the other app shows that a scan has seen the copy.
+    rename(network.get_path("apps/app-1"), network.get_path("retired")).unwrap();
+    wait_for_status(|| put_blob(&gateway, &second), 403).await;
+    expect_json(put_blob(&gateway, &first)).await;
+}
+
+#[tokio::test]
+async fn a_key_of_an_earlier_release_needs_no_token_file_only_from_the_start_on() {
+    let network = TestNetwork::start();
+    let [first, second] = read_app_ids(&network);
+    let get_path = |path| network.get_path(path);
+    for directory in ["apps/app-0", "apps/app-1"].map(get_path) {
+        let text = std::fs::read_to_string(directory.join("app.key")).unwrap();
+        let text = text.replace("needs_token_file = true", "");
+        write(directory.join("app.key"), text).unwrap();
+        remove_file(directory.join("gateway.token")).unwrap();
+    }
+    rename(get_path("apps/app-1"), get_path("second")).unwrap();
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    copy_key_and_grant(&network, "apps/a-copy");
+    rename(get_path("second"), get_path("apps/app-1")).unwrap();
+    assert_eq!(get_first_status(&gateway, &second).await, 401);
+    let put_first = || put_blob(&gateway, &first);
+    expect_json(put_first()).await;
+
+    write(get_path("apps/app-0/gateway.token"), TOKENS[0]).unwrap();
+    wait_for_status(put_first, 401).await;
+    remove_file(get_path("apps/app-0/gateway.token")).unwrap();
+    wait_for_status(|| put_first().bearer_auth(TOKENS[0]), 401).await;
 }
 
 #[tokio::test]
