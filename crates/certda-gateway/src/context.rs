@@ -188,7 +188,10 @@ impl GatewayContext {
         match self.shutdown.run_until_cancelled(state).await {
             Some(Ok(certificate)) => Ok(certificate),
             // A wait asks single validators, and only a quorum can deny the state.
-            _ => look_up().await,
+            Some(Err(_)) => look_up().await,
+            None => Err(Reason::Unavailable.with_message(format!(
+                "the gateway is shutting down before the end of wait={wait:?}; retry later"
+            ))),
         }
     }
 

@@ -43,7 +43,7 @@ async fn waits_take_at_most_a_quarter_of_the_connections_and_end_at_a_shutdown()
     expect_json(gateway.put_block(0, "block")).await;
     // Without the early end, the gateway would close this connection after its drain timeout.
     gateway.send_signal(Signal::TERM);
-    assert_eq!(waits.remove(0).await.unwrap().status(), 404);
+    assert_eq!(waits.remove(0).await.unwrap().status(), 503);
 }
 
 #[tokio::test]
