@@ -6,8 +6,13 @@
 
 **Cause.** `reload_blobs` looked for the block only in the log.
 
-**Fix.** It takes the block from a repeated post, or retrieves it from the validators. The header stays the same.
+**First attempt.** It took the block from a repeated post, or from the validators. If neither had it, the app's writes still failed until a restart.
+By reading, later records could also be appended behind the damaged one, where no restart finds them.
 
-**Limit.** If the validators lack the block and no post repeats it, the app's writes fail until the gateway restarts.
+**Fix.** The writer does what a restart does. It reads the log's end again, drops the headers from the damaged one on, and takes a new round.
+Recovery finishes those that the validators have, and new headers at their sequences are replacements.
 
-**Test.** `an_unloaded_block_with_a_damaged_record_is_finished_from_a_post_or_the_validators`.
+**Cost.** Those sequences are not pipelined.
+
+**Tests.** `an_unloaded_block_with_a_damaged_record_is_finished_from_a_post_or_the_validators`, which expected the failure of `synchronize()`,
+and `a_chain_continues_after_the_loss_of_an_unloaded_block`.

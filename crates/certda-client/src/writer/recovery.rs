@@ -91,6 +91,9 @@ impl Chain {
                 self.refresh_view(deadline).await?;
             }
             self.reload_blobs(deadline).await?;
+            if self.is_round_used_up {
+                continue;
+            }
             self.retrieve_unlogged_blobs(deadline).await;
             // A post may bring the blob of the header that `synchronize` waits for.
             let has_post = self.calls.iter().any(|call| call.content.is_some());

@@ -4,7 +4,6 @@ use super::WriteError;
 use super::chain::Chain;
 use super::dispersal::Upload;
 use super::log::LOG_STAGE;
-use certda_core::{EncodedBlob, StateHeader};
 use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 
@@ -33,7 +32,8 @@ impl Chain {
             .collect()
     }
 
-    /// Leaves a certified blob that is not in the log to `retrieve_unlogged_blobs`.
+    /// Leaves a certified blob that is not in the log to `retrieve_unlogged_blobs`. A damaged record
+    /// ends the writer's round.
     pub async fn reload_blobs(&mut self, deadline: Instant) -> Result<(), WriteError> {
         if self
             .window
@@ -53,35 +53,31 @@ impl Chain {
             if let Some(block) = blocks.remove(&header) {
                 self.window[index].blob = Some(self.context.encode_blob(block).await?);
             } else if entry.upload == Upload::Eager {
-                self.window[index].blob = Some(self.find_damaged_block(header, deadline).await?);
+                return self.discard_damaged_entries(index, deadline).await;
             }
             self.window[index].unloaded_size = None;
         }
         Ok(())
     }
 
-    /// A block whose log record is damaged: from a repeated post, or from the validators.
-    async fn find_damaged_block(
+    /// Treats the entries from `index` on as those of a lost log, as a restart would. Recovery then
+    /// finishes or replaces what the validators have of them.
+    async fn discard_damaged_entries(
         &mut self,
-        header: StateHeader,
+        index: usize,
         deadline: Instant,
-    ) -> Result<EncodedBlob, WriteError> {
-        let sequence = header.sequence;
-        let posted_blobs: Vec<_> = (self.calls.iter())
-            .filter(|call| call.sequence == Some(sequence))
-            .filter_map(|call| Some(call.content.as_ref()?.blob.clone()))
-            .collect();
-        for blob in posted_blobs {
-            if let Ok(Ok(blob)) = timeout_at(deadline, blob).await
-                && blob.blob_id() == header.blob_id
-            {
-                return Ok(blob);
-            }
+    ) -> Result<(), WriteError> {
+        // Moves the log's end before the damage, after which no record would be read again.
+        let state = timeout_at(deadline, self.log.read_state()).await;
+        state.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })??;
+        self.replacement_end = self.replacement_end.max(self.end_sequence());
+        self.window.truncate(index);
+        for entry in &mut self.window {
+            entry.is_logged = false;
         }
-        let reader = self.context.create_reader(deadline);
-        let bytes = (reader.get_blob(header.blob_id).await).map_err(|error| WriteError::Log {
-            cause: format!("the block of sequence {sequence} is damaged; retrieval: {error}"),
-        })?;
-        self.context.encode_blob(bytes).await
+        (self.context.unreturned.lock()).truncate_records(self.end_sequence());
+        // Only a new round's promises show which of their intents a quorum may have accepted.
+        (self.is_round_used_up, self.may_have_unseen_intent) = (true, true);
+        Ok(())
     }
 }

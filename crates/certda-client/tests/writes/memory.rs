@@ -82,10 +82,33 @@ async fn an_unloaded_block_with_a_damaged_record_is_finished_from_a_post_or_the_
         cluster.clear_faults();
         match is_stored {
             true => assert_eq!(writer.synchronize().await.unwrap(), 2),
-            false => assert_matches!(writer.synchronize().await, Err(WriteError::Log { .. })),
+            false => assert_eq!(writer.synchronize().await.unwrap(), 1),
         }
         let header = get_header(post_block().await);
         assert_eq!(header.blob_id, cluster.compute_blob_id(1));
         cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_continues_after_the_loss_of_an_unloaded_block() {
+    // The record's magic, which leaves no trace of it, and its payload.
+    for damaged_index in [0, 200] {
+        for (is_single_round_trip, holder_count) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+            let (cluster, mut log) = (Cluster::new(), certda_client::MemoryLog::default());
+            let writer = start_writer_with_one_state(&cluster, &log).await;
+            let writer = writer.with_single_round_trip(is_single_round_trip);
+            writer.synchronize().await.unwrap();
+            cluster.set_fault(holder_count..7, Fault::Unreachable);
+            let post_block = |number| writer.post_block(create_block(number), ROOT, Some(1));
+            post_block(1).await.unwrap_err();
+            assert_eq!(writer.unload_blobs().await.sizes.len(), 1);
+            damage_latest_record(&mut log, |bytes| bytes[damaged_index] ^= 1);
+            cluster.clear_faults();
+            cluster.set_fault(0..holder_count, Fault::Unreachable);
+            let header = get_header(post_block(2).await);
+            assert_eq!(header.blob_id, cluster.compute_blob_id(2));
+            assert!(!cluster.has_fork_attempt());
+        }
     }
 }

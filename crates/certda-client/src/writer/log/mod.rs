@@ -228,6 +228,8 @@ impl Slots {
         } else {
             may_lack_headers |= !self.storage.is_new_app()?;
         }
+        // A repeated read may find fewer records than were written.
+        (self.end, self.entry_slots) = (Position::new(LogSlot::Second, None), BTreeMap::new());
         let (mut state, mut entries) = (LogState::default(), BTreeMap::new());
         for (record, end) in records {
             if (record.network_id, record.app_id) != (network_id, app_id) {
