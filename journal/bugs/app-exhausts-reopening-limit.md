@@ -18,6 +18,4 @@ A correct completer's first round brings any blob to a quorum, so at most that r
 
 **Cost.** One poll by each such voter, from the peer's budget of about 20 a second.
 
-**Not covered.** Overdue votes older than 200 s do not count toward an app's limit of 128, so by reading, a backlog can still grow where an app gets fewer than about 0.7 completions a second.
-
 **Test.** `uploads_outside_the_vote_window_do_not_exhaust_the_reopening_limit`.

@@ -14,8 +14,7 @@ Otherwise an app and one liar could extend a retention at will.
 - The first version left a validator `repairing` if the blob was an invalid encoding: a proof at the present time does not cover a future certificate. The proof now takes that certificate's timestamp.
 - Failed uploads from that period counted toward the app's limit of overdue votes. They no longer do.
 
-**What remains.** With a retention, an invalid encoding whose future certificate stays hidden has only a proof at the present time. Its holders renew that after half a retention, and
-report the blob as undecided. If fewer than `k` of them keep their disks, the proof expires before the hidden certificate does. That takes a dishonest app beside a quorum of wrong clocks.
+A hidden certificate for an invalid encoding needed [another fix](proof-expires-before-hidden-certificate.md).
 
 **Cost.** One poll by each voter that lacks the promise. The completion needs a quorum of upgraded validators.
 

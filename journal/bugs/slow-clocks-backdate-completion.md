@@ -14,6 +14,6 @@ A validator that sees them applies the voting rule again, and votes at the app's
 | Certify at the present time, and then again at the app's | A liar or a crash can stop after the first certificate, which has ended the locks |
 | Complete only the blob | The head stays pending for the size of the error, and ancestors are not copied to new disks |
 
-**Cost.** A second round for such a header. With a retention, one whose blob is an invalid encoding on fewer than `q` validators stays pending until its timestamp.
+**Cost.** A second round for such a header.
 
 **Tests.** `states_that_are_completed_while_all_clocks_are_behind_keep_their_retention`, `a_future_header_gets_no_vote_on_the_receipts_of_its_blob`.

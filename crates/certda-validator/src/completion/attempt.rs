@@ -13,7 +13,6 @@ use certda_core::{
     Refusal, Request, Response, Statement, Timestamp, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
-use certda_store::BlobStatus;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +54,7 @@ impl Validator {
             return Ok(outcome);
         }
         let status = self.read_blob_status(blob_id).await?;
-        if self.must_await_timestamp(task, &status).await {
+        if self.must_await_timestamp(task).await {
             return Ok(Outcome::Inconclusive);
         }
         let is_invalid = status.invalid_encoding.is_some();
@@ -116,7 +115,7 @@ impl Validator {
                 return Ok(Outcome::Inconclusive);
             }
             // An app can stay in debt, and must not delay recovering peers for that long.
-            Err(Shortfall::Refusals) if self.is_renewal(task) => return Ok(Outcome::Inconclusive),
+            Err(Shortfall::Refusals) if task.is_renewal => return Ok(Outcome::Inconclusive),
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
         self.submit_completions(vec![certificate]).await?;
@@ -128,27 +127,15 @@ impl Validator {
         Ok(Outcome::Resolved)
     }
 
-    fn is_renewal(&self, task: &Task) -> bool {
-        task.body.subject().state_header().is_some_and(|header| {
-            let apps = self.log.lock_apps();
-            (apps.get_state(header.app_id).unresolved.renewals).contains_key(header)
-        })
-    }
-
-    /// Whether the timestamp of `task` is ahead, and no round can reach its goal at present.
-    async fn must_await_timestamp(&self, task: &Task, status: &BlobStatus) -> bool {
-        let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
+    /// Whether the timestamp of `task` is ahead, and too few validators have accepted it. An adopted
+    /// lock can have any timestamp.
+    async fn must_await_timestamp(&self, task: &Task) -> bool {
         let signed_at = task.body.timestamp();
-        // A proof's certificate has a present timestamp, so it is renewed after half of its retention.
-        let has_recent_proof = (status.invalid_encoding.zip(parameters.retention)).is_some_and(
-            |(proof, retention)| {
-                proof.timestamp < signed_at && now < proof.timestamp + retention / 2
-            },
-        );
-        is_ahead(parameters, signed_at, now)
-            && (has_recent_proof
-                // An adopted lock can have any timestamp.
-                || !self.is_promised_from(task.goal.blob_id(), signed_at).await)
+        is_ahead(
+            self.network.parameters(),
+            signed_at,
+            self.get_proposal_time(),
+        ) && !self.is_promised_from(task.goal.blob_id(), signed_at).await
     }
 
     /// Voters refuse another timestamp for a header within `MIN_STATE_VOTE_INTERVAL`. So a second

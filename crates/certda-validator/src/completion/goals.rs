@@ -19,6 +19,8 @@ pub(super) enum Goal {
 pub(super) struct UnresolvedVote {
     pub timestamp: Timestamp,
     pub is_ancestor: bool,
+    /// Its header has a certificate already, so no state is lost if the vote is settled.
+    pub is_renewal: bool,
     /// This validator promised the fragment, and cannot have adopted the vote.
     pub is_own: bool,
     /// It is among the app's overdue votes while it is recent. The lock window bounds the locks,
@@ -57,6 +59,7 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
         let vote = UnresolvedVote {
             timestamp: proposal.timestamp(),
             is_ancestor,
+            is_renewal: false,
             is_own,
             is_limited: is_ancestor,
         };
@@ -82,6 +85,7 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
         let vote = UnresolvedVote {
             timestamp: renewal.proposal.timestamp(),
             is_ancestor: true,
+            is_renewal: true,
             is_own: false,
             is_limited: !state.unresolved.blobs.contains_key(&header.blob_id),
         };
@@ -91,6 +95,7 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
         let vote = UnresolvedVote {
             timestamp: proposal.timestamp,
             is_ancestor: false,
+            is_renewal: false,
             is_own: true,
             is_limited: proposal.authorization != Authorization::Unsigned,
         };

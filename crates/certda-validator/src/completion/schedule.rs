@@ -30,6 +30,7 @@ use tokio::time::Instant;
 pub(super) struct Task {
     pub goal: Goal,
     pub body: ProposalBody,
+    pub is_renewal: bool,
     /// When `body` was the goal's latest proposal.
     selected_at: Instant,
     started_at: Instant,
@@ -87,6 +88,8 @@ struct Entry {
     is_given_up: bool,
     /// An unresolved vote for this goal was given up, possibly before a later vote reopened it.
     is_undecided: bool,
+    /// The vote was recent when it became overdue, and waits only for its turn or for a quorum.
+    is_backlog: bool,
 }
 
 impl Entry {
@@ -197,6 +200,7 @@ impl Schedule {
                 inconclusive_since: None,
                 is_given_up: false,
                 is_undecided,
+                is_backlog: false,
             });
             if repeated_at.is_some() || vote.timestamp > entry.vote.timestamp {
                 entry.last_voted_at = now;
@@ -283,6 +287,7 @@ impl Schedule {
             let delay = match entry.phase {
                 Phase::Recent if now >= entry.seen_at + CERTIFICATE_TIMEOUT + lag => {
                     entry.rank = self.draw_rank(goal);
+                    entry.is_backlog = wall_time < entry.vote.timestamp + self.compute_max_age();
                     let is_late = entry.rank >= EARLY_RANK_COUNT;
                     self.compute_open_duration(entry.vote.timestamp, wall_time) * is_late.into()
                 }
@@ -381,6 +386,7 @@ impl Schedule {
         let voted_at = entry.voted_at.max(body.timestamp());
         Some(Task {
             goal,
+            is_renewal: entry.vote.is_renewal,
             selected_at,
             started_at: now,
             voted_at,
@@ -431,8 +437,9 @@ impl Schedule {
         let is_latest =
             entry.vote.timestamp <= task.body.timestamp() && entry.voted_at <= task.voted_at;
         let is_state = matches!(task.goal, Goal::State(_));
-        // A pending header's blob can be posted again, which completes a header on few validators.
-        let can_rule_out = !is_state || entry.vote.is_ancestor;
+        // A header's blob can be posted again. An ancestor lacks holders only after more than `f` losses.
+        let can_rule_out = !is_state || entry.vote.is_renewal;
+        entry.is_backlog &= matches!(outcome, Outcome::Postponed | Outcome::ShortOfVotes);
         let is_final = is_latest
             && (outcome == Outcome::Resolved
                 || (outcome == Outcome::ShortOfHolders && is_window_closed && can_rule_out));

@@ -265,8 +265,7 @@ impl Validator {
             matches!(certificate.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == subject.blob_id())
                 && Some(certificate.timestamp) >= obligation
         };
-        let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
-        let timestamp = future_timestamp.unwrap_or(self.get_proposal_time());
+        let timestamp = self.select_proof_timestamp(subject.blob_id()).await?;
         let request = &Request::ProposeInvalidEncoding {
             header,
             proof_blob_id: subject.stored_blob_id(),

@@ -130,10 +130,12 @@ impl Validator {
         promise: Promise,
     ) -> Result<Response, Refusal> {
         let vote = create_unsigned_vote(subject, timestamp);
-        let future_timestamp = self.find_future_certificate(subject.blob_id()).await?;
+        let is_future = self
+            .needs_future_proof(subject.blob_id(), timestamp)
+            .await?;
         let position = {
             let mut apps = self.log.lock_apps();
-            if future_timestamp != Some(timestamp) {
+            if !is_future {
                 check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
             }
             let earlier = (apps.get_state(vote.app_id).unresolved.blobs).get(&vote.blob_id);
@@ -149,14 +151,40 @@ impl Validator {
         Ok(Response::Vote(signed.vote))
     }
 
-    /// The timestamp of the blob's certificate, if that is ahead. An earlier proof would not cover it.
-    pub(super) async fn find_future_certificate(
+    /// Whether `timestamp` is ahead, and a certificate of the blob that no proof covers may have it:
+    /// the stored one, or a hidden one, whose timestamp a correct validator has promised.
+    async fn needs_future_proof(
         &self,
         blob_id: BlobId,
-    ) -> Result<Option<Timestamp>, Refusal> {
-        let certified = self.read_blob_status(blob_id).await?.certified;
-        let (parameters, now) = (self.network.parameters(), self.environment.now());
-        Ok(certified.filter(|timestamp| is_ahead(parameters, *timestamp, now)))
+        timestamp: Timestamp,
+    ) -> Result<bool, Refusal> {
+        let parameters = self.network.parameters();
+        if !is_ahead(parameters, timestamp, self.environment.now()) {
+            return Ok(false);
+        }
+        let status = self.read_blob_status(blob_id).await?;
+        let proven_at = status.invalid_encoding.map(|key| key.timestamp);
+        Ok(status.certified == Some(timestamp)
+            || (parameters.retention.is_some()
+                && proven_at < Some(timestamp)
+                && self.is_promised_from(blob_id, timestamp).await))
+    }
+
+    /// The present time, unless a proof from then would expire before a certificate of the blob.
+    pub(super) async fn select_proof_timestamp(
+        &self,
+        blob_id: BlobId,
+    ) -> Result<Timestamp, Refusal> {
+        let status = self.read_blob_status(blob_id).await?;
+        for timestamp in [status.promised.max(status.certified), status.certified]
+            .into_iter()
+            .flatten()
+        {
+            if self.needs_future_proof(blob_id, timestamp).await? {
+                return Ok(timestamp);
+            }
+        }
+        Ok(self.get_proposal_time())
     }
 
     /// The latest timestamp from which this validator must keep the blob, if it knows of it, and

@@ -134,3 +134,64 @@ async fn an_invalid_encoding_on_k_holders_gets_a_certified_proof() {
         finish_test(&world);
     }
 }
+
+/// The liar is the second holder of each upload, and answers just within every timeout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow liar delays ready")]
+async fn known_issue_a_slow_liar_delays_ready_for_each_abandoned_upload() {
+    let liar = [(3, ValidatorBehavior::Honest)];
+    let world = start_network_with_parameters(4, &liar, Parameters::default()).await;
+    let app = create_app(&world);
+    for draft in app.create_chain(None, 128, 1.0) {
+        app.propose_blob(&draft, &to_indexes(&[1, 3])).await;
+    }
+    world.set_added_latency(3, world.scenario.list_honest(), Duration::from_millis(1400));
+    restart_target(&world);
+    sleep(Duration::from_secs(1)).await;
+    let started_at = Instant::now();
+    assert!((world.wait_until(Duration::from_secs(3600), || is_ready(&world))).await);
+    finish_test(&world);
+    let duration = started_at.elapsed();
+    assert!(
+        duration <= Duration::from_secs(100),
+        "known issue: a slow liar delays ready: {duration:?}"
+    );
+}
+
+/// Returns how long a wiped validator takes to hold 2,000 certified blobs, on disks with slow syncs.
+async fn measure_repair_beside_slow_votes(is_abandoning: bool) -> Duration {
+    let world = start_network_with_commit_delay(7, &[], PARAMETERS, 40).await;
+    join_all([(); 4].map(|()| post_blobs(&world, 500, None))).await;
+    let entries = world.ledger.lock().list_certifiable();
+    for holders in [[0, 1], [2, 3], [4, 5], [6, 0]]
+        .iter()
+        .filter(|_| is_abandoning)
+    {
+        start_abandoning(&world, holders);
+    }
+    sleep(Duration::from_secs(10)).await;
+    wipe_target(&world);
+    let started_at = Instant::now();
+    let is_repaired =
+        || get_status(&world).is_some_and(|status| status.repaired_fragment_count >= 2000);
+    assert!(
+        world
+            .wait_until(Duration::from_secs(600), is_repaired)
+            .await
+    );
+    let duration = started_at.elapsed();
+    wait_for_success(5, async || check_holders(&world, &entries).await).await;
+    finish_test(&world);
+    duration
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: abandoned uploads slow repair")]
+async fn known_issue_slow_votes_for_abandoned_uploads_slow_repair() {
+    let baseline = measure_repair_beside_slow_votes(false).await;
+    let duration = measure_repair_beside_slow_votes(true).await;
+    assert!(
+        duration <= baseline * 5 / 4,
+        "known issue: abandoned uploads slow repair from {baseline:?} to {duration:?}"
+    );
+}

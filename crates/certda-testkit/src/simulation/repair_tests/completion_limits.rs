@@ -1,6 +1,8 @@
 //! The limits on completions do not stop a correct completer. No validator is faulty, and `n = 4`.
 
 use super::debt_checks::create_unique_draft;
+use super::late_completions::count_overdue_votes;
+use super::slow_links::set_peer_latency;
 use super::*;
 use certda_core::{Quota, Refusal};
 use certda_net::CallError;
@@ -64,5 +66,24 @@ async fn a_header_is_completed_on_voters_in_byte_debt() {
     sleep(Duration::from_secs(15)).await;
     let heads = check_convergence(&world).await.unwrap();
     assert_eq!(Vec::from_iter(heads.into_values()), [1]);
+    finish_test(&world);
+}
+
+/// A completion takes several round trips of 2 s, and the app abandons two uploads a second.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_slow_completions_stays_within_the_limit_of_overdue_votes() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    set_peer_latency(&world, Duration::from_secs(1));
+    let (app, holders) = (create_app(&world), to_indexes(&[0, 1]));
+    for _ in 0..1800 {
+        app.propose_blob(&create_unique_draft(&app), &holders).await;
+        sleep(Duration::from_millis(500)).await;
+    }
+    // The uploads of 4 s are not overdue yet when the limit is reached.
+    let count = count_overdue_votes(&world);
+    assert!(
+        (100.0..=140.0).contains(&count),
+        "{count} votes are overdue"
+    );
     finish_test(&world);
 }

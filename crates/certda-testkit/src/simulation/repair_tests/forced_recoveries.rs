@@ -167,3 +167,29 @@ async fn a_forced_recovery_fails_with_the_index_of_a_survivor_that_withholds_its
         finish_test(&world);
     }
 }
+
+/// Only validator 2 knows the headers below the head, and it is the only holder of their blobs.
+#[tokio::test(start_paused = true)]
+async fn after_a_forced_recovery_ancestors_are_completed_once_their_blobs_are_posted_again() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 6, 1.0);
+    let head = app
+        .propose_chain(&chain, None, &validators[..3])
+        .await
+        .pop();
+    (app.submit_certificate(&head.unwrap().unwrap(), &validators[2..3])).await;
+    wipe_and_force_recovery(&world, &validators[..2], 1).await;
+    sleep(Duration::from_secs(300)).await;
+    for draft in &chain {
+        let certificate = app.propose_blob(draft, &validators).await.unwrap();
+        app.submit_certificate(&certificate, &validators).await;
+    }
+    sleep(Duration::from_secs(40)).await;
+    let reader = create_reader(&world);
+    for Draft { header, .. } in &chain {
+        let state = reader.get_state(header.app_id, header.sequence).await;
+        assert_eq!(state.unwrap().subject.state_header(), Some(header));
+    }
+    world.cluster.lock().stop_all();
+}

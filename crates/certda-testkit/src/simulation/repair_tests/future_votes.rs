@@ -191,3 +191,33 @@ async fn a_future_header_gets_no_vote_on_the_receipts_of_its_blob() {
     }
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_proof_of_a_hidden_invalid_blob_from_clocks_that_were_ahead_lasts_as_long() {
+    for has_state in [false, true] {
+        let world = start_custom_network(4, &[], RETENTION).await;
+        let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
+        step_all_clocks(&world, DAY).await;
+        let chain = [app.create_draft(None, false)];
+        let hidden = match has_state {
+            true => app.propose_chain(&chain, None, &signers).await.remove(0),
+            false => app.propose_blob(&chain[0], &signers).await,
+        };
+        let hidden = hidden.unwrap();
+        world.set_common_clock_offset(Duration::ZERO);
+        replace_all_disks(&world, &[]).await;
+        sleep(2 * RETENTION.unwrap()).await;
+        replace_all_disks(&world, &[]).await;
+        let reader = create_reader(&world);
+        let result = reader.get_blob(hidden.subject.blob_id()).await;
+        assert!(
+            matches!(result, Err(ReadError::InvalidEncoding { .. })),
+            "{result:?}"
+        );
+        if has_state {
+            let head = reader.get_head(app.grant.app_id).await.unwrap();
+            assert_eq!(head.timestamp, hidden.timestamp);
+        }
+        finish_test(&world);
+    }
+}

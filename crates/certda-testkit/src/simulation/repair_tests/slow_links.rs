@@ -35,7 +35,7 @@ async fn a_large_blob_is_repaired_over_slow_links() {
     finish_test(&world);
 }
 
-fn set_peer_latency(world: &World, latency: Duration) {
+pub(super) fn set_peer_latency(world: &World, latency: Duration) {
     let validators = world.scenario.thresholds.validator_indexes();
     for host in validators.map(ValidatorIndex::to_usize) {
         world.set_added_latency(host, (0..).map(ValidatorIndex).take(host), latency);

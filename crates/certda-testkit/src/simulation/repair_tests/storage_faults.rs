@@ -228,10 +228,8 @@ async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_t
     );
 }
 
-/// The validator has compared before the other signers vote.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a rolled-back validator is ready within the vote window")]
-async fn known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
+/// The validator has compared before the other signers vote. Returns its answer once it is `ready`.
+async fn read_blob_within_the_vote_window_of_a_rollback() -> FragmentAnswer {
     let parameters = Parameters {
         vote_window: Duration::from_secs(30),
         ..PARAMETERS
@@ -256,7 +254,26 @@ async fn known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_
     wait_until_ready(&world).await;
     let answer = read_fragment_answer(&world, draft.header.blob_id).await;
     wait_for_all_holders(&world, draft.header.blob_id, 60).await;
+    assert_eq!(
+        read_fragment_answer(&world, BlobId::ZERO).await,
+        FragmentAnswer::NotFound
+    );
     world.cluster.lock().stop_all();
+    answer
+}
+
+#[tokio::test(start_paused = true)]
+async fn within_the_vote_window_of_a_rollback_a_validator_denies_no_blob_that_it_signed() {
+    assert_ne!(
+        read_blob_within_the_vote_window_of_a_rollback().await,
+        FragmentAnswer::NotFound
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a rolled-back validator is ready within the vote window")]
+async fn known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
+    let answer = read_blob_within_the_vote_window_of_a_rollback().await;
     assert!(
         matches!(answer, FragmentAnswer::Found(_)),
         "known issue: a rolled-back validator is ready within the vote window"

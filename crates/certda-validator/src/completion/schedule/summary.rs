@@ -75,6 +75,11 @@ impl Schedule {
         self.compute_closing_duration() + HOLDER_TIMEOUT
     }
 
+    /// An older vote counts as overdue only while it is in the backlog.
+    pub(super) fn compute_max_age(&self) -> Duration {
+        2 * self.compute_resolution_timeout()
+    }
+
     /// The overdue or the undecided votes among an app's `entries`, if they are too many. Both limits
     /// end with time: otherwise a liar could block an app by repeating uploads that failed long ago.
     fn find_excess_count(
@@ -82,7 +87,7 @@ impl Schedule {
         entries: &BTreeMap<Goal, Entry>,
         wall_time: Timestamp,
     ) -> Option<usize> {
-        let max_age = 2 * self.compute_resolution_timeout();
+        let max_age = self.compute_max_age();
         let (mut overdue_count, mut undecided_count) = (0, 0_usize);
         let mut latest_undecided = Timestamp::default();
         for (goal, entry) in entries {
@@ -94,7 +99,8 @@ impl Schedule {
                 undecided_count += 1;
                 latest_undecided = latest_undecided.max(entry.vote.timestamp);
             } else if goal.is_blob() && entry.vote.is_limited && entry.phase != Phase::Recent {
-                overdue_count += usize::from(wall_time < entry.vote.timestamp + max_age);
+                overdue_count +=
+                    usize::from(entry.is_backlog || wall_time < entry.vote.timestamp + max_age);
             }
         }
         let excess_count = undecided_count.saturating_sub(MAX_UNDECIDED_COUNT);

@@ -18,6 +18,7 @@ async fn header_that_becomes_final_loses_its_backoff() {
         let vote = UnresolvedVote {
             timestamp: Timestamp(1),
             is_ancestor,
+            is_renewal: false,
             is_own: true,
             is_limited: false,
         };

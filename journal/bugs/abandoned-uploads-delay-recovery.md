@@ -1,0 +1,28 @@
+# Abandoned uploads delay a recovery (open)
+
+Both were reproduced in the simulation. The options below were rejected by reasoning, and not built.
+
+## A slow liar delays `ready`
+
+**Found by** reading. An app abandons 128 uploads on `k - 1` correct validators and a liar that answers after 2.8 s. A restarted peer votes at once, and is `ready` after 275 s. The app needs no debt.
+
+**Cause.** A holder completes one blob of an app at a time, and each waits for the liar's fragment. The [limit of overdue votes](completion-backlog-exceeds-limit.md) bounds their number.
+
+| Option | Why not |
+|---|---|
+| Give up on a slow holder | It may be correct, and the `k`th signer of a hidden certificate |
+| Complete an app's blobs together | In deep debt, which the app can choose, voters take a peer's blobs one at a time. That rule keeps liars within the quota |
+
+**Test.** `known_issue_a_slow_liar_delays_ready_for_each_abandoned_upload`.
+
+## Their votes slow repair
+
+**Found by** the scenario `abandoned-uploads` on saturated cores. The simulation has no CPU limit, and shows one cause with syncs of up to 40 ms: 2,000 blobs took 5.8 s instead of 2.9.
+
+**Cause.** Repair pauses while votes are slow, and a vote does not show whether its upload will be abandoned.
+
+| Option | Why not |
+|---|---|
+| Ignore the votes of apps with overdue ones | Under overload honest apps have overdue votes too, and background work would stop yielding just then |
+
+**Test.** `known_issue_slow_votes_for_abandoned_uploads_slow_repair`.
