@@ -26,8 +26,8 @@ or of a write in one round trip to more than f validators, and block its chain f
 
 ## `ready` within the vote window (open)
 
-A validator votes for a blob, is rolled back, restarts and compares. Only then do the other signers vote, within the same vote window. It is `ready` without the fragment, and denies
-the blob, until completion restores it: `known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed`.
+A validator votes for a blob, is rolled back, restarts and compares. Only then do the other signers vote, within the same vote window. It is `ready` without the fragment
+until completion restores it: `known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed`.
 
 Until those votes, only the app knows of the forgotten one, so the disk and all messages equal those of a plain restart. A start must therefore either wait until no peer can add a vote, or make the
 peers refuse all earlier timestamps, which would let a liar refuse every write.
@@ -35,3 +35,13 @@ peers refuse all earlier timestamps, which would let a liar refuse every write.
 **Rejected attempt.** Every start waited for the vote window and twice the clock allowance before its second comparison. That closed the case. It also makes each restart take 40 s by default, which
 is 67 minutes for a rolling upgrade of 100 validators. After a start of the whole network, no read could be not found for that long. Restarts are promised to take seconds, and this
 validator counts among the f, so the wait was not kept. `--recover` gives that wait on request.
+A second trial of that wait also failed four simulation tests, which need a started network to be `ready` sooner. Asking the peers cannot replace it: an operator acts on `ready` later, and the other votes can come in between.
+
+## Denials within the vote window
+
+That validator also denied the blob. A denial concerns one instant, so asking the peers suffices. After a start it now denies a blob only if 2f peers have no fragment either. A third comparison ends that,
+once the vote window has closed and 2f peers have resolved their votes until then. Whenever q validators lack a blob, each of them finds those 2f.
+
+**Cost.** For about 40 s after a start, a denial takes one round trip among the validators. Beyond 200 blobs a second, it is withheld. Each start makes one more comparison, after `ready`.
+
+**Test.** `within_the_vote_window_of_a_rollback_a_validator_denies_no_blob_that_it_signed`.

@@ -1,6 +1,9 @@
 //! A validator's votes, apart from its locks, for which it has seen no certificate (S15).
 
-use crate::{BlobId, BlobProposal, Certificate, StateHeader, StateProposal, Subject, Timestamp};
+use crate::{
+    Authorization, BlobId, BlobProposal, Certificate, StateHeader, StateProposal, Subject,
+    Timestamp,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -14,6 +17,10 @@ pub struct UnresolvedVotes {
     /// The store encodes them after the intents.
     #[borsh(skip)]
     pub renewals: BTreeMap<StateHeader, StateRenewal>,
+    /// The latest unsigned vote for a blob whose latest vote is signed, and the reverse. Voters need
+    /// different evidence for the two, so neither stands for the other. Encoded after the renewals.
+    #[borsh(skip)]
+    pub earlier_blobs: BTreeMap<BlobId, BlobProposal>,
 }
 
 /// A vote for a header that is later than the header's certificate. With a retention, a hidden
@@ -25,15 +32,32 @@ pub struct StateRenewal {
     pub certificate: Box<Certificate>,
 }
 
+fn is_unsigned(vote: &BlobProposal) -> bool {
+    vote.authorization == Authorization::Unsigned
+}
+
 impl UnresolvedVotes {
     pub const EMPTY: Self = Self {
         blobs: BTreeMap::new(),
         ancestors: BTreeMap::new(),
         renewals: BTreeMap::new(),
+        earlier_blobs: BTreeMap::new(),
     };
 
     pub fn is_new_blob_vote(&self, proposal: &BlobProposal) -> bool {
-        (self.blobs.get(&proposal.blob_id)).is_none_or(|held| held.timestamp < proposal.timestamp)
+        (self.find_blob_vote(proposal.blob_id, is_unsigned(proposal)))
+            .is_none_or(|held| held.timestamp < proposal.timestamp)
+    }
+
+    /// The timestamp of the latest unsigned vote.
+    pub fn find_unsigned_vote(&self, blob_id: BlobId) -> Option<Timestamp> {
+        Some(self.find_blob_vote(blob_id, true)?.timestamp)
+    }
+
+    fn find_blob_vote(&self, blob_id: BlobId, expects_unsigned: bool) -> Option<&BlobProposal> {
+        let mut votes =
+            (self.blobs.get(&blob_id).into_iter()).chain(self.earlier_blobs.get(&blob_id));
+        votes.find(|vote| is_unsigned(vote) == expects_unsigned)
     }
 
     pub fn is_new_renewal(&self, proposal: &StateProposal) -> bool {
@@ -62,8 +86,19 @@ impl UnresolvedVotes {
     }
 
     pub(crate) fn apply_blob_vote(&mut self, proposal: &BlobProposal) {
-        if self.is_new_blob_vote(proposal) {
-            self.blobs.insert(proposal.blob_id, proposal.clone());
+        if !self.is_new_blob_vote(proposal) {
+            return;
+        }
+        let latest = self
+            .blobs
+            .entry(proposal.blob_id)
+            .or_insert_with(|| proposal.clone());
+        let mut earlier = proposal.clone();
+        if latest.timestamp < earlier.timestamp {
+            std::mem::swap(latest, &mut earlier);
+        }
+        if is_unsigned(latest) != is_unsigned(&earlier) {
+            self.earlier_blobs.insert(proposal.blob_id, earlier);
         }
     }
 
@@ -84,8 +119,10 @@ impl UnresolvedVotes {
     }
 
     fn remove_blob_vote(&mut self, blob_id: BlobId, timestamp: Timestamp) {
-        if (self.blobs.get(&blob_id)).is_some_and(|vote| vote.timestamp <= timestamp) {
-            self.blobs.remove(&blob_id);
+        for votes in [&mut self.blobs, &mut self.earlier_blobs] {
+            if (votes.get(&blob_id)).is_some_and(|vote| vote.timestamp <= timestamp) {
+                votes.remove(&blob_id);
+            }
         }
     }
 }

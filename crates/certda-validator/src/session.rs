@@ -327,7 +327,12 @@ impl ValidatorSession {
                 };
                 let blob_ids = Arc::new(blob_ids.0);
                 let read = |limits| validator.read_fragments(blob_ids.clone(), limits);
-                self.run_read(kind, reservation, read).await
+                let must_confirm = validator.must_confirm_denials();
+                let mut response = self.run_read(kind, reservation, read).await?;
+                if must_confirm && let Response::Fragments(answers) = &mut response {
+                    validator.confirm_denials(&blob_ids, &mut answers.0).await;
+                }
+                Ok(response)
             }
             request => {
                 if let Request::GetStates {

@@ -42,6 +42,13 @@ pub const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 /// The apps or certificates that a background task handles while no vote can be decided.
 pub const ITEMS_PER_APPS_LOCK: usize = 32;
 
+// Denials after a start
+
+/// The blobs a second that readers can make a validator poll for. It withholds further denials.
+pub const DENIAL_POLL_RATE: u64 = 200;
+pub const DENIAL_POLL_BURST: Duration = Duration::from_secs(2);
+pub const DENIAL_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
 // Completions
 
 /// How often the unresolved votes are listed, and the overdue ones polled for.
@@ -82,6 +89,8 @@ pub const MIN_STATE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// A recovering peer may be waiting for the completion of a blob or an ancestor.
 pub const MAX_BLOB_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// How long a vote that is short of holders waits for its damaged fragment to become readable.
+pub const UNREADABLE_VOTE_TTL: Duration = Duration::from_secs(7 * 86_400);
 /// Longer than the time between two attempts for one blob.
 pub const UNCLAIMED_PROOF_TTL: Duration = Duration::from_secs(600);
 /// A validator that claimed a fragment and did not deliver it is asked again this rarely.

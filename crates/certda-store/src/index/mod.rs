@@ -89,23 +89,23 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
 }
 
 /// An entry that has not changed since version 2 lacks the fields after the unresolved votes.
-/// One of version 3 may lack the renewals.
+/// One of version 3 may lack those after the intents.
 fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
     let name = "an app's state";
-    let ((app_id, mut state, unresolved), later_fields, renewals): ((_, AppState, _), _, _) =
+    let ((app_id, mut state, unresolved), later_fields, later_votes): ((_, AppState, _), _, _) =
         if let Some(entry) = unseal_value(bytes, name)? {
             entry
         } else if let Some((first_fields, later_fields)) = unseal_value(bytes, name)? {
-            (first_fields, later_fields, BTreeMap::new())
+            (first_fields, later_fields, Default::default())
         } else {
             (
                 unseal_entry(bytes, name)?,
                 Default::default(),
-                BTreeMap::new(),
+                Default::default(),
             )
         };
     state.unresolved = unresolved;
-    state.unresolved.renewals = renewals;
+    (state.unresolved.renewals, state.unresolved.earlier_blobs) = later_votes;
     (state.attested, state.debt, state.intents) = later_fields;
     Ok((app_id, state))
 }
@@ -333,6 +333,7 @@ impl Index {
                         state.debt,
                         &state.intents,
                         &state.unresolved.renewals,
+                        &state.unresolved.earlier_blobs,
                     )),
                 );
             }

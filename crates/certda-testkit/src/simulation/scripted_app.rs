@@ -3,6 +3,7 @@
 use super::honest_app::derive_block;
 use super::process::{Host, Process};
 use super::world::World;
+use bytes::Bytes;
 use certda_client::Client;
 use certda_core::{
     AppGrant, BlobProposal, Certificate, Credential, Denial, Denials, Ed25519SecretKey, Fragment,
@@ -72,10 +73,21 @@ impl ScriptedApp {
     }
 
     pub fn create_draft(&self, previous: Option<&StateHeader>, is_valid: bool) -> Draft {
+        let state_root = StateRoot(self.world.random.draw_bytes());
+        self.encode_draft(previous, state_root, derive_block(state_root), is_valid)
+    }
+
+    pub fn encode_draft(
+        &self,
+        previous: Option<&StateHeader>,
+        state_root: StateRoot,
+        block: Bytes,
+        is_valid: bool,
+    ) -> Draft {
         let (world, app_id) = (&self.world, self.grant.app_id);
-        let (codec, state_root) = (world.network.codec(), StateRoot(world.random.draw_bytes()));
-        let blob = codec.encode_blob(app_id, derive_block(state_root));
-        let blob = blob.expect("a derived block is within the size limit");
+        let codec = world.network.codec();
+        let blob = codec.encode_blob(app_id, block);
+        let blob = blob.expect("the block is within the size limit");
         let validators = world.scenario.thresholds.validator_indexes();
         let mut fragments: Vec<_> = validators.map(|index| blob.get_fragment(index)).collect();
         fragments.sort_by_key(|fragment| fragment.index);

@@ -24,7 +24,7 @@ pub(super) enum Shortfall {
     Fragments,
     /// More than `f` validators cannot vote at present.
     Outage,
-    /// More than `f` validators, and so a correct one, find too few claims, or another app's blob.
+    /// More than `f` validators, and so a correct one, find too few claims, another app's blob, or an oversized one.
     Claims,
     Refusals,
 }
@@ -360,7 +360,9 @@ impl Validator {
                     aggregator.add_vote(voter, &vote)
                 }
                 Err(CallError::Refused(Refusal::MissingFragment { .. })) => missing_count += 1,
-                Err(CallError::Refused(Refusal::InvalidFragment { .. })) => unclaimed_count += 1,
+                Err(CallError::Refused(
+                    Refusal::InvalidFragment { .. } | Refusal::BlobTooLarge { .. },
+                )) => unclaimed_count += 1,
                 _ => {}
             }
             if thresholds.validator_count() - unclaimed_count < thresholds.quorum() {

@@ -10,10 +10,10 @@ use crate::tuning::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    AppId, Authorization, BlobId, BlobProposal, FragmentAnswer, List, Request, Response, Timestamp,
+    AppId, BlobId, BlobProposal, FragmentAnswer, List, Refusal, Request, Response, Timestamp,
     ValidatorIndex, VerifiedFragment,
 };
-use certda_net::JobClass;
+use certda_net::{CallError, JobClass};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -135,8 +135,9 @@ impl Validator {
 
     pub(crate) fn find_unsigned_vote(&self, app_id: AppId, blob_id: BlobId) -> Option<Timestamp> {
         let apps = self.log.lock_apps();
-        let vote = apps.get_state(app_id).unresolved.blobs.get(&blob_id)?;
-        (vote.authorization == Authorization::Unsigned).then_some(vote.timestamp)
+        apps.get_state(app_id)
+            .unresolved
+            .find_unsigned_vote(blob_id)
     }
 
     /// Whether a quorum, and so `k` correct validators, claims the blob from any timestamp.
@@ -208,6 +209,34 @@ impl Validator {
         };
         let results = join_all(suspects.map(is_false)).await;
         results.into_iter().filter(|is_false| *is_false).count()
+    }
+
+    /// Whether `holders` may be `k` together with the validators that have a vote and no readable fragment.
+    pub(super) async fn may_have_enough_voters(
+        &self,
+        app_id: AppId,
+        blob_id: BlobId,
+        holders: &[ValidatorIndex],
+    ) -> bool {
+        let (thresholds, request) = (
+            self.network.thresholds(),
+            Request::GetBlobProposal { app_id, blob_id },
+        );
+        let mut calls: FuturesUnordered<_> = (thresholds.validator_indexes())
+            .filter(|peer| !holders.contains(peer))
+            .map(|peer| self.call_peer_within(COMPLETION_CALL_TIMEOUT, peer, &request))
+            .collect();
+        let mut voter_count = thresholds.validator_count();
+        while voter_count >= thresholds.data_fragment_count() {
+            match calls.next().await {
+                Some(Err(PeerError::Call(CallError::Refused(Refusal::MissingFragment {
+                    ..
+                })))) => voter_count -= 1,
+                Some(_) => {}
+                None => return true,
+            }
+        }
+        false
     }
 
     /// Whether `holder_count` claims among `answer_count` answers rule out `k` holders.

@@ -215,7 +215,7 @@ impl Validator {
         let blobs = join_all(polled.iter().map(create_query)).await;
         let (claims, thresholds) = (self.poll_holders(&blobs).await, self.network.thresholds());
         let has_quorum = claims.answer_count >= thresholds.quorum();
-        let mut disputed = Vec::new();
+        let (mut disputed, mut lost) = (Vec::new(), Vec::new());
         for (task, holders) in polled.into_iter().zip(claims.holders) {
             // Its proof may stand for the blob, however few hold it.
             let is_invalid = matches!(task.goal, Goal::State(_))
@@ -227,6 +227,10 @@ impl Validator {
             } else if is_invalid || trusted_count >= thresholds.data_fragment_count() {
                 Ok(holders)
             } else if self.is_short_of_holders(claims.answer_count, holders.len()) {
+                if task.is_own && !holders.contains(&self.index) {
+                    lost.push(self.check_lost_fragment(task, holders));
+                    continue;
+                }
                 Err(Outcome::ShortOfHolders)
             } else if disputed.len() < MAX_UNDECIDED_POLL_LENGTH
                 && self.is_short_of_holders(claims.answer_count, trusted_count)
@@ -239,8 +243,18 @@ impl Validator {
             };
             findings.push((task, finding));
         }
-        findings.extend(join_all(disputed).await);
+        let (disputed, lost) = futures::join!(join_all(disputed), join_all(lost));
+        findings.extend(disputed.into_iter().chain(lost));
         (findings, Some(has_quorum))
+    }
+
+    /// A fragment that counts as damaged may become readable again, on any number of validators.
+    async fn check_lost_fragment(&self, task: Task, holders: Vec<ValidatorIndex>) -> Finding {
+        let (app_id, blob_id) = (task.body.subject().app_id(), task.goal.blob_id());
+        match self.may_have_enough_voters(app_id, blob_id, &holders).await {
+            true => (task, Err(Outcome::FragmentLost)),
+            false => (task, Err(Outcome::ShortOfHolders)),
+        }
     }
 
     /// A vote without its fragment delays `ready` without limit, so suspects must prove their claims on its blob.
@@ -252,7 +266,7 @@ impl Validator {
     ) -> Finding {
         let false_count = self.count_false_claims(task.goal.blob_id(), &holders).await;
         match self.is_short_of_holders(answer_count, holders.len() - false_count) {
-            true => (task, Err(Outcome::ShortOfHolders)),
+            true => (task, Err(Outcome::FragmentLost)),
             false => (task, Err(Outcome::Inconclusive)),
         }
     }

@@ -12,6 +12,8 @@ pub(super) enum Goal {
     /// A certificate for the blob of a lock, an ancestor or a renewal.
     HeaderBlob(StateHeader),
     Blob(BlobId),
+    /// A certificate that covers a vote in `earlier_blobs`.
+    EarlierBlob(BlobId),
 }
 
 /// The vote behind a goal.
@@ -32,7 +34,7 @@ impl Goal {
     pub fn blob_id(&self) -> BlobId {
         match self {
             Self::State(header) | Self::HeaderBlob(header) => header.blob_id,
-            Self::Blob(blob_id) => *blob_id,
+            Self::Blob(blob_id) | Self::EarlierBlob(blob_id) => *blob_id,
         }
     }
 
@@ -49,6 +51,9 @@ impl Goal {
             Self::State(header) => ProposalBody::State(find_proposal(header)?),
             Self::HeaderBlob(header) => ProposalBody::Blob(find_proposal(header)?.into()),
             Self::Blob(blob_id) => ProposalBody::Blob(state.unresolved.blobs.get(blob_id)?.clone()),
+            Self::EarlierBlob(blob_id) => {
+                ProposalBody::Blob(state.unresolved.earlier_blobs.get(blob_id)?.clone())
+            }
         })
     }
 }
@@ -91,7 +96,11 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
         };
         goals.extend([Goal::HeaderBlob(*header), Goal::State(*header)].map(|goal| (goal, vote)));
     }
-    goals.extend(state.unresolved.blobs.values().map(|proposal| {
+    let latest =
+        (state.unresolved.blobs.iter()).map(|(blob_id, vote)| (Goal::Blob(*blob_id), vote));
+    let earlier = (state.unresolved.earlier_blobs.iter())
+        .map(|(blob_id, vote)| (Goal::EarlierBlob(*blob_id), vote));
+    goals.extend(latest.chain(earlier).map(|(goal, proposal)| {
         let vote = UnresolvedVote {
             timestamp: proposal.timestamp,
             is_ancestor: false,
@@ -99,7 +108,7 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
             is_own: true,
             is_limited: proposal.authorization != Authorization::Unsigned,
         };
-        (Goal::Blob(proposal.blob_id), vote)
+        (goal, vote)
     }));
     goals
 }

@@ -158,7 +158,9 @@ impl CompletionState {
         let summary = self.summary.lock();
         let lost = &summary.lost_fragments;
         summary.checked_damage_count != Some(damage_count)
-            || blob_id.map_or(!lost.is_empty(), |blob_id| lost.contains(&blob_id))
+            || blob_id.map_or(!lost.is_empty(), |blob_id| {
+                lost.contains(&blob_id) || summary.unreadable_fragments.contains(&blob_id)
+            })
     }
 }
 

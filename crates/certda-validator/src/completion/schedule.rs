@@ -13,7 +13,7 @@ use crate::log::Log;
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
     MAX_BLOB_RETRY_DELAY, MAX_POLL_LENGTH, MAX_RETRY_DELAY, MAX_UNDECIDED_POLL_LENGTH,
-    MIN_COMPLETION_AGE, MIN_RETRY_DELAY, RANK_INTERVAL,
+    MIN_COMPLETION_AGE, MIN_RETRY_DELAY, RANK_INTERVAL, UNREADABLE_VOTE_TTL,
 };
 use certda_core::{
     AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Timestamp, ValidatorIndex,
@@ -31,6 +31,7 @@ pub(super) struct Task {
     pub goal: Goal,
     pub body: ProposalBody,
     pub is_renewal: bool,
+    pub is_own: bool,
     /// When `body` was the goal's latest proposal.
     selected_at: Instant,
     started_at: Instant,
@@ -45,6 +46,8 @@ pub(super) enum Outcome {
     Resolved,
     /// Fewer than `k` validators can hold the blob.
     ShortOfHolders,
+    /// Like `ShortOfHolders`, but `k` validators may have voted, and this one's fragment is lost.
+    FragmentLost,
     /// The blob's holders deliver, but no quorum has voted for it or its proof yet.
     ShortOfVotes,
     /// Validators that may hold the blob are silent, or do not deliver it.
@@ -90,6 +93,8 @@ struct Entry {
     is_undecided: bool,
     /// The vote was recent when it became overdue, and waits only for its turn or for a quorum.
     is_backlog: bool,
+    /// Too few fragments are readable, and the own is not. It may be again, so the vote is kept, as given up.
+    is_unreadable: bool,
 }
 
 impl Entry {
@@ -184,6 +189,7 @@ impl Schedule {
             };
             let earlier = previous.remove(&goal);
             let is_undecided = earlier.as_ref().is_some_and(|entry| entry.is_undecided);
+            let is_unreadable = earlier.as_ref().is_some_and(|entry| entry.is_unreadable);
             let first_voted_after =
                 (earlier.as_ref()).map_or(self.scanned_at, |entry| entry.first_voted_after);
             let mut entry = earlier.filter(is_current).unwrap_or(Entry {
@@ -201,6 +207,7 @@ impl Schedule {
                 is_given_up: false,
                 is_undecided,
                 is_backlog: false,
+                is_unreadable,
             });
             if repeated_at.is_some() || vote.timestamp > entry.vote.timestamp {
                 entry.last_voted_at = now;
@@ -387,6 +394,7 @@ impl Schedule {
         Some(Task {
             goal,
             is_renewal: entry.vote.is_renewal,
+            is_own: entry.vote.is_own,
             selected_at,
             started_at: now,
             voted_at,
@@ -420,6 +428,10 @@ impl Schedule {
         wall_time: Timestamp,
     ) -> Option<Record> {
         let (app_id, now) = (task.body.subject().app_id(), Instant::now());
+        let (is_fragment_lost, is_short) = (
+            outcome == Outcome::FragmentLost,
+            outcome == Outcome::ShortOfHolders,
+        );
         let entry = self.apps.get(&app_id)?.get(&task.goal)?;
         let stagger = self.compute_stagger(entry.rank);
         let turn_delay = self.compute_turn_delay(&task.goal, entry.rank);
@@ -442,12 +454,20 @@ impl Schedule {
         entry.is_backlog &= matches!(outcome, Outcome::Postponed | Outcome::ShortOfVotes);
         let is_final = is_latest
             && (outcome == Outcome::Resolved
-                || (outcome == Outcome::ShortOfHolders && is_window_closed && can_rule_out));
+                || ((is_short || is_fragment_lost) && is_window_closed && can_rule_out));
         entry.is_undecided &= !is_final && outcome != Outcome::Resolved;
+        if is_final && is_fragment_lost && now < entry.seen_at + UNREADABLE_VOTE_TTL {
+            entry.is_unreadable = true;
+            (entry.inconclusive_since, entry.is_given_up) = (None, true);
+            entry.phase = Phase::Waiting {
+                due_at: now + MAX_BLOB_RETRY_DELAY,
+            };
+            return None;
+        }
         if is_final {
-            entry.phase = Phase::Finished;
-            let is_stored =
-                matches!(task.goal, Goal::Blob(_)) || (is_state && entry.vote.is_ancestor);
+            (entry.phase, entry.is_unreadable) = (Phase::Finished, false);
+            let is_stored = matches!(task.goal, Goal::Blob(_) | Goal::EarlierBlob(_))
+                || (is_state && entry.vote.is_ancestor);
             return is_stored.then(|| Record::Settlement {
                 subject: task.body.subject(),
                 timestamp: task.body.timestamp(),
@@ -459,7 +479,7 @@ impl Schedule {
                 (entry.inconclusive_since, entry.is_given_up) = (None, false);
                 CERTIFICATE_TIMEOUT + stagger
             }
-            Outcome::ShortOfHolders if can_rule_out => {
+            Outcome::ShortOfHolders | Outcome::FragmentLost if can_rule_out => {
                 entry.resolved_until = entry.resolved_until.max(closed_until);
                 open_duration
             }
@@ -469,7 +489,7 @@ impl Schedule {
                 (entry.inconclusive_since, entry.is_given_up) = (None, false);
                 entry.record_failure(&task.goal, now) + stagger
             }
-            Outcome::ShortOfHolders | Outcome::Inconclusive => {
+            Outcome::ShortOfHolders | Outcome::FragmentLost | Outcome::Inconclusive => {
                 let backoff = entry.record_failure(&task.goal, now) + stagger;
                 let elapsed = now - *entry.inconclusive_since.get_or_insert(now);
                 entry.is_given_up = elapsed >= HOLDER_TIMEOUT;
@@ -490,7 +510,9 @@ impl Schedule {
     /// The blobs of the open votes that this validator is known to have cast, and their timestamps.
     pub fn list_promised_blobs(&self) -> Vec<(BlobId, Timestamp)> {
         let entries = self.apps.values().flatten();
-        let open = entries.filter(|(_, entry)| entry.vote.is_own && entry.phase != Phase::Finished);
+        let open = entries.filter(|(_, entry)| {
+            entry.vote.is_own && !entry.is_unreadable && entry.phase != Phase::Finished
+        });
         open.map(|(goal, entry)| (goal.blob_id(), entry.vote.timestamp))
             .collect()
     }

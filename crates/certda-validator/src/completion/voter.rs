@@ -13,8 +13,8 @@ use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
     AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Proposal, ProposalBody,
-    Receipt, Receipts, Record, Refusal, Response, StateHeader, Timestamp, ValidatorIndex, Verified,
-    check_vote_window, to_milliseconds,
+    Receipt, Receipts, Record, Refusal, Response, StateHeader, StateProposal, Timestamp,
+    ValidatorIndex, Verified, check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
 use certda_store::BlobStatus;
@@ -205,6 +205,17 @@ impl Validator {
                 let is_new = state.unresolved.is_new_blob_vote(&vote);
                 records.extend(is_new.then_some(Record::BlobVote(vote)));
             }
+            // No lock stands for this vote if the app has signed an expired ancestor again.
+            if let VerifiedBody::State(proposal) = &body
+                && is_ancestor
+                && !is_covered(parameters, &status, signed_at)
+                && (state.find_unresolved_state(proposal.header()))
+                    .is_none_or(|held| held.timestamp() < signed_at)
+            {
+                let vote = StateProposal::clone(proposal).into();
+                let is_new = state.unresolved.is_new_blob_vote(&vote);
+                records.extend(is_new.then_some(Record::BlobVote(vote)));
+            }
             let age = arrived_at.duration_since(signed_at);
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;
             let is_new_promise =
@@ -334,7 +345,7 @@ impl Validator {
             return Err(Refusal::TooManyUnresolved { count });
         }
         let has_excess = self.completion.find_excess_count(account.app_id).is_some();
-        let mut needs_claims = has_excess && subject.state_header().is_none();
+        let mut needs_claims = has_excess && (is_ancestor || subject.state_header().is_none());
         if debt > MAX_UNCHECKED_DEBT && !is_ancestor {
             // A lock costs one request. Its blob is subject to the same checks as any other.
             if is_new_lock {

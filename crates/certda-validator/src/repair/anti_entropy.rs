@@ -17,8 +17,9 @@ use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A newer certificate is probably on its way from its app.
@@ -114,7 +115,18 @@ impl Validator {
         flush().await?;
         progress.record_stage(comparison, Stage::Scanned);
         tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
-        self.wait_for_undecided_blobs(started_at).await;
+        let (parameters, denials) = (self.network.parameters(), &self.repair.early_denials);
+        let closed_at =
+            denials.started_at + parameters.vote_window + 2 * parameters.clock_allowance;
+        if started_at < closed_at {
+            let _ = timeout_at(closed_at, self.wait_for_undecided_blobs(started_at)).await;
+            sleep_until(closed_at).await;
+            (self.compare_with_enough_peers(comparison, true, Some(closed_at))).await;
+            flush().await?;
+        }
+        denials.has_ended.store(true, Ordering::SeqCst);
+        self.wait_for_undecided_blobs(started_at.max(closed_at))
+            .await;
         Ok(())
     }
 

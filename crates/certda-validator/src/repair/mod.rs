@@ -8,6 +8,7 @@
 mod anti_entropy;
 mod certificate_sync;
 mod deliveries;
+mod early_denials;
 mod expired_states;
 mod invalid_encoding;
 mod leases;
@@ -26,6 +27,7 @@ use crate::config::Limits;
 use crate::validator::Validator;
 use certda_core::{BlobId, BucketSummary, Thresholds, ValidatorIndex};
 use certda_net::JobClass;
+use early_denials::EarlyDenials;
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
@@ -43,6 +45,7 @@ const CONCURRENT_IMPORT_COUNT: usize = 3;
 
 pub(crate) struct Repair {
     progress: ComparisonProgress,
+    early_denials: EarlyDenials,
     /// The entries of the missing list that had expired at the last sweep. The store removes them later.
     expired_missing_count: AtomicU64,
     leases: KeyLeases,
@@ -62,6 +65,7 @@ impl Repair {
     pub fn new(thresholds: Thresholds, limits: &Limits) -> Self {
         Self {
             progress: ComparisonProgress::default(),
+            early_denials: EarlyDenials::default(),
             expired_missing_count: AtomicU64::new(0),
             paused_exchanges: Mutex::default(),
             leases: KeyLeases::default(),

@@ -138,8 +138,8 @@ impl Validator {
             if !is_future {
                 check_vote_window(self.network.parameters(), timestamp, self.environment.now())?;
             }
-            let earlier = (apps.get_state(vote.app_id).unresolved.blobs).get(&vote.blob_id);
-            let voted_at = earlier.map(|earlier| earlier.timestamp);
+            let voted_at =
+                (apps.get_state(vote.app_id).unresolved).find_unsigned_vote(vote.blob_id);
             let mut records = vec![promise.record];
             match is_kept_from(self.network.parameters(), voted_at, timestamp) {
                 true => (self.completion).record_repeated_vote(vote.blob_id, timestamp),

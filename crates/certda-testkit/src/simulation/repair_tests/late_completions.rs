@@ -271,3 +271,83 @@ async fn a_liar_reopens_settled_votes_at_a_bounded_rate() {
     assert!((1.0..=max_count).contains(&count), "{count} reopened votes");
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_blob_of_an_expired_ancestor_that_a_liar_certifies_again_is_completed() {
+    let parameters = Parameters {
+        retention: RETENTION,
+        ..Parameters::default()
+    };
+    let world = start_network_with_parameters(7, &[(6, LIAR)], parameters).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (chain, validators) = (app.create_chain(None, 2, 1.0), world.scenario.list_honest());
+    for certificate in app.propose_chain(&chain, None, &validators).await {
+        (app.submit_certificate(&certificate.unwrap(), &validators)).await;
+    }
+    sleep(2 * RETENTION.unwrap()).await;
+    let (draft, signed_at) = (&chain[0], read_overdue_time(&world));
+    assert_eq!(list_holders(&world, draft.header.blob_id).await, []);
+    let body = app.sign_header(draft, signed_at, None);
+    for &voter in &validators[..4] {
+        assert!(send_completion(&liar, &app, (&body, draft), signed_at, voter).await);
+    }
+    wait_for_all_holders(&world, draft.header.blob_id, 15).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a state that a liar certifies late stays pending")]
+async fn known_issue_a_state_that_is_certified_just_before_its_signature_expires_is_completed() {
+    let world = start_custom_network(7, &[(6, LIAR)], RETENTION).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let (draft, now) = (app.create_draft(None, true), world.read_true_time());
+    let signed_at = now + Duration::from_secs(2) - RETENTION.unwrap();
+    let body = app.sign_header(&draft, signed_at, None);
+    for voter in world.scenario.list_honest() {
+        assert!(send_completion(&liar, &app, (&body, &draft), now, voter).await);
+    }
+    sleep(Duration::from_secs(60)).await;
+    let reader = create_reader(&world);
+    reader.get_blob(draft.header.blob_id).await.unwrap();
+    let head = reader.get_head(app.grant.app_id).await;
+    finish_test(&world);
+    assert!(
+        head.is_ok(),
+        "known issue: a state that a liar certifies late stays pending"
+    );
+}
+
+/// Two holders get a later unsigned vote, and the other two a later signed one. Neither has `k` supporters.
+#[tokio::test(start_paused = true)]
+async fn later_votes_of_two_kinds_do_not_replace_those_of_a_hidden_certificate() {
+    let retention = Duration::from_secs(3600);
+    let parameters = Parameters {
+        retention: Some(retention),
+        ..Parameters::default()
+    };
+    let world =
+        start_network_with_parameters(7, &[(6, ValidatorBehavior::Silent)], parameters).await;
+    let quota = Quota {
+        bytes_per_second: 10,
+        ..Quota::default()
+    };
+    let app = ScriptedApp::new(
+        &world,
+        world.add_host(),
+        world.admit_app_with_quota("greedy", quota),
+    );
+    let (liar, validators) = (connect_liar(&world), world.scenario.list_honest());
+    let [draft, large] = [1, 100_000]
+        .map(|size| app.encode_draft(None, StateRoot::ZERO, vec![1; size].into(), true));
+    app.propose_blob(&draft, &validators[..4]).await.unwrap();
+    let now = world.read_true_time();
+    let body = app.sign_header(&draft, now + Duration::from_secs(2) - retention, None);
+    for &voter in &validators[..2] {
+        assert!(send_completion(&liar, &app, (&body, &draft), now, voter).await);
+    }
+    app.propose_blob(&draft, &validators[2..4]).await;
+    let certificate = app.propose_blob(&large, &validators).await.unwrap();
+    app.submit_certificate(&certificate, &validators).await;
+    wait_for_all_holders(&world, draft.header.blob_id, 30).await;
+    finish_test(&world);
+}

@@ -52,3 +52,43 @@ async fn a_damaged_signer_of_a_hidden_certificate_waits_for_the_last_holder() {
     wait_for_all_holders(&world, draft.header.blob_id, 1).await;
     finish_test(&world);
 }
+
+/// The segments' headers stay readable, so all validators count the other records as damaged.
+#[tokio::test(start_paused = true)]
+async fn votes_outlast_read_errors_on_all_their_fragments() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    // They fill the first block of each log.
+    post_blobs(&world, 50, None).await;
+    let drafts = app.create_chain(None, 4, 1.0);
+    let head = app
+        .propose_chain(&drafts[..3], None, &validators[..3])
+        .await
+        .pop();
+    (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
+    app.propose_blob(&drafts[3], &validators[..3])
+        .await
+        .unwrap();
+    let fail_reads = |range: std::ops::Range<u64>| {
+        for index in &validators {
+            (world.cluster.lock().get_node(*index).disk).fail_file_reads("segment-", range.clone());
+        }
+    };
+    sleep(Duration::from_secs(2)).await;
+    fail_reads(4096..u64::MAX);
+    let (reader, blob_id) = (create_reader(&world), drafts[3].header.blob_id);
+    for _ in 0..10 {
+        let result = reader.get_blob(blob_id).await;
+        assert!(
+            matches!(result, Err(ReadError::Unavailable { .. })),
+            "{result:?}"
+        );
+        sleep(Duration::from_secs(10)).await;
+    }
+    fail_reads(0..0);
+    for draft in &drafts {
+        wait_for_all_holders(&world, draft.header.blob_id, 600).await;
+    }
+    wait_for_success(60, async || check_convergence(&world).await).await;
+    finish_test(&world);
+}

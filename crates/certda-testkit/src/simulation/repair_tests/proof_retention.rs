@@ -5,7 +5,8 @@ use super::quotas::connect_liar;
 use super::scripted_responses::script_responses;
 use super::*;
 use certda_core::{
-    Certificate, Completion, Proposal, Reconstruction, Refusal, StateHeader, Subject,
+    AppState, AppsPage, BootId, Certificate, Completion, Lock, LockKind, Proposal, ProposalBody,
+    Reconstruction, Refusal, StateHeader, Subject,
 };
 use certda_net::CallError;
 
@@ -232,5 +233,54 @@ async fn a_single_vote_for_a_renewal_is_settled() {
             "{expected_count}"
         );
     }
+    finish_test(&world);
+}
+
+/// The liar reports the header to a recovering validator, and all voters refuse its blob for its size.
+#[tokio::test(start_paused = true)]
+async fn an_adopted_lock_on_an_oversized_proof_does_not_keep_peers_from_ready() {
+    let parameters = Parameters {
+        max_blob_bytes: 1000,
+        retention: Some(Duration::from_secs(3600)),
+        ..PARAMETERS
+    };
+    let world =
+        start_network_with_parameters(7, &[(6, ValidatorBehavior::Honest)], parameters).await;
+    let app = create_app(&world);
+    let mut draft = app.encode_draft(None, StateRoot::ZERO, vec![1; 1000].into(), false);
+    app.propose_blob(&draft, &to_indexes(&[1, 2, 3])).await;
+    sleep(Duration::from_secs(30)).await;
+    draft.header.blob_id = (read_proof_certificate(&world, &draft).await.subject).stored_blob_id();
+    let ProposalBody::State(proposal) = app.sign_header(&draft, world.read_true_time(), None)
+    else {
+        panic!("expected a state proposal");
+    };
+    let state = AppState {
+        grant: Some(app.grant.clone()),
+        locks: [Lock {
+            proposal,
+            kind: LockKind::Own,
+        }]
+        .into_iter()
+        .collect(),
+        ..AppState::EMPTY
+    };
+    let page = AppsPage {
+        boot_id: BootId::ZERO,
+        apps: List(vec![(app.grant.app_id, state)]),
+        has_more: false,
+        is_current: true,
+    };
+    script_responses(&world, ValidatorIndex(6), move |request| match request {
+        Request::CatchUpWithIntents { .. } => Some(Response::Apps(page.clone())),
+        Request::GetUnresolvedAge => Some(Response::Refused(Refusal::Overloaded)),
+        _ => None,
+    });
+    // The full pass then needs the liar's answer.
+    world.block_links(&[5], &[0], Duration::from_secs(10));
+    replace_disks(&world, &[0]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(count_overdue_votes(&world), 1.0);
+    replace_disks(&world, &[1]).await;
     finish_test(&world);
 }

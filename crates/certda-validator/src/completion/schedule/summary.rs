@@ -20,6 +20,8 @@ pub(in crate::completion) struct Summary {
     pub overdue_count: u64,
     pub excess_counts: BTreeMap<AppId, u32>,
     pub lost_fragments: BTreeSet<BlobId>,
+    /// Lost fragments that no peer can restore. They withhold a denial, and do not delay `ready`.
+    pub unreadable_fragments: BTreeSet<BlobId>,
     pub checked_damage_count: Option<u64>,
 }
 
@@ -35,6 +37,7 @@ impl Schedule {
         (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
         summary.excess_counts.clear();
         summary.undecided_blobs.clear();
+        summary.unreadable_fragments.clear();
         for (&app_id, entries) in &self.apps {
             let runs = list_ancestor_runs(entries);
             let unexpired =
@@ -58,7 +61,9 @@ impl Schedule {
                     };
                     summary.resolved_until = summary.resolved_until.min(resolved_until);
                 }
-                summary.overdue_count += u64::from(entry.phase != Phase::Recent);
+                summary.overdue_count +=
+                    u64::from(entry.phase != Phase::Recent && !entry.is_unreadable);
+                (summary.unreadable_fragments).extend(entry.is_unreadable.then(|| goal.blob_id()));
             }
             // A catch-up copies a pending header, and no ancestor.
             let undecided = unexpired.filter(|(goal, entry)| {
