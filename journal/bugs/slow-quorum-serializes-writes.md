@@ -10,6 +10,6 @@ Found by an independent test under load.
 or any shorter one since. A limit that has fallen to 1 therefore measures the base again.
 
 **Cost.** A writer cannot tell distance from other apps' queue. When many apps overload the validators, their targets rise to the upper bound, which is below the 3 s after which
-requests are repeated. Above a quorum latency of 2.5 s, writes still run one at a time.
+requests are repeated. Above a quorum latency of 2.5 s, writes still ran one at a time, until [the next fix](backlog-never-drains.md).
 
 **Test.** `a_quorum_latency_above_one_second_sustains_one_block_a_second`.

@@ -20,12 +20,14 @@ const REQUEST_BURST: Duration = Duration::from_secs(3);
 /// A full window of states, and as many blobs for the next ones.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
 const MAX_CONCURRENCY: usize = 2 * super::chain::WINDOW_LENGTH as usize;
+/// Half a window, so that the state of a blob does not wait for the window.
+const MAX_CONCURRENCY_NEAR_TIMEOUT: usize = MAX_CONCURRENCY / 4;
 /// Doubles to a full window within three writes.
 const RESTART_CONCURRENCY: usize = 8;
-/// No shorter write lowers the concurrency limit.
-const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
-/// For one round trip. A request is repeated after 3 s, and validators complete a proposal after 4 s.
-const MAX_TARGET_LATENCY: Duration = Duration::from_millis(2500);
+/// No write with a shorter mean round trip lowers the concurrency limit.
+const MIN_SLOW_LATENCY: Duration = Duration::from_secs(1);
+/// A write that starts without a base latency lowers the limit if its mean round trip reaches this.
+const INITIAL_TARGET_LATENCY: Duration = Duration::from_secs(2);
 /// A running write above the target is late after this long. It then stops new uploads, without
 /// waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
@@ -51,7 +53,7 @@ struct AdmissionState {
     /// In the order of their starts.
     running: VecDeque<RunningWrite>,
     concurrency_limit: usize,
-    /// The shortest round trip since the last write that had no other one ahead of it.
+    /// The shortest round trip of a certified write, since the last that had no other one ahead of it.
     base_latency: Option<Duration>,
     /// The round trip of the last certified write.
     last_latency: Duration,
@@ -91,6 +93,7 @@ pub(super) struct Permit {
     admission: Arc<Admission>,
     write: RunningWrite,
     is_first_in_flight: bool,
+    had_base_latency: bool,
     previous_latency: Duration,
 }
 
@@ -125,16 +128,15 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
-    fn is_above_target(&self, write: &RunningWrite, min_duration: Duration) -> bool {
-        let target_latency = MAX_TARGET_LATENCY.min(
-            self.base_latency
-                .map_or(MIN_LATE_DURATION, |base| base * 3 / 2),
-        );
-        write.started_at.elapsed() > min_duration && write.compute_latency() > target_latency
+    fn is_above_target(&self, write: &RunningWrite) -> bool {
+        let target_latency = (self.base_latency).map_or(MIN_LATE_DURATION, |base| base * 3 / 2);
+        write.compute_latency() > target_latency
     }
 
     fn is_at_limit(&self) -> bool {
-        let is_late = |write| self.is_above_target(write, MIN_LATE_DURATION);
+        let is_late = |write: &RunningWrite| {
+            write.started_at.elapsed() > MIN_LATE_DURATION && self.is_above_target(write)
+        };
         self.running.len() >= self.concurrency_limit || self.running.get(1).is_some_and(is_late)
     }
 
@@ -224,6 +226,7 @@ impl Admission {
             admission: self.clone(),
             write,
             is_first_in_flight: state.running.len() == 1,
+            had_base_latency: state.base_latency.is_some(),
             previous_latency: state.last_latency,
         }
     }
@@ -254,15 +257,17 @@ impl Reservation {
         Ok(admission.create_permit(round_trip_count))
     }
 
-    /// Requires twice the duration of recent blocks. A call that has hardly waited always passes, or
-    /// an outdated latency would never be measured again.
+    /// Requires twice the duration of recent blocks. A call that has hardly waited passes below
+    /// `MAX_CONCURRENCY_NEAR_TIMEOUT`, or an outdated latency would never be measured again.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
-        let latency = self.admission.state.lock().sustained_latency;
+        let state = self.admission.state.lock();
         let (delay, block_duration) = (
             self.arrived_at.elapsed(),
-            latency * self.block_round_trip_count,
+            state.sustained_latency * self.block_round_trip_count,
         );
-        if delay <= self.timeout / 10 || delay + 2 * block_duration <= self.timeout {
+        let is_exempt =
+            delay <= self.timeout / 10 && state.running.len() < MAX_CONCURRENCY_NEAR_TIMEOUT;
+        if is_exempt || delay + 2 * block_duration <= self.timeout {
             return Ok(());
         }
         let cause =
@@ -306,8 +311,11 @@ impl Drop for Reservation {
 impl Permit {
     pub fn record_certificate(&self) {
         let mut state = self.admission.state.lock();
-        state.last_latency = self.write.compute_latency();
-        state.sustained_latency = state.last_latency.min(self.previous_latency);
+        let latency = self.write.compute_latency();
+        state.last_latency = latency;
+        state.sustained_latency = latency.min(self.previous_latency);
+        let base_latency = state.base_latency.filter(|_| !self.is_first_in_flight);
+        state.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
     }
 }
 
@@ -318,14 +326,15 @@ impl Drop for Permit {
             state.running.remove(index);
         }
         let latency = self.write.compute_latency();
-        let base_latency = state.base_latency.filter(|_| !self.is_first_in_flight);
-        state.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
+        let is_slow = latency > MIN_SLOW_LATENCY;
+        let is_above_target = state.is_above_target(&self.write)
+            || (!self.had_base_latency && latency >= INITIAL_TARGET_LATENCY);
         // A higher base may be other apps' queue, so the limit grows again from the part in use.
-        if self.is_first_in_flight && self.write.started_at.elapsed() > MIN_SLOW_DURATION {
+        if self.is_first_in_flight && is_slow {
             let used_count = state.running.len().max(RESTART_CONCURRENCY);
             state.concurrency_limit = state.concurrency_limit.min(used_count);
         }
-        state.concurrency_limit = match state.is_above_target(&self.write, MIN_SLOW_DURATION) {
+        state.concurrency_limit = match is_slow && is_above_target {
             true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
         };

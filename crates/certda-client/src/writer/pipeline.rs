@@ -24,6 +24,11 @@ const GAP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type DispersalResult = (Dispersal, Result<Verified<Certificate>, WriteError>);
 
+fn create_predecessor_error(sequence: u64) -> WriteError {
+    let cause = format!("the post of sequence {sequence} is delayed or awaits its retry");
+    WriteError::Overloaded { cause }
+}
+
 impl Chain {
     /// Never returns, and may be dropped at any point.
     pub async fn serve_calls(&mut self) {
@@ -255,23 +260,39 @@ impl Chain {
             self.confirmed_at = None;
             return None;
         }
-        for call in self.take_calls(is_expired) {
+        let expired_calls = self.take_calls(is_expired);
+        let timed_out_sequence = (expired_calls.iter())
+            .filter_map(|call| call.sequence.filter(|_| !is_gap_expired(call)))
+            .filter(|sequence| *sequence >= next_sequence)
+            .min();
+        for call in expired_calls {
             let error = match call.sequence.filter(|_| is_gap_expired(&call)) {
                 Some(sequence) if is_gap(&call) => WriteError::SequenceGap {
                     sequence,
                     next_sequence,
                 },
                 // Waiting longer would hold memory that the missing post may need.
-                Some(_) => WriteError::Overloaded {
-                    cause: format!(
-                        "the post of sequence {next_sequence} is delayed or awaits its retry"
-                    ),
-                },
+                Some(_) => create_predecessor_error(next_sequence),
                 None => self.create_timeout_error(),
             };
             let _ = call.answer.send(Err(error));
         }
+        self.refuse_later_calls(timed_out_sequence);
         self.calls.iter().filter_map(get_expiry).min()
+    }
+
+    /// Ends the calls that wait for `failed_sequence`, so that their retries arrive together. If each
+    /// failed in its turn, the chain would advance only at the rate of their first arrivals.
+    pub fn refuse_later_calls(&mut self, failed_sequence: Option<u64>) {
+        if let Some(sequence) = failed_sequence
+            && self
+                .calls
+                .iter()
+                .all(|call| call.sequence != failed_sequence)
+        {
+            let error = create_predecessor_error(sequence);
+            self.fail_calls(&error, |call| call.sequence > failed_sequence);
+        }
     }
 
     /// Names what the first entry waits for, which every call then waits for too.

@@ -189,7 +189,10 @@ impl Chain {
             }
             error => error,
         };
-        self.fail_calls(&error, |call| call.id.ptr_eq(call_id));
+        for call in self.take_calls(|call| call.id.ptr_eq(call_id)) {
+            let _ = call.answer.send(Err(error.clone()));
+            self.refuse_later_calls(call.sequence.filter(|_| error.is_retryable()));
+        }
     }
 }
 

@@ -72,6 +72,8 @@ impl Cluster {
             has_intents: true,
             round_trip: ROUND_TRIP,
             download_duration: Duration::ZERO,
+            service_duration: Duration::ZERO,
+            busy_until: Instant::now(),
             clock_skew_ms: 0,
             app_state: AppState::default(),
             fragments: Default::default(),
@@ -340,6 +342,11 @@ impl Transport for Connection {
             let mut delay = validator.round_trip / if validator.fault.is_some() { 2 } else { 1 };
             if let Request::GetFragments { .. } = request {
                 delay += validator.download_duration;
+            }
+            if let Request::Propose(_) | Request::AcceptIntent(_) = request {
+                let now = Instant::now();
+                validator.busy_until = validator.busy_until.max(now) + validator.service_duration;
+                delay += validator.busy_until - now;
             }
             return sleep(delay).map(|()| result).boxed();
         }

@@ -246,3 +246,103 @@ async fn a_backlog_starts_gradually_after_a_single_slow_write() {
         .unwrap_err();
     assert_eq!(cluster.get_validator(0).count_uploads(), 9);
 }
+
+#[tokio::test(start_paused = true)]
+async fn saturated_validators_keep_their_goodput() {
+    // The validators' time for each request stands for the same request of many apps.
+    for (is_two_call, request_count) in [(true, 1 + STATE_ROUND_TRIPS), (false, BLOCK_ROUND_TRIPS)]
+    {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let block_duration = Duration::from_millis(400);
+        cluster.map_validators(ALL, |validator| {
+            validator.service_duration = block_duration / request_count
+        });
+        let results = offer_blocks(&writer, is_two_call, 600, block_duration / 4).await;
+        for (result, _) in &results {
+            assert_matches!(result, Ok(_) | Err(WriteError::Overloaded { .. }));
+        }
+        // 90% of the capacity.
+        let certified_count = results.iter().filter(|(result, _)| result.is_ok()).count();
+        assert!(certified_count >= 135, "{certified_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = writer.with_single_round_trip(true);
+    writer.synchronize().await.unwrap();
+    cluster.set_round_trip(Duration::from_secs(2));
+    offer_blocks(&writer, false, 20, Duration::ZERO).await;
+    cluster.clear_requests();
+    let restore_latency = async {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.list_signed_headers().len(), 1);
+        cluster.set_round_trip(Duration::from_millis(100));
+    };
+    let (results, ()) = tokio::join!(
+        offer_blocks(&writer, false, 127, Duration::ZERO),
+        restore_latency
+    );
+    let (last, latency) = results.last().unwrap();
+    assert!(
+        last.is_ok() && *latency <= Duration::from_millis(2700),
+        "{latency:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_pipelined_after_one_with_varying_round_trips() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let round_trip = Duration::from_millis(500);
+    let offer_slow_blocks = async {
+        cluster.set_round_trip(round_trip);
+        offer_blocks(&writer, false, 8, Duration::ZERO).await
+    };
+    let _ = futures::future::join(writer.post_blob(create_block(0)), offer_slow_blocks).await;
+    for (result, latency) in offer_blocks(&writer, false, 8, Duration::ZERO).await {
+        result.unwrap();
+        assert_eq!(latency, BLOCK_ROUND_TRIPS * round_trip);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_call_does_not_serialize_a_distant_writer() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let round_trip = Duration::from_millis(1500);
+    cluster.set_round_trip(round_trip);
+    post_block(&writer, 0).await.unwrap();
+    let dropped_post = tokio::time::timeout(ROUND_TRIP, writer.post_blob(create_block(1)));
+    let posts = offer_blocks(&writer, false, 8, Duration::ZERO);
+    let _ = futures::future::join(dropped_post, posts).await;
+    for (result, latency) in offer_blocks(&writer, false, 8, Duration::ZERO).await {
+        result.unwrap();
+        assert_eq!(latency, BLOCK_ROUND_TRIPS * round_trip);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_after_timeouts_upload_each_block_once() {
+    let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(Duration::from_millis(1500));
+    cluster.set_fault(0..3, Fault::Silent);
+    let end_outage = async {
+        sleep(TIMEOUT).await;
+        cluster.get_validator(0).fault = None;
+    };
+    let retry_post = async |block_number: u8| {
+        let (block, sequence) = (create_block(block_number), Some(block_number.into()));
+        while let Err(error) = writer.post_block(block.clone(), ROOT, sequence).await {
+            assert!(error.is_retryable(), "{error}");
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let posts = futures::future::join(join_all((0..128).map(retry_post)), end_outage);
+    tokio::time::timeout(30 * TIMEOUT, posts).await.unwrap();
+    assert_eq!(cluster.get_validator(6).count_uploads(), 128);
+}

@@ -4,6 +4,7 @@ use certda_core::*;
 use certda_net::CallError;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tokio::time::Instant;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -32,6 +33,9 @@ pub struct Validator {
     pub round_trip: Duration,
     /// Added to the round trip of a request for fragments.
     pub download_duration: Duration,
+    /// Of each proposal and intent, which wait in one queue.
+    pub service_duration: Duration,
+    pub busy_until: Instant,
     pub clock_skew_ms: i64,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,

@@ -2,6 +2,7 @@
 
 mod abandoned_uploads;
 mod authorization_check;
+mod backlogs;
 mod chains;
 mod clock_steps;
 mod completion_limits;
