@@ -24,8 +24,8 @@ Simulated validators, one of four down, one run each:
 | 64 blocks in flight, round trips of 20 to 800 ms: share of the quota, with its burst | 46% | 104% |
 | Two calls at four times the quota, 100 to 1,500 ms | 51% | 96%, and 81% with other random round trips |
 
-**Wrong guess: wasted quota.** A retry joins its block in the window, and is not charged. Only a retry that arrives after the certificate, and whose lookup exceeds a quarter of its timeout,
-uploads again: 1 of 128 blocks at a round trip of 3 s and a timeout of 10 s.
+**Wasted quota** was a small part. A retry joins its block in the window, and is not charged. One that arrived after the certificate uploaded again if its lookup exceeded a quarter
+of its remaining time: 2 of 128 blocks at a round trip of 1.5 s and a timeout of 10 s. Half of the time still left one. The lookup now asks the silent validators last.
 
 **Not removed.** Without the rule that two late writes stop new uploads, saturated validators with a capacity of 150 blocks certified 85, and 36 calls timed out.
 
@@ -33,5 +33,5 @@ uploads again: 1 of 128 blocks at a round trip of 3 s and a timeout of 10 s.
 
 **Limit.** An app with far more than 64 sequences in flight, a timeout of 10 s and 3 s between retries still stayed 7 to 132 s behind. With 64 in flight, or the default timeout, it drained.
 
-**Tests.** The three in `backlogs.rs`, `a_batch_is_pipelined_after_one_with_varying_round_trips` and `a_dropped_call_does_not_serialize_a_distant_writer` fail without the fix.
-`saturated_validators_keep_their_goodput` and `retries_after_timeouts_upload_each_block_once` guard the rest.
+**Tests.** The three in `backlogs.rs`, `a_batch_is_pipelined_after_one_with_varying_round_trips`, `a_dropped_call_does_not_serialize_a_distant_writer` and
+`retries_after_timeouts_upload_each_block_once` fail without the fixes. `saturated_validators_keep_their_goodput` is the model of overload.

@@ -21,7 +21,9 @@ pub(super) async fn restore_blob(
         return Ok(());
     }
     let (reader, blob_ids) = (context.create_lookup_reader(deadline), [blob.blob_id()]);
-    if let [FetchOutcome::Fragments(_)] = reader.fetch_fragments(&blob_ids, 0, &[]).await[..] {
+    let silent_validators = Vec::from_iter(context.observations.lock().silent_validators.clone());
+    let outcomes = reader.fetch_fragments(&blob_ids, 0, &silent_validators);
+    if let [FetchOutcome::Fragments(_)] = outcomes.await[..] {
         return Ok(());
     }
     let reservation = context.reserve_write(Some(blob.header().size), None, deadline)?;
