@@ -131,15 +131,15 @@ Models that had written none of these changes read them, except where the verdic
 | The promise check's backlogs and outages | A backlog must drain, and a slow recovery opens no outage | Stricter |
 | Its lost directories | No failed or pending failover is excused, and the cut comes at each round trip | Not reviewed |
 | `check_sequence_gaps` | A gap is true while an earlier state's blob uploads | **Looser**, justified; narrowed after the review |
-| The simulation's check of `ready` | It excuses an undecided blob | **Looser**. It trusted the product, and now needs an injected outage of the holders |
+| The simulation's check of `ready` | It excuses an undecided blob | **Looser**. It trusted the product, and now needs an injected outage of the holders. The cut of a client's link is none |
 | `vote_outside_window` | A completion may repeat a future timestamp that an honest vote has | Narrow and justified |
 | `unauthorized_completion` | A verified proof that was refused as late counts as voted | **Looser** |
 | `check_heads`, `check_head`, `vote_despite_fence` | They accept an expired head, and ignore a future fence | **Looser**, for the changed results |
-| `one_late_validator_*` (restored), `slow_quorums_*`, `a_continuous_pipeline_*` | 7.5 s for 5 s, 4.3 s for 2.7 s, and a third of the rate | **Looser**, by the added round trips and the higher latency limit |
+| `one_late_validator_*` (restored), `slow_quorums_*`, `a_continuous_pipeline_*` | 7.5 s for 5 s, 4.3 s for 2.7 s, and a third of the rate | **Looser** in three round trips, by the added ones. In one, the original limits and workloads hold, as do those of `behind_a_long_queue_*`. The workload of `slow_quorums_*` had changed too: the original is now `a_slow_first_window_*`, which failed until [a fix](bugs/backlog-never-drains.md) |
 | `a_retry_finds_its_first_attempt_*`, `flush_records_the_returned_state_*` | The other posts are concurrent; after sequential ones the retry needs a sequence | **Looser**, for the changed result |
-| `a_logged_header_yields_*` | It clears the intents | **Looser**: that removed the precondition of a bug which the reviewer found |
-| `lost_directories_neither_block_*` | One signed header for each sequence, instead of a replacement | It no longer exercises a replacement |
-| `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower** |
-| `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser** |
+| `a_logged_header_yields_*` | It clears the intents | **Looser**: that removed the precondition of a bug which the reviewer found. Restored in one round trip. `a_logged_header_with_an_unseen_intent_*` has the same assertions in three |
+| `lost_directories_neither_block_*` | One signed header for each sequence, instead of a replacement | It no longer exercised a replacement. `lost_directories_without_intents_*` has the original workload and assertions |
+| `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower**. All now run in both modes. In one round trip the four still fail, as `known_issue_in_one_round_trip_*` |
+| `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser**. The original case requires it again. After a header without an intent it is forbidden, since the intent has no quorum |
 | `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
 | `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Was looser; restored.** Both end the relocation on the limited disk, and fail on any error. A sweep over the free space then [found such an error](bugs/space-is-not-freed.md) |

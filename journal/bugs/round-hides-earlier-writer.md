@@ -16,4 +16,9 @@ replacements too, and the new round announces the result to later writers.
 had it never run, so the successor signs an ordinary rival. Replacements after every lost log would avoid that, and bring back
 [their cost](replacements-are-not-pipelined.md) for every app.
 
+| Considered, not built | Why not |
+|---|---|
+| Only the first header after a lost log is a replacement | If it equals the lost one, the next header is the rival. Every failover would also risk [the blocks of replacements](replacement-intent-blocks-earlier-writer.md) |
+| A validator with a round refuses headers without intents | No downgraded writer could post, and both signatures would still exist |
+
 **Tests.** `a_head_without_an_intent_shows_a_writer_of_an_earlier_release`, `known_issue_the_first_header_of_a_downgraded_writer_gets_a_rival`.

@@ -108,6 +108,8 @@ pub enum CrashMode {
     /// The process is a gateway with a window of blocks in flight. Only its key and grant survive,
     /// and a validator restarts before or while the next one starts.
     LostDirectory,
+    /// Like `LostDirectory`, with writes in one round trip.
+    LostDirectoryWithoutIntents,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

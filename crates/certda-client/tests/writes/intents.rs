@@ -411,3 +411,48 @@ async fn known_issue_an_unsigned_replacement_blocks_a_writer_of_an_earlier_relea
         "known issue: a replacement's intent blocks a writer without rounds"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_with_a_full_window_finishes_every_announced_header() {
+    for receiver_count in [0, 2, 3, 7] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
+        assert_eq!(post_after_failover(&cluster).await, 65);
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_logged_header_with_an_unseen_intent_yields_to_a_locked_or_certified_one() {
+    for (is_certified, is_single_round_trip) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let writer = start_writer_with_one_state(&cluster, &log).await;
+        cluster.set_fault(1..7, Fault::DropsIntents);
+        post_block(&writer, 1).await.unwrap_err();
+        cluster.kill_writers();
+        cluster.clear_faults();
+        cluster.set_fault(0..1, Fault::Unreachable);
+        if !is_certified {
+            cluster.set_fault(1..7, Fault::LosesVotes);
+        }
+        let other_copy = cluster.open_writer(&MemoryLog::default());
+        let other_copy = other_copy.with_single_round_trip(is_single_round_trip);
+        assert_eq!(post_block(&other_copy, 2).await.is_ok(), is_certified);
+        other_copy.flush().await;
+        cluster.kill_writers();
+        cluster.clear_faults();
+        cluster.map_validators(4..7, |validator| validator.app_state.locks = Locks::EMPTY);
+        cluster.set_fault(5..7, Fault::Unreachable);
+
+        let writer = cluster.open_writer(&log);
+        assert_matches!(
+            writer.post_block(create_block(1), ROOT, Some(1)).await,
+            Err(WriteError::Conflict { existing }) if existing.blob_id == cluster.compute_blob_id(2)
+        );
+        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 2);
+        cluster.assert_no_equivocation();
+    }
+}

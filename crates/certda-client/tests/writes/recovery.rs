@@ -72,7 +72,10 @@ async fn a_logged_header_yields_to_one_that_validators_have_locked_or_certified(
         let writer = start_writer_with_one_state(&cluster, &log).await;
         crash_during_posts(&cluster, writer, 1..2, 0..0).await;
         cluster.clear_requests();
-        cluster.clear_intents();
+        // The other copy would finish the logged header from its intent.
+        if !crate::IS_SINGLE_ROUND_TRIP {
+            cluster.clear_intents();
+        }
         let other_copy = cluster.start_writer().await;
         if is_certified {
             post_block(&other_copy, 2).await.unwrap();

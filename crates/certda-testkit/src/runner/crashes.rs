@@ -32,14 +32,14 @@ impl Run {
         let record = |operation| self.history.record_operation(self.history.now(), operation);
         match mode {
             CrashMode::StaleLog => record(Operation::UnreliableApp { app_id }),
-            CrashMode::MissingLog | CrashMode::LostDirectory => {
-                record(Operation::LostLog { app_id })
-            }
+            CrashMode::MissingLog
+            | CrashMode::LostDirectory
+            | CrashMode::LostDirectoryWithoutIntents => record(Operation::LostLog { app_id }),
             _ => {}
         }
         let crash_and_recover = async {
-            if mode == CrashMode::LostDirectory {
-                return self.crash_gateways(app, count, size).await;
+            if let CrashMode::LostDirectory | CrashMode::LostDirectoryWithoutIntents = mode {
+                return self.crash_gateways(app, mode, count, size).await;
             }
             for crash_index in 0..count {
                 self.kill_while_posting(&directory, size, mode).await?;
@@ -166,7 +166,7 @@ pub(super) async fn change_directory(
             replace_directory(directory, &copy).await?
         }
         CrashMode::StaleLog => replace_directory(&copy, directory).await?,
-        CrashMode::LostDirectory => {
+        CrashMode::LostDirectory | CrashMode::LostDirectoryWithoutIntents => {
             std::fs::rename(directory, &copy)?;
             std::fs::create_dir(directory)?;
             for name in [APP_KEY_FILE, APP_GRANT_FILE] {

@@ -10,6 +10,7 @@ use crate::trace::{Condition, CrashMode, FaultAction};
 use anyhow::{Context, Result, bail};
 use certda::bench::Payload;
 use certda::localnet::DEFAULT_PROCESS_TIMEOUT;
+use certda_client::SINGLE_ROUND_TRIP_FILE;
 use certda_core::{AppId, Artifact, LOCK_WINDOW, StateHeader, parse_hex};
 use futures::future::{OptionFuture, try_join};
 use futures::{StreamExt, TryStreamExt};
@@ -70,6 +71,7 @@ impl Run {
     pub(super) async fn crash_gateways(
         &self,
         index: usize,
+        mode: CrashMode,
         count: usize,
         size: usize,
     ) -> Result<()> {
@@ -92,6 +94,9 @@ impl Run {
                 .await
                 .transpose()?;
             let restart = async { OptionFuture::from(restart).await.transpose() };
+            if mode == CrashMode::LostDirectoryWithoutIntents {
+                std::fs::write(directory.join(SINGLE_ROUND_TRIP_FILE), "")?;
+            }
             let gateway = self.spawn_command(&directory, &["gateway"])?;
             try_join(
                 restart,
@@ -99,7 +104,7 @@ impl Run {
             )
             .await
             .with_context(|| format!("after {kill_index} kills"))?;
-            change_directory(&directory, CrashMode::LostDirectory, kill_index).await?;
+            change_directory(&directory, mode, kill_index).await?;
             self.record_equivocation(index).await?;
         }
         Ok(())

@@ -40,6 +40,8 @@ pub enum Scenario {
     Pipelining,
     /// Gateways are killed with states in flight and lose their directories, while validators restart
     LostDirectories,
+    /// The same with writes in one round trip, so that lost headers are replaced
+    LostDirectoriesWithoutIntents,
 }
 
 /// The honest write load of a scenario: each app posts one block a second.
@@ -88,7 +90,10 @@ pub fn generate_trace(
         Scenario::AbandonedUploads => builder.add_abandoned_upload_scenario(liar_count),
         Scenario::HiddenChains => builder.add_hidden_chain_scenario(),
         Scenario::Pipelining => builder.add_pipelining_scenario(liar_count),
-        Scenario::LostDirectories => builder.add_lost_directory_scenario(),
+        Scenario::LostDirectories => builder.add_lost_directory_scenario(CrashMode::LostDirectory),
+        Scenario::LostDirectoriesWithoutIntents => {
+            builder.add_lost_directory_scenario(CrashMode::LostDirectoryWithoutIntents)
+        }
     }
     builder.events
 }

@@ -122,12 +122,12 @@ impl TraceBuilder {
         }
     }
 
-    pub(super) fn add_lost_directory_scenario(&mut self) {
+    pub(super) fn add_lost_directory_scenario(&mut self, mode: CrashMode) {
         for _ in 0..self.load.app_count {
             let app = self.add_app();
             self.push(Step::CrashApp {
                 app,
-                mode: CrashMode::LostDirectory,
+                mode,
                 count: CRASH_COUNT,
                 size: self.load.blob_size.min(PIPELINED_BLOCK_BYTES),
             });

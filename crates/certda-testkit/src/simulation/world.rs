@@ -222,7 +222,13 @@ impl World {
     }
 
     pub fn block_links(&self, sources: &[Host], destinations: &[Host], duration: Duration) {
-        self.record_fault(&[sources, destinations].concat(), duration);
+        let validator_count = self.scenario.thresholds.validator_count();
+        for source in sources.iter().filter(|host| **host < validator_count) {
+            let is_peer = |host: &&Host| **host < validator_count && *host != source;
+            for destination in destinations.iter().filter(is_peer) {
+                self.record_fault(&[*source, *destination], duration);
+            }
+        }
         let (links, until) = (
             &mut self.conditions.lock().blocked_links,
             Instant::now() + duration,

@@ -188,3 +188,15 @@ fn lost_directories_neither_block_a_chain_nor_cause_a_finding() {
     let sequences = BTreeSet::from_iter(headers.iter().map(|own| (own.app_id, own.sequence)));
     assert_eq!(headers.len(), sequences.len());
 }
+
+#[test]
+fn lost_directories_without_intents_neither_block_a_chain_nor_cause_a_finding() {
+    let scenario = "lost-directories-without-intents";
+    let (directory, report) = run_scenario_with_options(scenario, 7, " --request-quota 400");
+    let kills = &report["gateway_kills"];
+    assert_eq!(kills["kills"], 22, "{report}");
+    assert!(kills["pipelined_kills"].as_u64() > Some(0), "{report}");
+    assert!(kills["validator_restarts"].as_u64() > Some(0), "{report}");
+    let events = read_history(directory.path());
+    assert!(list_tallies(&events).any(|tally| tally.denials.is_some()));
+}

@@ -77,10 +77,15 @@ async fn a_chain_continues_after_two_interrupted_failovers() {
         let [second, third] = [(); 2].map(|()| app.add_host());
         app.interrupt_post(&app.primary, flow, &[0]).await;
         run_during_pause(&world, 0, app.interrupt_post(&second, TwoCalls, &[1])).await;
-        // A replacement has no quorum during this pause, so validator 2 need not vote.
-        let process = app.start_post(&third, TwoCalls, &[2]);
-        run_during_pause(&world, 1, std::future::ready(())).await;
-        process.kill();
+        if matches!(flow, TwoCalls) {
+            run_during_pause(&world, 1, app.interrupt_post(&third, TwoCalls, &[2])).await;
+        } else {
+            // The replacement's intent has no quorum during this pause, so nothing may be signed.
+            let process = app.start_post(&third, TwoCalls, &[2]);
+            run_during_pause(&world, 1, std::future::ready(())).await;
+            process.kill();
+            assert_eq!(app.list_states().await[2].locks.len(), 0);
+        }
         // The restarted writer's first quorum then includes validator 1, which has any replacement.
         world.set_added_latency(third.host, to_indexes(&[0]), Duration::from_millis(50));
         assert_eq!(app.continue_chain(&third).await.unwrap(), 2);
@@ -229,4 +234,45 @@ async fn a_lost_header_on_one_validator_is_replaced_or_finished() {
         assert_eq!(sequence, expected_sequence);
         finish_test(&world);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an adopted lock refuses the denial")]
+async fn known_issue_in_one_round_trip_a_chain_continues_after_a_disk_replacement() {
+    let (world, app) = start_app(4, &[], None).await;
+    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
+        .await;
+    replace_disk(&world, ValidatorIndex(1)).await;
+    let issue = "an adopted lock refuses the denial";
+    assert_chain_continues(&app, &app.add_host(), issue).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the replacement needs the liar's vote")]
+async fn known_issue_in_one_round_trip_a_chain_continues_if_a_liar_denies_and_does_not_vote() {
+    let (_, app) = start_app(4, &[(3, ValidatorBehavior::InvalidVotes)], None).await;
+    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
+        .await;
+    let issue = "the replacement needs the liar's vote";
+    assert_chain_continues(&app, &app.add_host(), issue).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the denials need the silent validator")]
+async fn known_issue_in_one_round_trip_a_chain_continues_with_a_silent_validator() {
+    let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
+    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
+        .await;
+    let issue = "the denials need the silent validator";
+    assert_chain_continues(&app, &app.add_host(), issue).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: too few fragments and too few denials")]
+async fn known_issue_in_one_round_trip_a_chain_continues_with_a_lost_header_on_two_of_five() {
+    let (_, app) = start_app(5, &[], None).await;
+    app.interrupt_post(&app.primary, SingleRoundTrip, &[0, 1])
+        .await;
+    let issue = "too few fragments and too few denials";
+    assert_chain_continues(&app, &app.add_host(), issue).await;
 }

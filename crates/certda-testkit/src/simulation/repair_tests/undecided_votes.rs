@@ -131,3 +131,22 @@ async fn an_invalid_blob_whose_holders_the_voters_cannot_reach_becomes_undecided
     );
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_cut_between_validators_is_an_outage_of_a_holder() {
+    let world = start_custom_network(4, &[], None).await;
+    let (client, duration) = (world.add_host(), Duration::from_secs(100));
+    world.block_links(&[0, client], &[0, client], duration);
+    world.block_links(&[0, 1], &[client], duration);
+    world.block_links(&[2, client], &[3], duration);
+    let has_outage = [0, 1, 2, 3].map(|index| {
+        let fault_end = world
+            .cluster
+            .lock()
+            .get_node(ValidatorIndex(index))
+            .fault_end;
+        fault_end > world.read_true_time()
+    });
+    assert_eq!(has_outage, [false, false, true, true]);
+    finish_test(&world);
+}
