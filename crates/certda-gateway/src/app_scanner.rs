@@ -6,6 +6,7 @@ use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listin
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
+use crate::takeover_budget::AppTakeoverBudget;
 use crate::token_guard::TokenGuard;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
 use certda_client::{FileError, LOG_FILES, WriteError, Writer};
@@ -240,10 +241,13 @@ async fn open_app(
         let environment = &context.client.environment;
         let log_bytes = environment.run_job(JobClass::Commit, find_max_size).await;
         let (synchronization_requests, requests) = mpsc::channel(1);
+        let share = context.write_budget.create_app_share();
+        let classes = context.write_budget.get_takeover_classes(&share);
+        let takeover_budget = AppTakeoverBudget::new(context, identity.app_id, classes);
         let app = HeldApp {
-            writer,
+            writer: writer.with_takeover_budget(takeover_budget),
             token: Mutex::new(directory.token.clone()),
-            share: context.write_budget.create_app_share(),
+            share,
             blob_sizes: RecentBlobSizes::default(),
             order: Arc::default(),
             unloaded_log: (log_bytes > 0)

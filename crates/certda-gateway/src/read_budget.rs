@@ -9,7 +9,7 @@ use crate::held_apps::RecentBlobSizes;
 use crate::memory::{BudgetCapacities, LOOKUP_BYTES};
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use bytes::Bytes;
-use certda_client::Reader;
+use certda_client::{MemoryGuard, Reader};
 use certda_core::BlobId;
 use certda_net::ConnectionOwner;
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ pub struct ReadBudget {
     address_queues: Mutex<BTreeMap<(ConnectionOwner, bool), Weak<AddressQueue>>>,
     /// The size of each holder that can be preempted, oldest first. Dropping the sender does that.
     preemptible_holders: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
+    /// Held with the one block that takeovers may keep in this budget.
+    takeover_lock: Arc<tokio::sync::Mutex<()>>,
     /// What a read of unknown size reserves.
     min_size: u64,
     max_blob_bytes: u64,
@@ -59,6 +61,7 @@ impl ReadBudget {
             retry_share: ByteBudget::new("retried read", capacities.large_read_bytes / 2),
             address_queues: Mutex::default(),
             preemptible_holders: Mutex::default(),
+            takeover_lock: Arc::default(),
             min_size: LOOKUP_BYTES.min(max_blob_bytes),
             max_blob_bytes,
             large_sizes: RecentBlobSizes::default(),
@@ -129,6 +132,12 @@ impl ReadBudget {
         let reader = reader.with_permit(reservation.clone());
         let bytes = reader.get_blob(blob_id).await.ok()?;
         Some((bytes, reservation.lock().take_bytes()))
+    }
+
+    /// Waits for `size` bytes for a pending block of a lost log.
+    pub async fn reserve_takeover(&self, source: ConnectionOwner, size: u64) -> MemoryGuard {
+        let lock = self.takeover_lock.clone().lock_owned().await;
+        Box::new((self.wait_for_memory(source, size).await, lock))
     }
 
     /// Retrieves one fragment of `blob_id`, and returns an upper bound of its size.

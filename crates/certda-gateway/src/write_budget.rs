@@ -77,6 +77,21 @@ pub struct AppShare {
     waiting_writes: [Semaphore; 2],
 }
 
+/// An app's share and the total of each size class.
+pub struct TakeoverClasses {
+    small: (ByteBudget, ByteBudget),
+    large: (ByteBudget, ByteBudget),
+}
+
+impl TakeoverClasses {
+    pub fn select_budgets(&self, size: u64) -> &(ByteBudget, ByteBudget) {
+        match size > MAX_SMALL_BODY_BYTES {
+            true => &self.large,
+            false => &self.small,
+        }
+    }
+}
+
 impl AppShare {
     fn new(names: [&'static str; 2], capacities: [u64; 2], max_blob_bytes: u64) -> Self {
         Self {
@@ -133,6 +148,13 @@ impl WriteBudget {
     pub fn create_app_share(&self) -> AppShare {
         let names = ["app's small write", "app's large write"];
         AppShare::new(names, self.share_capacities, self.max_blob_bytes)
+    }
+
+    pub fn get_takeover_classes(&self, share: &AppShare) -> TakeoverClasses {
+        TakeoverClasses {
+            small: (share.classes.small.clone(), self.total.small.clone()),
+            large: (share.classes.large.clone(), self.total.large.clone()),
+        }
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {

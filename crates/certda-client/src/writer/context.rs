@@ -9,6 +9,7 @@ use super::grant_refresh::AppliedGrant;
 use super::send_order::ResponseTimes;
 use super::state_blobs::STATE_BLOB_BUDGET_BYTES;
 use super::submission::Submissions;
+use super::takeover_budget::TakeoverBudget;
 use super::unreturned::UnreturnedStates;
 use super::vote_request::FIRST_BACKOFF;
 use crate::{Client, Reader};
@@ -19,8 +20,8 @@ use certda_core::{
 use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -39,6 +40,8 @@ pub(super) struct Context {
     pub submissions: Submissions,
     pub blob_cache: BlobCache,
     pub state_blob_budget: Arc<Semaphore>,
+    /// Without one, a takeover holds a whole window.
+    pub takeover_budget: OnceLock<Box<dyn TakeoverBudget>>,
     pub expected_posts: ExpectedPosts,
     pub unreturned: Mutex<UnreturnedStates>,
 }
@@ -73,6 +76,7 @@ impl Context {
             submissions: Submissions::new(),
             state_blob_budget: Arc::new(Semaphore::new(STATE_BLOB_BUDGET_BYTES as usize)),
             blob_cache: BlobCache::new(client.environment.clone()),
+            takeover_budget: OnceLock::new(),
             expected_posts: ExpectedPosts::default(),
             unreturned: Mutex::default(),
             client,

@@ -32,6 +32,7 @@ mod send_order;
 mod state_blobs;
 mod state_post;
 mod submission;
+mod takeover_budget;
 mod unloading;
 mod unreturned;
 mod vote_request;
@@ -42,6 +43,7 @@ pub use log::{
     LOG_FILES, LogEntry, LogRecord, LogRecordError, LogSlot, LogState, LogStorage, MemoryLog,
     UnreturnedState,
 };
+pub use takeover_budget::{MemoryGuard, TakeoverBudget};
 pub use unloading::UnloadedBlobs;
 
 use crate::{
@@ -132,6 +134,15 @@ impl Writer {
     /// blocks elsewhere. See journal/blob-before-header.md.
     pub fn with_single_round_trip(self, is_enabled: bool) -> Self {
         self.context.set_single_round_trip(is_enabled);
+        self
+    }
+
+    /// Finishes the pending blocks of a lost log in parts that fit `budget`, instead of all at once.
+    /// Applies to every clone of this writer. A later call has no effect.
+    pub fn with_takeover_budget(self, budget: impl TakeoverBudget + 'static) -> Self {
+        self.context
+            .takeover_budget
+            .get_or_init(|| Box::new(budget));
         self
     }
 

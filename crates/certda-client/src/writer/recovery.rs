@@ -25,6 +25,7 @@ use super::replacement::{describe_denial_error, prepare_replacement, store_on_qu
 use super::round::collect_promises;
 use super::state_post::CallId;
 use super::submission::submit_certificate;
+use super::takeover_budget::TakeoverReservation;
 use super::unreturned::ReturnStatus;
 use super::vote_request::FIRST_BACKOFF;
 use crate::{AppView, ReadError};
@@ -32,10 +33,11 @@ use certda_core::{
     BlobId, Certificate, Denials, EncodedBlob, Intent, StateHeader, StateProposal, Verified,
     WriterRound,
 };
-use futures::future::{FutureExt, TryFutureExt, join, join_all};
+use futures::future::{FutureExt, OptionFuture, TryFutureExt, join, join_all};
 use futures::stream::{FuturesOrdered, Stream, StreamExt};
 use std::cmp::Reverse;
 use std::iter::successors;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -423,11 +425,26 @@ impl Chain {
         let headers = successors(find_successor(previous), |(header, _)| {
             find_successor(Some(header))
         });
-        FuturesOrdered::from_iter(headers.map(|(header, denials)| {
+        let retrievals = Vec::from_iter(headers.map(|(header, denials)| {
             let denials = denials.as_deref().cloned();
-            (self.find_blob(header.blob_id, deadline))
-                .map_ok(move |blob| Entry::new(header, denials, Some(blob)))
-        }))
+            let is_next_block = header.sequence == self.next_sequence();
+            let reservation = TakeoverReservation::new(self.context.clone(), is_next_block);
+            let entry = (self.find_reserved_blob(header.blob_id, reservation.clone(), deadline))
+                .map_ok(move |blob| Entry::new(header, denials, Some(blob)));
+            (reservation, entry)
+        }));
+        let mut retrievals = retrievals.into_iter();
+        // A header has no size, so the first blob's is the estimate for the others.
+        let first = (self.context.takeover_budget.get()).and_then(|_| retrievals.next());
+        let entries = async move {
+            let first = OptionFuture::from(first.map(|(_, entry)| entry)).await;
+            let blob = (first.as_ref()).and_then(|entry| entry.as_ref().ok()?.blob.as_ref());
+            let size = blob.map_or(0, |blob| blob.header().size);
+            let later = retrievals
+                .map_while(|(reservation, entry)| reservation.try_grow(size).then_some(entry));
+            futures::stream::iter(first).chain(FuturesOrdered::from_iter(later))
+        };
+        Box::pin(entries.flatten_stream())
     }
 
     /// Collects denials of `Contention::lost_header`, and makes the logged header, if there is one,
@@ -451,10 +468,21 @@ impl Chain {
         Ok(())
     }
 
-    /// The blob of a locked header: from a recent `post_blob`, the next post, or a retrieval.
+    /// The blob of a header at the next sequence.
     fn find_blob(
         &self,
         blob_id: BlobId,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<EncodedBlob, WriteError>> + use<> {
+        let reservation = TakeoverReservation::new(self.context.clone(), true);
+        self.find_reserved_blob(blob_id, reservation, deadline)
+    }
+
+    /// The blob of a locked header: from a recent `post_blob`, the next post, or a retrieval.
+    fn find_reserved_blob(
+        &self,
+        blob_id: BlobId,
+        reservation: Arc<TakeoverReservation>,
         deadline: Instant,
     ) -> impl Future<Output = Result<EncodedBlob, WriteError>> + use<> {
         let content = self
@@ -472,7 +500,7 @@ impl Chain {
             {
                 return Ok(blob);
             }
-            let bytes = context.create_reader(deadline).get_blob(blob_id).await?;
+            let bytes = reservation.retrieve_blob(blob_id, deadline).await?;
             context.encode_blob(bytes).await
         }
     }

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[tokio::test]
@@ -146,19 +146,40 @@ async fn leave_pending_blocks(
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a takeover exceeds the write budget")]
-async fn known_issue_a_takeover_exceeds_the_write_budget() {
-    const BLOCK_COUNT: u8 = 8;
-    let network = TestNetwork::start();
+/// Creates `standby`, a directory without a log, for an app with `block_count` largest pending blocks.
+async fn create_standby(network: &TestNetwork, block_count: u8) -> PathBuf {
     let [directory, standby_directory] =
         ["apps/app-0", "standby"].map(|path| network.get_path(path));
     std::fs::create_dir(&standby_directory).unwrap();
-    for name in ["app.key", "grant.toml"] {
+    for name in ["app.key", "grant.toml", "gateway.token"] {
         std::fs::copy(directory.join(name), standby_directory.join(name)).unwrap();
     }
-    leave_pending_blocks(&network, &directory, 0..BLOCK_COUNT, MAX_BLOB_BYTES).await;
+    leave_pending_blocks(network, &directory, 0..block_count, MAX_BLOB_BYTES).await;
+    standby_directory
+}
 
+#[tokio::test]
+async fn a_takeover_ends_while_a_body_fills_the_write_budget() {
+    let network = TestNetwork::start();
+    create_standby(&network, 8).await;
+    network.run_localnet("pause 2-3");
+    let options = "--app-dir standby --max-buffered 1MiB --client-timeout 600s";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {MAX_BLOB_BYTES}");
+    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+    network.run_localnet("resume 2-3");
+    expect_json(gateway.get("/v1/apps/{app}/states/7?wait=60s")).await;
+    for sequence in 0..8 {
+        let block = expect_bytes(gateway.get(&format!("/v1/apps/{{app}}/blocks/{sequence}")));
+        assert!(block.await == vec![sequence; MAX_BLOB_BYTES]);
+    }
+}
+
+#[tokio::test]
+async fn a_takeover_keeps_to_the_write_budget() {
+    let network = TestNetwork::start();
+    let standby_directory = create_standby(&network, 8).await;
     let (client, transport) = create_dropping_client(&network);
     let mut config = GatewayConfig::default();
     config.apps.directories.push(standby_directory);
@@ -175,6 +196,6 @@ async fn known_issue_a_takeover_exceeds_the_write_budget() {
         tokio::time::timeout(std::time::Duration::from_secs(60), excess)
             .await
             .is_err(),
-        "known issue: a takeover exceeds the write budget"
+        "a takeover exceeds the write budget"
     );
 }
