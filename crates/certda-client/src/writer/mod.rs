@@ -344,10 +344,16 @@ impl Writer {
         self.chain.post_state(content, sequence, deadline).await
     }
 
+    /// [`Self::flush`] for a caller that could not pass the last certificate on. The return is not
+    /// logged, so a later process needs a sequence to post equal content.
+    pub async fn flush_submissions(&self) {
+        flush::flush_submissions(&self.context, self.context.compute_deadline()).await;
+    }
+
     /// Waits until the responsive validators have acknowledged the remaining fragments and
     /// certificates, and logs that the last state was returned. Call it before the process exits.
     pub async fn flush(&self) {
-        flush::flush_submissions(&self.context, self.context.compute_deadline()).await;
+        self.flush_submissions().await;
         // Last, so that the repeat of a process that is killed in that wait needs a sequence.
         let deadline = self.context.compute_deadline();
         if let Ok(Err(error)) = timeout_at(deadline, self.chain.log_returned_head()).await {

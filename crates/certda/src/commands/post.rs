@@ -93,11 +93,20 @@ async fn run_write(
     }
     let network = client.network.clone();
     let writer = options.open_writer(client).await?;
-    let result = match write(&writer).await {
-        Ok(certificate) => report_certificate(options, &network, &certificate, output_path),
-        Err(error) => Err(error.into()),
-    };
+    let result = write(&writer).await;
+    if let Ok(certificate) = &result
+        && let Err(error) = report_certificate(options, &network, certificate, output_path)
+    {
+        writer.flush_submissions().await;
+        return Err(match certificate.subject.state_header() {
+            Some(header) => error.context(format!(
+                "the state is certified; repeat the command with --sequence {} for its certificate",
+                header.sequence
+            )),
+            None => error,
+        });
+    }
     // A failed post may have certified an earlier pending proposal, which readers cannot see yet.
     writer.flush().await;
-    result
+    Ok(result.map(drop)?)
 }

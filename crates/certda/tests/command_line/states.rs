@@ -107,3 +107,25 @@ fn synchronize_makes_equal_content_a_new_state_after_a_lost_log() {
     assert_eq!(workspace.run_json("synchronize")["next_sequence"], 2);
     assert_eq!(workspace.run_json(&first_post)["sequence"], 2);
 }
+
+#[test]
+fn the_repeat_of_a_post_that_could_not_print_its_certificate_is_no_new_state() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_blob("block", 1000);
+    let post = format!("post block --state-root {}", format_root(1));
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    let output = workspace
+        .build_command(&post)
+        .stdout(full_device)
+        .output()
+        .unwrap();
+    assert_exit_code(&output, 1);
+    for _ in 0..2 {
+        workspace.assert_failure(&post, 1, "for a retry, pass sequence 0");
+    }
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--sequence 0"));
+    assert_eq!(
+        workspace.run_json(&format!("{post} --sequence 0"))["sequence"],
+        0
+    );
+}
