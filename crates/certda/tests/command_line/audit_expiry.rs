@@ -194,6 +194,9 @@ fn from_oldest_does_not_count_the_initial_gap_after_it_has_grown() {
     wait_until_expired(&workspace, 1);
     post_blocks(&workspace, 2..3);
     workspace.run_json("audit replay --all --from 3 --output-dir export");
+    // An export that omits only the initial gap may continue with `--from oldest`.
+    workspace.run_json("audit replay --all --from 2 --output-dir numeric");
+    workspace.run_json("audit replay --all --from oldest --output-dir numeric");
     wait_until_expired(&workspace, 2);
     let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
     wait_until(|| list_ranges()[0]["last_sequence"] == 2);

@@ -452,3 +452,19 @@ fn an_export_of_another_app_does_not_hide_the_lost_first_part_of_an_archive() {
     workspace.run_json("audit verify-export other second --from oldest");
     workspace.run_json("audit verify-export first other second");
 }
+
+#[test]
+fn from_oldest_is_refused_for_an_export_that_starts_after_a_retained_block() {
+    for flags in ["--apps 1", "--apps 1 --retention 1h"] {
+        let workspace = Workspace::with_localnet(flags);
+        post_blocks(&workspace, 0..2);
+        let export = "audit replay --all --output-dir export";
+        workspace.run_json(&format!("{export} --from 1"));
+        workspace.run_json(export);
+        workspace.assert_failure(
+            &format!("{export} --from oldest"),
+            2,
+            "starts at sequence 1",
+        );
+    }
+}

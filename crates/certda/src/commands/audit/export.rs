@@ -4,6 +4,7 @@
 //! after a crash the manifest lists only durable bytes, and the rest is discarded. A part gets its
 //! sealed name only after a manifest has moved on to the next one, so it may be moved at any time.
 
+use super::expiry::Start;
 use super::manifest::{
     AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, Manifest, SequenceRange,
     VERSION_1_MANIFEST_FILE,
@@ -117,7 +118,7 @@ impl Export {
     pub async fn begin_run(
         &mut self,
         app_id: Option<AppId>,
-        from: Option<u64>,
+        from: Option<Start>,
         to: Option<u64>,
     ) -> Result<()> {
         self.check_range(app_id, from, to)?;
@@ -135,7 +136,7 @@ impl Export {
     fn check_range(
         &self,
         selected_app_id: Option<AppId>,
-        from: Option<u64>,
+        from: Option<Start>,
         to: Option<u64>,
     ) -> Result<()> {
         for (&app_id, app) in self.apps.iter().filter(|(_, app)| app.next_sequence > 0) {
@@ -146,8 +147,13 @@ impl Export {
                 Some(_) => continue,
             };
             let option = match (from, to) {
-                (Some(from), _) if !(first_sequence..=max_from).contains(&from) => {
+                (Some(Start::Sequence(from)), _)
+                    if !(first_sequence..=max_from).contains(&from) =>
+                {
                     format!("--from {from}")
+                }
+                (Some(Start::Oldest), _) if self.omits_retained_block(app_id, app) => {
+                    "--from oldest".to_owned()
                 }
                 (_, Some(to)) if to < first_sequence => format!("--to {to}"),
                 _ => continue,
@@ -161,6 +167,15 @@ impl Export {
         Ok(())
     }
 
+    /// Whether `app` starts after a block that is not known to have expired at its first run.
+    fn omits_retained_block(&self, app_id: AppId, app: &AppExport) -> bool {
+        match self.network.parameters().retention {
+            None => app.first_sequence > 0,
+            Some(_) => (self.position.requests.get(&app_id))
+                .is_some_and(|request| request.initial_gap_end_sequence < request.first_sequence),
+        }
+    }
+
     /// Moves the start of `options` to where the export of `app_id` ends.
     pub fn resume_app(&self, app_id: AppId, options: &mut ReplayOptions) {
         if let Some(app) = self.get_app(app_id).filter(|app| app.next_sequence > 0) {
@@ -171,17 +186,24 @@ impl Export {
 
     /// Replaces the fields of `request` that an earlier run has determined.
     pub fn resume_request(&self, app_id: AppId, mut request: AppRequest) -> AppRequest {
+        let exported_count = self.get_app(app_id).map_or(0, |app| app.next_sequence);
         if let Some(&earlier) = self.position.requests.get(&app_id) {
-            let first_sequence = earlier.first_sequence.min(request.first_sequence);
+            let first_sequence = match (exported_count, self.position.selected_app_id) {
+                (0, None) => earlier.first_sequence.min(request.first_sequence),
+                (0, Some(_)) => request.first_sequence,
+                _ => earlier.first_sequence,
+            };
             return AppRequest {
                 first_sequence,
                 ..earlier
             };
         }
         // Versions 1 and 2 have no requests.
-        let exported_count = self.get_app(app_id).map_or(0, |app| app.next_sequence);
         if exported_count > 0 || self.position.has_all_apps {
-            (request.initial_state_count, request.first_sequence) = (exported_count, 0);
+            request.initial_state_count = exported_count;
+            if exported_count > 0 || self.position.selected_app_id.is_none() {
+                request.first_sequence = 0;
+            }
         }
         request
     }

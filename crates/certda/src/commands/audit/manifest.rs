@@ -60,7 +60,7 @@ pub struct AppRequest {
     /// Every state before this sequence is known to have expired at `initial_time_ms`.
     #[serde(default)]
     pub initial_gap_end_sequence: u64,
-    /// The lowest start that any run has named.
+    /// The numeric start of the app's export. Until that has begun, `--all` can only lower it.
     pub first_sequence: u64,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.
     pub end_sequence: u64,

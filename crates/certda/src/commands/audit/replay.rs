@@ -122,8 +122,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     let mut signals = listen_for_signals()?;
     if let Some(export) = &mut replay.export {
         let arguments = &replay.arguments;
-        let from = arguments.get_from_sequence();
-        (export.begin_run(arguments.app_id, from, arguments.to)).await?;
+        (export.begin_run(arguments.app_id, arguments.from, arguments.to)).await?;
     }
     let apps = tokio::select! {
         apps = select_apps(&reader, &replay.arguments) => apps,
