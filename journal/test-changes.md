@@ -143,3 +143,13 @@ Models that had written none of these changes read them, except where the verdic
 | `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser**. The original case requires it again. After a header without an intent it is forbidden, since the intent has no quorum |
 | `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
 | `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Was looser; restored.** Both end the relocation on the limited disk, and fail on any error. A sweep over the free space then [found such an error](bugs/space-is-not-freed.md) |
+
+## Changes beside the gateway's fixes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `an_unread_log_reserves_*` | Three pending blocks of 1 MiB instead of 3 MiB of zeros, which need no memory | Not reviewed |
+| `waits_take_at_most_*` | A shutdown gives 503, not 404 | Not reviewed |
+| `an_unloaded_block_with_a_damaged_record_*` | `synchronize()` succeeds, where it expected the bug's error | Not reviewed |
+| `an_apps_token_authorizes_*` | A deleted token file keeps the app closed after a restart too | Not reviewed |
+| `a_copied_app_is_not_open_*` | It allowed writes after 2 s. Now a case of `an_app_whose_copy_pauses_*` allows none | Not reviewed |

@@ -1,18 +1,25 @@
-# A gateway that takes over pending windows exceeds `--max-memory`
-
-**Status.** Fixed for apps with their logs. Open for apps without them.
+# A gateway that took over pending windows exceeded `--max-memory`
 
 **Found by** an independent test of failover.
 
 **Symptom.** Ten apps each had 32 pending blocks of 1 MiB, the network's blob limit. A gateway with `--max-memory 300MiB` peaked at 521 and 524 MiB with the apps'
 logs, and at 651 and 706 MiB without them.
 
-**With logs.** `reserve_log` counted an unread log as at most one largest blob, but a log holds a whole window. It now counts up to one app's share of the large
-budget, and the peak is 175 MiB (one run). The cost is that fewer apps with large logs synchronize at once. A log above that share is still undercounted.
+**With logs.** `reserve_log` counted an unread log as at most one largest blob, but a log holds a whole window. Its [pending blocks](large-log-waits-for-large-uploads.md) now count up to one app's
+share, and the peak is 175 MiB (one run). The cost is that fewer apps with large logs synchronize at once. A log above that share is still undercounted.
 
-**Without logs.** `retrieve_successors` retrieves and encodes a whole window outside every budget, and headers have no size that the gateway could reserve. The
-writer would have to take the window over in parts, each with a reservation.
+**Without logs.** `retrieve_successors` retrieved and encoded a whole window outside every budget, since a header has no size. Now the gateway gives each writer a
+`TakeoverBudget`. The next block reserves the size that its first fragment shows, and waits for it. Its successors reserve that size in order, without a wait, and those that
+get none are taken over after the others are certified. Posts that wait for a takeover can fill the write budget, so one block of all apps may use the read budget instead.
+
+| Ten such apps without logs, three alternating runs | Peak | Until all states are certified |
+|---|---|---|
+| Before, release build | 649, 755 and 408 MiB | 1.5 to 2.0 s |
+| After, test build | 77, 85 and 78 MiB | 5.3 to 6.3 s |
+
+**Cost.** A takeover in a gateway takes one more retrieval's latency, and a window above the app's share takes several rounds. If the app with the block in the read budget is
+blocked, it keeps that memory until its blocks are unloaded. The certified blobs of logged state posts are still retrieved outside the budgets.
 
 **Rejected.** Reserving a whole share for each app without a log would let a standby synchronize only two apps at a time, and none during two slow uploads.
 
-**Tests.** `an_unread_log_reserves_more_than_the_blob_limit`, `known_issue_a_takeover_exceeds_the_write_budget`.
+**Tests.** `an_unread_log_reserves_more_than_the_blob_limit`, `a_takeover_keeps_to_the_write_budget`, `a_takeover_ends_while_a_body_fills_the_write_budget`.

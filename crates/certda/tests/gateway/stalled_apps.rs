@@ -168,7 +168,7 @@ async fn a_takeover_ends_while_a_body_fills_the_write_budget() {
     let header = format!("Content-Length: {MAX_BLOB_BYTES}");
     let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
     (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
-    network.run_localnet("resume 2-3");
+    network.run_localnet("resume 2");
     expect_json(gateway.get("/v1/apps/{app}/states/7?wait=60s")).await;
     for sequence in 0..8 {
         let block = expect_bytes(gateway.get(&format!("/v1/apps/{{app}}/blocks/{sequence}")));
