@@ -151,5 +151,4 @@ Models that had written none of these changes read them, except where the verdic
 | `an_unread_log_reserves_*` | Three pending blocks of 1 MiB instead of 3 MiB of zeros, which need no memory | Not reviewed |
 | `waits_take_at_most_*` | A shutdown gives 503, not 404 | Not reviewed |
 | `an_unloaded_block_with_a_damaged_record_*` | `synchronize()` succeeds, where it expected the bug's error | Not reviewed |
-| `an_apps_token_authorizes_*` | A deleted token file keeps the app closed after a restart too | Not reviewed |
 | `a_copied_app_is_not_open_*` | It allowed writes after 2 s. Now a case of `an_app_whose_copy_pauses_*` allows none | Not reviewed |

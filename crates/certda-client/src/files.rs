@@ -66,9 +66,6 @@ impl std::fmt::Display for KeyRole {
 struct KeyFile {
     role: KeyRole,
     secret_seed: String,
-    /// Absent in the keys of earlier releases, and of other roles.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    needs_token_file: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,12 +95,8 @@ pub const NO_TOKEN: &str = "none";
 /// gets a [`NEW_APP_FILE`] beside it, and an [`APP_TOKEN_FILE`] unless there is one.
 pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let seed = get_system_environment().generate_seed();
-    let key_file = KeyFile {
-        role,
-        secret_seed: hex::encode(seed),
-        needs_token_file: role == KeyRole::App,
-    };
-    let text = format_versioned_file(path, key_file)?;
+    let secret_seed = hex::encode(seed);
+    let text = format_versioned_file(path, KeyFile { role, secret_seed })?;
     write_temporary_file(path, text.as_bytes(), SECRET_FILE_MODE)
         .and_then(|file| Ok(file.persist_noclobber(path)?))
         .and_then(|file| match role {
@@ -128,11 +121,6 @@ fn create_token_file(path: &Path) -> io::Result<()> {
         Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
         _ => Ok(()),
     }
-}
-
-/// Whether the directory of the key file at `path` is incomplete without an [`APP_TOKEN_FILE`].
-pub fn needs_token_file(path: &Path) -> Result<bool, FileError> {
-    read_versioned_file(path, "key").map(|file: KeyFile| file.needs_token_file)
 }
 
 /// Returns the secret seed, if the file has `role`.

@@ -2,7 +2,7 @@
 
 use crate::access::AppToken;
 use crate::{APP_TOKEN_FILE, BearerToken, StartError};
-use certda_client::{APP_KEY_FILE, FileError, KeyRole, NO_TOKEN, needs_token_file, read_key_file};
+use certda_client::{APP_KEY_FILE, FileError, KeyRole, NO_TOKEN, read_key_file};
 use certda_core::{AppId, Ed25519SecretKey};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -33,8 +33,6 @@ pub struct AppDirectory {
     pub identity: Result<DirectoryIdentity, FileError>,
     pub has_token_file: bool,
     pub token: AppToken,
-    /// `false` for a key of an earlier release.
-    pub needs_token_file: bool,
 }
 
 pub type Listing = BTreeMap<PathBuf, AppDirectory>;
@@ -74,7 +72,6 @@ fn read_directory(path: &Path) -> AppDirectory {
             Ok(false) => AppToken::Absent,
             Err(error) => AppToken::Unusable(FileError::new(path, error)),
         },
-        needs_token_file: needs_token_file(&path.join(APP_KEY_FILE)).unwrap_or(true),
     }
 }
 

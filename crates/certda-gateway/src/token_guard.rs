@@ -9,7 +9,8 @@ use std::path::PathBuf;
 
 #[derive(Default)]
 pub struct TokenGuard {
-    /// The directories that have had a key of an earlier release, and no token file, in every scan.
+    /// The directories that have had the same key, and no token file, in every scan. An app
+    /// fails over with its key and grant alone, and earlier releases created no token file.
     /// `None` before the first one.
     exempt_directories: Option<BTreeMap<PathBuf, DirectoryIdentity>>,
 }
@@ -19,7 +20,6 @@ impl TokenGuard {
     pub fn check_listing(&mut self, listing: &mut Listing) {
         let exempt_directories = self.exempt_directories.get_or_insert_with(|| {
             (listing.iter())
-                .filter(|(_, directory)| !directory.needs_token_file)
                 .filter_map(|(path, directory)| {
                     Some((path.clone(), directory.identity.clone().ok()?))
                 })
