@@ -24,6 +24,9 @@ Simulated validators, one of four down, one run each:
 | 64 blocks in flight, round trips of 20 to 800 ms: share of the quota, with its burst | 46% | 104% |
 | Two calls at four times the quota, 100 to 1,500 ms | 51% | 96%, and 81% with other random round trips |
 
+Real processes behind a proxy with round trips of 20 to 800 ms, one run each: an app with 64 blocks in flight and a quota of 40 got 24.1 a second before, and 40.1 after. An app with
+batches of 8 drained its backlog with both writers. Where a batch took 1.1 s, it fell behind with both, since it awaits each batch before it posts the next.
+
 **Wasted quota** was a small part. A retry joins its block in the window, and is not charged. One that arrived after the certificate uploaded again if its lookup exceeded a quarter
 of its remaining time: 2 of 128 blocks at a round trip of 1.5 s and a timeout of 10 s. Half of the time still left one. The lookup now asks the silent validators last.
 
