@@ -4,7 +4,9 @@ use super::compaction::{LEVEL_COUNT, Levels, Merge, choose_batch_merge, choose_l
 use super::directory::{describe_error, measure_space};
 use super::table_check::TableCheck;
 use super::{Changes, KeyValue, KeyValueIndex};
-use crate::error::{allow_missing, is_corrupt_index, is_disk_full, report_corrupt_index};
+use crate::error::{
+    allow_missing, is_corrupt_index, is_disk_full, make_transient, report_corrupt_index,
+};
 use lsm_tree::compaction::PullDown;
 use lsm_tree::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
@@ -181,6 +183,27 @@ impl SharedTree {
         Ok(measure_space(&self.path)?.free_bytes >= bytes + BATCH_OVERHEAD_BYTES)
     }
 
+    /// Returns whether the batch failed before it wrote a manifest, as when its tables cannot be read
+    /// back. Nothing refers to them then, so they are removed and the batch can be repeated.
+    fn discard_failed_batch(&self) -> io::Result<bool> {
+        let busy_levels = self.busy_levels.lock();
+        let version = self.tree.current_version();
+        if fs::exists(self.path.join(format!("v{}", version.id() + 1)))? {
+            return Ok(false);
+        }
+        // The unfinished tables of a merge look the same. The next open removes what is left.
+        if !busy_levels.contains(&true) {
+            let last_id = version.iter_tables().map(|table| table.id()).max();
+            for entry in fs::read_dir(self.path.join("tables"))? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().parse().ok() > last_id {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+        }
+        Ok(true)
+    }
+
     fn ingest_changes(&self, changes: &Changes) -> lsm_tree::Result<()> {
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in changes {
@@ -228,7 +251,11 @@ impl KeyValueIndex for LsmIndex {
         }
         shared
             .ingest_changes(changes)
-            .map_err(convert_error(&shared.path))?;
+            .map_err(convert_error(&shared.path))
+            .map_err(|error| match shared.discard_failed_batch() {
+                Ok(true) if !is_disk_full(&error) => make_transient(error),
+                _ => error,
+            })?;
         if let Some((sender, _)) = &self.compactor {
             // A full channel already holds a request.
             let _ = sender.try_send(());

@@ -107,3 +107,21 @@ fn a_merge_that_cannot_read_a_table_is_repeated_a_bounded_number_of_times() {
     let directory = tempfile::tempdir().unwrap();
     assert_eq!(write_during_outage(directory.path(), 200).1, 4 + 62);
 }
+
+/// A batch reads its new table back. A file in that table's place fails it at the same stage.
+#[test]
+fn a_checkpoint_whose_table_fails_is_repeated_and_leaves_no_file() {
+    let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let chain = create_chain(&fixture.network, 1, 2, 100);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain[..1]);
+    // The initialization and the start have each written a table.
+    let table_path = path.join("index/tables/2");
+    fs::File::create_new(&table_path).unwrap();
+    assert!(matches!(store.flush(), Err(StoreError::Failed(_))));
+    assert_eq!(store.flush(), Ok(()));
+    assert!(!table_path.exists());
+    commit_blocks(&store, &chain[1..]);
+    drop(store);
+    assert_eq!(list_keys(&fixture.open_intact()).len(), 2);
+}
