@@ -24,6 +24,7 @@ mod relocation;
 mod replay;
 mod retention;
 mod run_check;
+mod scratch;
 mod scrub;
 mod store;
 mod types;
@@ -37,5 +38,6 @@ pub use disk::{
 pub use early_expiry::EarlyExpiredCertificate;
 pub use error::StoreError;
 pub use phase::Phase;
+pub use scratch::ScratchFile;
 pub use store::Store;
 pub use types::*;

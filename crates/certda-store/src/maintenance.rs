@@ -103,6 +103,7 @@ impl Store {
     /// Checkpoints committed records to the index, prepares the next segment, and drops expired
     /// ones. Called about once a second; `elapsed` is monotonic time since `open`.
     pub fn maintain_storage(&self, now: Timestamp, elapsed: Duration) -> Result<(), StoreError> {
+        self.remove_dropped_scratch_files();
         self.run_maintenance(|state| {
             let interval = elapsed.saturating_sub(state.elapsed);
             state.elapsed = state.elapsed.max(elapsed);

@@ -9,6 +9,7 @@ use crate::phase::Phase;
 use crate::relocation::Relocation;
 use crate::replay::recover_index;
 use crate::retention::Retention;
+use crate::scratch::{ScratchFiles, remove_scratch_files};
 use crate::{
     Disk, EarlyExpiredCertificate, FragmentInfo, LogPosition, OpenedStore, StoreError,
     StoreStatistics, index::Index,
@@ -33,6 +34,7 @@ pub struct Store {
     pub(crate) mark: Mutex<Mark>,
     pub(crate) maintenance: Mutex<Maintenance>,
     pub(crate) relocation: Mutex<Relocation>,
+    pub(crate) scratch_files: Mutex<ScratchFiles>,
     pub(crate) early_expired: Mutex<Vec<EarlyExpiredCertificate>>,
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
@@ -91,6 +93,7 @@ impl Store {
         owner: Owner,
     ) -> Result<OpenedStore, StoreError> {
         let mut mark = Mark::load(&*disk, owner)?;
+        remove_scratch_files(&*disk)?;
         let index = recover_index(&*disk, network, owner, &mut mark)?;
         let (apps, lock_loss) = (index.apps.clone(), mark.lock_loss.clone());
         let record_count = index.progress.cursor.counts.record_count;
@@ -102,6 +105,7 @@ impl Store {
             log: Log::new(index.progress.cursor.counts),
             maintenance: Mutex::new(Maintenance::new(&index)),
             relocation: Mutex::default(),
+            scratch_files: Mutex::default(),
             early_expired: Mutex::default(),
             index: RwLock::new(index),
             has_unfinished_fold: AtomicBool::new(false),

@@ -20,6 +20,7 @@ mod relocation;
 mod relocation_model;
 mod replacement_forks;
 mod restores;
+mod scratch;
 mod stored_formats;
 mod torn_votes;
 mod uncertified;

@@ -21,4 +21,4 @@ pub(super) const STORED_FRAGMENT_BUDGET_BYTES: usize = 32 << 20;
 /// Each of the two budgets for the large proofs that are being downloaded from all peers.
 pub(super) const LARGE_PROOF_BUDGET_BYTES: usize = 64 << 20;
 /// Such a proof bypasses those budgets, which peers can hold with proofs that they send slowly.
-pub(super) const SMALL_PROOF_BYTES: usize = 4 << 20;
+pub(crate) const SMALL_PROOF_BYTES: usize = 4 << 20;

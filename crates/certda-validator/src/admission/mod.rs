@@ -26,6 +26,7 @@ pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
 pub(crate) use frame_account::FrameAccount;
+pub(crate) use memory::SMALL_PROOF_BYTES;
 pub(crate) use reads::{ReadLimits, ReadOutput};
 pub(crate) use scheduler::ReadKind;
 

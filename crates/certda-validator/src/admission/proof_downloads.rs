@@ -1,5 +1,6 @@
 //! Memory for the proofs of invalid encodings that are being downloaded from peers.
 //!
+//! A download waits here for its whole duration only if the disk has no space for it.
 //! An honest proposer may be arbitrarily slow, so one budget has no time limit. The other has one,
 //! so that peers that send their proofs slowly cannot hold both.
 
@@ -27,6 +28,11 @@ impl Default for ProofDownloads {
 }
 
 impl ProofDownloads {
+    /// For a proof that has arrived whole.
+    pub async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        self.timed.acquire(byte_count).await
+    }
+
     /// Runs `download` once there is memory for `byte_count`, and again if it exceeded
     /// `TIMED_DOWNLOAD_TIMEOUT`. Waiters are served in order. The permit covers the output.
     pub async fn run_download<F: Future>(
@@ -61,7 +67,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "known issue: slow proposers hold the budget in turn")]
-    async fn known_issue_the_delays_of_slow_proposers_do_not_add_up() {
+    async fn known_issue_without_disk_space_the_delays_of_slow_proposers_do_not_add_up() {
         const FAULTY_DURATION: Duration = Duration::from_secs(34 * 60);
         let (downloads, started_at) = (ProofDownloads::default(), Instant::now());
         let durations = [[FAULTY_DURATION; 33].as_slice(), &[Duration::from_secs(90)]].concat();

@@ -14,6 +14,7 @@ mod invalid_encoding;
 mod leases;
 mod progress;
 mod proof_admission;
+mod proof_download;
 mod proof_voting;
 mod read_timeouts;
 mod receiver;

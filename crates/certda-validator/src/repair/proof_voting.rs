@@ -8,18 +8,12 @@ use crate::promises::Promise;
 use crate::validator::Validator;
 use certda_core::{
     Authorization, BlobHeader, BlobId, BlobProposal, Certificate, CodecError, Fragment,
-    FragmentAnswer, InvalidEncodingProof, List, Reconstruction, Record, Refusal, Request, Response,
-    Subject, Thresholds, Timestamp, ValidatorIndex, Verified, VerifiedFragment, check_vote_window,
+    InvalidEncodingProof, List, Reconstruction, Record, Refusal, Response, Subject, Thresholds,
+    Timestamp, ValidatorIndex, Verified, check_vote_window,
 };
-use certda_net::{CallError, JobClass};
+use certda_net::JobClass;
 use certda_store::BlobStatus;
 use parking_lot::Mutex;
-use std::time::Duration;
-use tokio::time::{sleep, timeout};
-
-/// For one list of a proof's fragments. The proposer's uplink serves all voters at once.
-const LIST_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct ProofVoting {
     /// By validator index, so that no proposer can delay or evict what belongs to another.
@@ -58,7 +52,7 @@ impl ProofVoting {
     }
 }
 
-fn refuse_proof(cause: impl ToString) -> Refusal {
+pub(super) fn refuse_proof(cause: impl ToString) -> Refusal {
     Refusal::InvalidFragment {
         cause: cause.to_string(),
     }
@@ -227,17 +221,7 @@ impl Validator {
         let proof_bytes =
             (codec.compute_fragment_length(header.size)).saturating_mul(required_count);
         self.admission.reserve_proof(proposer, proof_bytes)?;
-        let download = || async move {
-            let mut fragments = Vec::new();
-            while fragments.len() < required_count {
-                let list = self.fetch_proof_fragments(proposer, subject, fragments.len());
-                fragments.extend(list.await?);
-            }
-            Ok::<_, Refusal>(fragments)
-        };
-        let downloads = &self.admission.proof_downloads;
-        let (fragments, _permit) = downloads.run_download(proof_bytes, download).await;
-        let fragments = fragments?;
+        let (fragments, _permit) = self.fetch_proof(proposer, subject, proof_bytes).await?;
         let reconstruct = move || codec.reconstruct_blob(fragments);
         let proof = match self.run_coding_job(reconstruct).await? {
             Reconstruction::Invalid(proof) => proof,
@@ -254,56 +238,6 @@ impl Validator {
         }
         self.store_proof_fragment(proposer, subject, fragment, timestamp)
             .await
-    }
-
-    /// Returns at least one of the fragments from `offset` on.
-    async fn fetch_proof_fragments(
-        &self,
-        proposer: ValidatorIndex,
-        subject: Subject,
-        offset: usize,
-    ) -> Result<Vec<VerifiedFragment>, Refusal> {
-        let request = Request::GetProofFragments {
-            proof_blob_id: subject.stored_blob_id(),
-            offset: u16::try_from(offset).unwrap_or(u16::MAX),
-        };
-        // A failure would discard the earlier lists, so only a final answer ends the download.
-        let call_until_answered = async {
-            loop {
-                match self.transport.call(proposer, &request).await {
-                    Err(
-                        CallError::Unreachable { .. }
-                        | CallError::QueueFull
-                        | CallError::Refused(Refusal::Overloaded),
-                    ) => sleep(RETRY_INTERVAL).await,
-                    result => return result,
-                }
-            }
-        };
-        let max_count = self.network.thresholds().data_fragment_count() - offset;
-        let answers = match timeout(LIST_TIMEOUT, call_until_answered).await {
-            Ok(Ok(Response::Fragments(List(answers))))
-                if (1..=max_count).contains(&answers.len()) =>
-            {
-                answers
-            }
-            _ => {
-                let blob_id = subject.stored_blob_id();
-                return Err(Refusal::MissingFragment { blob_id });
-            }
-        };
-        let (codec, blob_id) = (self.network.codec(), subject.blob_id());
-        let verify_answer = move |answer| match answer {
-            FragmentAnswer::Found(fragment) => {
-                (codec.verify_fragment(blob_id, fragment)).map_err(refuse_proof)
-            }
-            _ => Err(Refusal::MissingFragment { blob_id }),
-        };
-        let verify_answers = move || answers.into_iter().map(verify_answer).collect();
-        (self
-            .environment
-            .run_job(JobClass::Background, verify_answers))
-        .await
     }
 
     async fn run_coding_job<T: Send + 'static>(

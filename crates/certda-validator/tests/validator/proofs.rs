@@ -3,8 +3,10 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, Service};
+use certda_store::Disk;
+use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 async fn post_fragments(fixture: &Fixture, app: &App, fragments: &[Fragment]) {
     let codec = fixture.network.codec();
@@ -323,4 +325,47 @@ async fn a_state_on_the_stored_blob_of_a_proof_cannot_exceed_the_blob_limit() {
         expected
     );
     assert_eq!(call(&peer, completion).await, expected);
+}
+
+/// Returns when each of three proposers' downloads of 100 s ended. Memory holds two such proofs.
+async fn download_large_proofs(disk_bytes: Option<u64>) -> Vec<u64> {
+    const FRAGMENT_BYTES: usize = 17 << 20;
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
+    let data = (0..4).map(|index| vec![index * index + 1; FRAGMENT_BYTES].into());
+    let size = 2 * FRAGMENT_BYTES as u64;
+    let fragments = (codec.commit_fragments(app.key.app_id(), size, data.collect())).unwrap();
+    post_fragments(&fixture, &app, &fragments).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    fixture.host.proof.lock().delay = Duration::from_secs(50);
+    fixture.disk.set_capacity(disk_bytes);
+    sleep(Duration::from_secs(2)).await;
+
+    let started_at = Instant::now();
+    let durations = join_all([1, 2, 3].map(async |peer| {
+        let proposal = create_proposal(&fixture, &fragments, proof_blob_id);
+        call(&fixture.connect_peer(peer).await, proposal).await;
+        started_at.elapsed().as_secs()
+    }))
+    .await;
+    let proposal = create_proposal(&fixture, &fragments, proof_blob_id);
+    let response = call(&fixture.connect_peer(3).await, proposal).await;
+    assert!(matches!(response, Response::Vote { .. }), "{response:?}");
+    sleep(Duration::from_secs(2)).await;
+    let names = fixture.disk.list_files().unwrap();
+    assert!(!names.iter().any(|name| name.starts_with("scratch-")));
+    durations
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_delays_of_slow_proposers_do_not_add_up() {
+    assert_eq!(download_large_proofs(None).await, [100; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_spare_disk_space_large_proofs_are_downloaded_in_turn() {
+    let durations = download_large_proofs(Some(140 << 20)).await;
+    assert_eq!(durations, [100, 100, 200]);
+    let durations = download_large_proofs(Some(85 << 20)).await;
+    assert_eq!(durations, [100, 200, 300]);
 }
