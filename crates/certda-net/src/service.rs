@@ -24,7 +24,7 @@ pub struct ClientProgress {
 pub enum ConnectionOwner {
     /// An IPv4 address, or an IPv6 /64 prefix, that has proved no key.
     Anonymous(IpAddr),
-    /// The first app that proved its key on the connection.
+    /// One of the apps that proved their keys on the connection.
     App(AppId),
     Peer(ValidatorIndex),
 }

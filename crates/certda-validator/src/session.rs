@@ -38,6 +38,8 @@ struct SessionState {
     first_app: Option<Arc<AppAccount>>,
     /// Of one of `apps`. The connection's buffers and refused requests are charged to it.
     owner_account: Option<Arc<FrameAccount>>,
+    /// The app of `ConnectionOwner::App`, and the result of its `track_connection`.
+    owner: Option<(Arc<AppAccount>, Arc<()>)>,
     peer: Option<ValidatorIndex>,
     /// Explains later refusals better than "unknown app" does.
     authentication_refusal: Option<Refusal>,
@@ -47,6 +49,24 @@ struct SessionState {
 }
 
 impl SessionState {
+    fn set_owner(&mut self, connection: &ConnectionAccount, app: Arc<AppAccount>) {
+        connection.set_owner(ConnectionOwner::App(app.app_id));
+        let token = app.track_connection();
+        self.owner = Some((app, token));
+    }
+
+    /// An owner's connections divide its share, so a shared one moves to its app with the fewest others.
+    fn select_owner(&mut self, connection: &ConnectionAccount) {
+        let other_count = (self.owner.as_ref()).map_or(0, |(app, _)| app.count_connections() - 1);
+        if other_count > 0
+            && self.peer.is_none()
+            && let Some(app) = self.apps.values().min_by_key(|app| app.count_connections())
+            && app.count_connections() < other_count
+        {
+            self.set_owner(connection, app.clone());
+        }
+    }
+
     /// A shared connection leaves an account that other connections use, for that of another of its
     /// apps. So only a holder of all its apps' keys can slow it from elsewhere.
     fn select_frame_account(
@@ -177,6 +197,7 @@ impl ValidatorSession {
         let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
         let (peer, owner_account) = {
             let mut state = self.state.lock();
+            state.select_owner(&self.connection);
             (state.peer, state.select_frame_account(&self.connection))
         };
         let frame_bytes = reservation.frame_bytes as u64;
@@ -460,7 +481,7 @@ impl ValidatorSession {
             return Err(Refusal::Overloaded);
         }
         if state.peer.is_none() && state.owner_account.is_none() {
-            self.connection.set_owner(ConnectionOwner::App(app_id));
+            state.set_owner(&self.connection, account.clone());
         }
         let first_app = (state.first_app.get_or_insert_with(|| account.clone())).clone();
         let is_repeated = state.apps.insert(app_id, account).is_some();

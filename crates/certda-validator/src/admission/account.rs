@@ -50,6 +50,8 @@ pub(crate) struct AppAccount {
     /// For the app's own connections, and for those that it shares as their first app. They are
     /// separate, so that the app's other processes cannot slow a gateway's other apps.
     frame_accounts: [Arc<FrameAccount>; 2],
+    /// Each connection that the app owns holds a clone.
+    connection_token: Arc<()>,
     state: Mutex<AccountState>,
 }
 
@@ -131,6 +133,7 @@ impl AppAccount {
             grant,
             order: tokio::sync::Mutex::default(),
             has_new_predecessor: Notify::new(),
+            connection_token: Arc::default(),
             frame_accounts: Default::default(),
             state: Mutex::new(state),
         }
@@ -306,6 +309,15 @@ impl AppAccount {
 
     pub fn get_frame_account(&self, is_shared_connection: bool) -> &Arc<FrameAccount> {
         &self.frame_accounts[usize::from(is_shared_connection)]
+    }
+
+    /// The connection is in `count_connections` until the result is dropped.
+    pub fn track_connection(&self) -> Arc<()> {
+        self.connection_token.clone()
+    }
+
+    pub fn count_connections(&self) -> usize {
+        Arc::strong_count(&self.connection_token) - 1
     }
 
     pub fn cache_message(&self, subject: Subject, timestamp: Timestamp, message: VoteMessage) {

@@ -2,8 +2,11 @@
 
 use crate::fixture::*;
 use certda_core::*;
+use certda_net::ConnectionOwner;
 use futures::FutureExt;
 use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Returns app 1 on a connection of its own, and app 2 on one that app 1 authenticated on first.
 async fn connect_apps(fixture: &Fixture) -> (App, App) {
@@ -66,4 +69,46 @@ async fn refused_requests_of_two_colluding_apps_do_not_slow_a_shared_connection(
     assert!(is_frame_admitted(&second_app));
     send_refused_requests(&fixture.add_app(&first_app, 3).await).await;
     assert!(is_frame_admitted(&second_app));
+}
+
+/// The owner names the share of the scheduler, of the buffer pools and of the connection limit.
+#[tokio::test(start_paused = true)]
+async fn a_shared_connection_is_owned_by_its_app_with_the_fewest_connections() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let gateway = fixture.add_app(&fixture.connect_app(1).await, 2).await;
+    let mut other_connections = Vec::new();
+    for (connecting_seed, expected_seed) in [(1, 2), (1, 2), (2, 2), (2, 2), (2, 1), (3, 1)] {
+        other_connections.push(fixture.connect_app(connecting_seed).await);
+        assert!(is_frame_admitted(&gateway));
+        let app_id = Ed25519SecretKey::from_seed([expected_seed; 32]).app_id();
+        assert_eq!(gateway.session.get_owner(), ConnectionOwner::App(app_id));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_flood_of_the_first_app_leaves_a_shared_connection_its_share() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let gateway = fixture.add_app(&fixture.connect_app(1).await, 2).await;
+    let mut flood = Vec::new();
+    for _ in 0..50 {
+        flood.push(fixture.connect_app(1).await);
+    }
+    let deadline = Instant::now() + Duration::from_secs(2);
+    let count_reads = async |app: &App| {
+        let mut read_count = 0_u64;
+        while Instant::now() < deadline {
+            let response = call(&app.session, Request::GetStatus).await;
+            // The first second has the burst, in which no read waits.
+            let is_measured = Instant::now() + Duration::from_secs(1) > deadline;
+            read_count += u64::from(is_measured && matches!(response, Response::Status(_)));
+        }
+        read_count
+    };
+    let counts = join_all([&gateway; 50].into_iter().chain(&flood).map(count_reads)).await;
+    let [gateway_count, flood_count] =
+        [&counts[..50], &counts[50..]].map(|c| c.iter().sum::<u64>());
+    assert!(
+        2 * gateway_count > flood_count,
+        "{gateway_count} and {flood_count}"
+    );
 }
