@@ -18,8 +18,11 @@ get none are taken over after the others are certified. Posts that wait for a ta
 | After, test build | 77, 85 and 78 MiB | 5.3 to 6.3 s |
 
 **Cost.** A takeover in a gateway takes one more retrieval's latency, and a window above the app's share takes several rounds. If the app with the block in the read budget is
-blocked, it keeps that memory until its blocks are unloaded. The certified blobs of logged state posts are still retrieved outside the budgets.
+blocked, it keeps that memory until its blocks are unloaded.
+
+**The same mistake.** A log omits the certified blobs of state posts, which were also retrieved outside the budgets. They use that budget too, and a header whose blob gets no memory is sent without fragments.
 
 **Rejected.** Reserving a whole share for each app without a log would let a standby synchronize only two apps at a time, and none during two slow uploads.
 
-**Tests.** `an_unread_log_reserves_more_than_the_blob_limit`, `a_takeover_keeps_to_the_write_budget`, `a_takeover_ends_while_a_body_fills_the_write_budget`.
+**Tests.** `an_unread_log_reserves_more_than_the_blob_limit`, `the_retrieved_blobs_of_logged_state_posts_occupy_the_write_budget`,
+`a_takeover_keeps_to_the_write_budget`, `a_takeover_ends_while_a_body_fills_the_write_budget`.

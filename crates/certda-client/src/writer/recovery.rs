@@ -265,11 +265,13 @@ impl Chain {
     /// A quorum stores these blobs, so a header whose retrieval fails is sent without fragments.
     async fn retrieve_unlogged_blobs(&mut self, deadline: Instant) {
         let deadline = deadline.min(Instant::now() + RETRIEVAL_TIMEOUT);
-        let context = &self.context;
+        let (context, next_sequence) = (&self.context, self.next_sequence());
         let entries = self.window.iter_mut().filter(|entry| entry.blob.is_none());
         join_all(entries.map(|entry| async move {
-            let reader = context.create_reader(deadline);
-            if let Ok(bytes) = reader.get_blob(entry.header.blob_id).await {
+            let is_next_block = entry.header.sequence == next_sequence;
+            let reservation = TakeoverReservation::new(context.clone(), is_next_block);
+            let retrieval = reservation.retrieve_blob(entry.header.blob_id, deadline);
+            if let Ok(bytes) = retrieval.await {
                 entry.upload = Upload::OnRequest;
                 entry.blob = context.encode_blob(bytes).await.ok();
             }

@@ -1,4 +1,4 @@
-//! Accounts for the blobs that recovery retrieves for the pending headers of a lost log.
+//! Accounts for the blobs that recovery retrieves for pending headers, because the log lacks them.
 
 use super::WriteError;
 use super::context::Context;

@@ -199,3 +199,42 @@ async fn a_takeover_keeps_to_the_write_budget() {
         "a takeover exceeds the write budget"
     );
 }
+
+#[tokio::test]
+async fn the_retrieved_blobs_of_logged_state_posts_occupy_the_write_budget() {
+    let network = TestNetwork::start();
+    let directory = network.get_path("apps/app-0");
+    let (client, transport) = create_dropping_client(&network);
+    let writer = Writer::open(client, &directory).await.unwrap();
+    let posts = join_all((0..3).map(async |sequence: u8| {
+        let blob = writer
+            .post_blob(vec![sequence; MAX_BLOB_BYTES].into())
+            .await
+            .unwrap();
+        writer
+            .post_state(&blob, StateRoot([1; 32]), Some(sequence.into()))
+            .await
+    }));
+    tokio::select! {
+        results = posts => panic!("expected pending posts, found {results:?}"),
+        () = wait_until("the intents", async || transport.sequences.lock().len() == 3) => {}
+    }
+    drop(writer);
+
+    let (client, transport) = create_dropping_client(&network);
+    let mut config = GatewayConfig::default();
+    config.apps.directories.push(directory);
+    let url = format!("http://{}/metrics", spawn_gateway(client, config).await);
+    wait_until("the proposals", async || {
+        transport.sequences.lock().len() == 3
+    })
+    .await;
+    let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
+    wait_until("three reserved blobs", async || {
+        let metrics = String::from_utf8(expect_bytes(http_client.get(&url)).await).unwrap();
+        let value = (metrics.lines())
+            .find_map(|line| line.strip_prefix("certda_gateway_buffered_write_bytes "));
+        value.unwrap().parse::<usize>().unwrap() >= 3 * MAX_BLOB_BYTES
+    })
+    .await;
+}
