@@ -100,7 +100,7 @@ async fn run_write(
         writer.flush_submissions().await;
         return Err(match certificate.subject.state_header() {
             Some(header) => error.context(format!(
-                "the state is certified; repeat the command with --sequence {} for its certificate",
+                "the state is certified; repeat the command with --sequence {}",
                 header.sequence
             )),
             None => error,
