@@ -188,6 +188,7 @@ fn is_public_read(request: &Request) -> bool {
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
+            | Request::GetPromises { .. }
             | Request::GetUnresolvedAge
     )
 }
@@ -413,6 +414,9 @@ impl ValidatorSession {
             } => validator.read_states(app_id, from, count).await,
             Request::ListApps { after } => Ok(validator.list_apps(after, false)),
             Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
+            Request::GetPromises { ref blob_ids } => {
+                validator.read_promises(blob_ids.0.clone()).await
+            }
             Request::GetUnresolvedAge => validator.read_unresolved_age().await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
             Request::GetSummaries { parent } => {
@@ -449,9 +453,6 @@ impl ValidatorSession {
                         proof_blob_id,
                         offset,
                     } => validator.read_proof_fragments(proof_blob_id, offset, list_bytes),
-                    Request::GetPromises { ref blob_ids } => {
-                        validator.read_promises(blob_ids.0.clone()).await
-                    }
                     _ => Err(Refusal::MalformedRequest {
                         cause: "the request is not a read".to_owned(),
                     }),

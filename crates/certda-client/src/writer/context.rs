@@ -161,10 +161,14 @@ impl Context {
         Reader::new(self.client.clone().with_timeout(timeout))
     }
 
-    /// A reader for a check that precedes a write, and leaves it most of the time until `deadline`.
-    pub fn create_lookup_reader(&self, deadline: Instant) -> Reader {
+    /// The end of a check that precedes a write, and leaves it most of the time until `deadline`.
+    pub fn compute_lookup_deadline(deadline: Instant) -> Instant {
         let now = Instant::now();
-        self.create_reader(now + deadline.saturating_duration_since(now) / 4)
+        now + deadline.saturating_duration_since(now) / 4
+    }
+
+    pub fn create_lookup_reader(&self, deadline: Instant) -> Reader {
+        self.create_reader(Self::compute_lookup_deadline(deadline))
     }
 
     /// Returns the size of `bytes`, if the network allows it.

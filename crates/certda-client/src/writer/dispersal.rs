@@ -150,11 +150,12 @@ impl<S: VoteSubject> Round<S> {
 pub(super) async fn certify_blob(
     context: &Arc<Context>,
     blob: EncodedBlob,
+    upload: Upload,
     deadline: Instant,
 ) -> Result<Verified<Certificate>, WriteError> {
     let (app_id, blob_id) = (context.app_id, blob.blob_id());
     let subject = Subject::Blob { app_id, blob_id };
-    let mut dispersal = Dispersal::new(context, subject, Some(blob), Upload::Eager, None);
+    let mut dispersal = Dispersal::new(context, subject, Some(blob), upload, None);
     let certificate = dispersal.collect_quorum(Some(deadline)).await?;
     start_submission(dispersal, &certificate);
     Ok(certificate)

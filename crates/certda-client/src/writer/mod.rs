@@ -58,6 +58,7 @@ use certda_core::{
 use certda_net::JobClass;
 use chain::Chain;
 use context::Context;
+use dispersal::{Upload, certify_blob};
 use futures::future::{FutureExt, OptionFuture};
 use log::{FileLog, SharedSlots, WriteAheadLog};
 use state_blobs::BlobReservation;
@@ -190,7 +191,8 @@ impl Writer {
         let permit = reservation.acquire_permit(1).await?;
         drop(reservation);
         let blob = self.context.encode_blob(bytes).await?;
-        let certificate = dispersal::certify_blob(&self.context, blob.clone(), deadline).await?;
+        let certificate =
+            certify_blob(&self.context, blob.clone(), Upload::Eager, deadline).await?;
         permit.record_certificate();
         self.context.blob_cache.insert_blob(blob);
         Ok(certificate)

@@ -25,7 +25,7 @@ pub(super) async fn prepare_replacement(
     let app_id = context.app_id;
     let denial = Denial { app_id, sequence };
     let mut dispersal = Dispersal::new(context, denial, None, Upload::OnRequest, None);
-    let certification = new_blob.map(|blob| certify_blob(context, blob, deadline));
+    let certification = new_blob.map(|blob| certify_blob(context, blob, Upload::Eager, deadline));
     let certification = async { OptionFuture::from(certification).await.transpose() };
     let (denials, _) = try_join(dispersal.collect_quorum(Some(deadline)), certification).await?;
     // The fence also applies to the replacement's successors.

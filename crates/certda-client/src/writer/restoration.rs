@@ -3,32 +3,80 @@
 
 use super::WriteError;
 use super::context::Context;
-use super::dispersal::certify_blob;
+use super::dispersal::{Upload, certify_blob};
+use super::state_post::LazyBlob;
+use super::submission::compute_grace_period;
 use crate::FetchOutcome;
-use certda_core::{Certificate, EncodedBlob};
+use certda_core::{BlobId, Certificate, EncodedBlob, List, Request, Response, Verified};
+use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// Uploads `blob` if it is not retrievable, unless `certificate` has expired.
+/// Reads the certificate at `sequence`, and restores `blob` if that takes long. The validators can
+/// certify a final header again only while they have its blob.
+pub(super) async fn read_final_state(
+    context: &Arc<Context>,
+    sequence: u64,
+    blob: Option<LazyBlob>,
+    deadline: Instant,
+) -> Result<Verified<Certificate>, WriteError> {
+    let reader = context.create_reader(deadline);
+    let mut read = std::pin::pin!(reader.get_state(context.app_id, sequence));
+    let restoration = Box::pin(async {
+        sleep_until(Context::compute_lookup_deadline(deadline)).await;
+        restore_blob(context, blob?.await.ok()?, deadline)
+            .await
+            .ok()
+    });
+    Ok(tokio::select! {
+        biased;
+        result = &mut read => result?,
+        _ = restoration => read.await?,
+    })
+}
+
+/// Uploads the missing fragments of `blob` if it is not retrievable.
 pub(super) async fn restore_blob(
     context: &Arc<Context>,
-    certificate: &Certificate,
     blob: EncodedBlob,
     deadline: Instant,
 ) -> Result<(), WriteError> {
-    let parameters = context.client.network.parameters();
-    if parameters.is_expired(certificate.timestamp, context.get_corrected_time()) {
+    if has_quorum_of_holders(context, blob.blob_id(), deadline).await {
         return Ok(());
     }
     let (reader, blob_ids) = (context.create_lookup_reader(deadline), [blob.blob_id()]);
-    let silent_validators = Vec::from_iter(context.observations.lock().silent_validators.clone());
-    let outcomes = reader.fetch_fragments(&blob_ids, 0, &silent_validators);
-    if let [FetchOutcome::Fragments(_)] = outcomes.await[..] {
+    if let [FetchOutcome::Fragments(_)] = reader.fetch_fragments(&blob_ids, 0, &[]).await[..] {
         return Ok(());
     }
     let reservation = context.reserve_write(Some(blob.header().size), None, deadline)?;
     let _permit = reservation.acquire_permit(1).await?;
     drop(reservation);
-    let result = certify_blob(context, blob, deadline).await;
+    let result = certify_blob(context, blob, Upload::OnRequest, deadline).await;
     result.map(drop).map_err(WriteError::mark_pending)
+}
+
+/// Whether `q` validators, and so `k` correct ones, report a stored fragment. It transfers none.
+async fn has_quorum_of_holders(context: &Context, blob_id: BlobId, deadline: Instant) -> bool {
+    let (thresholds, started_at) = (context.thresholds(), Instant::now());
+    let blob_ids = List(vec![blob_id]);
+    let request = Request::GetPromises { blob_ids };
+    let mut answers: FuturesUnordered<_> = (thresholds.validator_indexes())
+        .map(|validator| context.client.transport.call(validator, &request))
+        .collect();
+    let mut deadline = Context::compute_lookup_deadline(deadline);
+    let (mut answer_count, mut holder_count) = (0, 0);
+    while holder_count < thresholds.quorum()
+        && holder_count + answers.len() >= thresholds.quorum()
+        && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
+    {
+        let Ok(Response::Promises(promises)) = answer else {
+            continue;
+        };
+        holder_count += usize::from(matches!(promises.0[..], [Some(_)]));
+        answer_count += 1;
+        if answer_count == thresholds.quorum() {
+            deadline = deadline.min(Instant::now() + compute_grace_period(started_at.elapsed()));
+        }
+    }
+    holder_count >= thresholds.quorum()
 }

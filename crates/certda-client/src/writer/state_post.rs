@@ -8,7 +8,7 @@ use super::admission::Reservation;
 use super::chain::Chain;
 use super::context::Context;
 use super::log::{LOG_STAGE, WriteAheadLog};
-use super::restoration::restore_blob;
+use super::restoration::{read_final_state, restore_blob};
 use super::unloading::UnloadedBlobs;
 use super::unreturned::PendingReturn;
 use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Subject, Timestamp, Verified};
@@ -131,11 +131,12 @@ impl ChainHandle {
         let is_dispersed = content.is_dispersed.clone();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
         let (sequence, certificate) = answer.await?;
+        let has_block = matches!(source, BlobSource::New { .. });
         let certificate = match certificate {
             Some(certificate) => certificate,
             None => {
-                let reader = self.context.create_reader(deadline);
-                reader.get_state(self.context.app_id, sequence).await?
+                let blob = has_block.then(|| blob.clone());
+                read_final_state(&self.context, sequence, blob, deadline).await?
             }
         };
         let blob_id = match source {
@@ -148,8 +149,12 @@ impl ChainHandle {
             let existing = Box::new(existing);
             return Err(WriteError::Conflict { existing });
         }
-        if matches!(source, BlobSource::New { .. }) && !is_dispersed.load(Ordering::Relaxed) {
-            restore_blob(&self.context, &certificate, blob.await?, deadline).await?;
+        let parameters = self.context.client.network.parameters();
+        if has_block
+            && !is_dispersed.load(Ordering::Relaxed)
+            && !parameters.is_expired(certificate.timestamp, self.context.get_corrected_time())
+        {
+            restore_blob(&self.context, blob.await?, deadline).await?;
         }
         let unreturned = &self.context.unreturned;
         let pending_return = unreturned.lock().begin_return(sequence);

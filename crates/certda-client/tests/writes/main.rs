@@ -14,6 +14,7 @@ mod memory;
 mod overload;
 mod recovery;
 mod replacement;
+mod restoration;
 mod retries;
 mod retry_histories;
 mod sequences;

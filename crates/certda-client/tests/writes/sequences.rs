@@ -225,7 +225,7 @@ async fn a_grant_of_another_app_or_admin_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repeated_post_uploads_its_block_only_if_that_is_not_retrievable() {
-    for (loss_count, expected_upload_count) in [(4, 0), (5, 1)] {
+    for (loss_count, expected_counts) in [(4, [0; 7]), (5, [1, 1, 1, 1, 1, 0, 0])] {
         let cluster = Cluster::new();
         let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
         cluster.map_validators(0..loss_count, |validator| validator.fragments.clear());
@@ -234,6 +234,6 @@ async fn a_repeated_post_uploads_its_block_only_if_that_is_not_retrievable() {
         assert_eq!(get_header(post.await).sequence, 0);
         writer.flush().await;
         let upload_counts = cluster.map_validators(ALL, |validator| validator.count_uploads());
-        assert_eq!(upload_counts, [expected_upload_count; 7]);
+        assert_eq!(upload_counts, expected_counts);
     }
 }

@@ -158,6 +158,12 @@ impl Validator {
                     fragments.map(to_answer).collect(),
                 )))
             }
+            (_, Request::GetPromises { blob_ids }) => {
+                let get_promise = |blob_id| self.fragments.get(blob_id).map(|_| now);
+                Ok(Response::Promises(List(
+                    blob_ids.0.iter().map(get_promise).collect(),
+                )))
+            }
             (_, Request::GetStatus) => {
                 // Zero bytes decode as a status in which every field is zero or empty.
                 let mut status: ValidatorStatus =
