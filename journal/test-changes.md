@@ -152,3 +152,4 @@ Models that had written none of these changes read them, except where the verdic
 | `waits_take_at_most_*` | A shutdown gives 503, not 404 | Not reviewed |
 | `an_unloaded_block_with_a_damaged_record_*` | `synchronize()` succeeds, where it expected the bug's error | Not reviewed |
 | `a_copied_app_is_not_open_*` | It allowed writes after 2 s. Now a case of `an_app_whose_copy_pauses_*` allows none | Not reviewed |
+| `a_liar_cannot_add_ancestors_*` | Its limits of 100 to 256 overdue votes apply to the peak, not to the count 5 s after the attack, which faster completion lowered to 98 | The upper bound is stricter. Not reviewed |

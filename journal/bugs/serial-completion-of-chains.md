@@ -18,12 +18,17 @@ A voter needed the certificate of an ancestor's successor, so 64 ancestors took 
 Each voter follows their hashes down from a certificate, and the rounds then run in the same batches.
 Following the voter's own unresolved ancestors needs no message, and was rejected: beside `f` liars, the quorum needs validators that never saw the headers.
 
-## Limit
+## Old headers, and blobs on fewer than `q` validators
 
-Pending headers older than the vote window take one round each, without a poll, because voters follow only recent votes. A header whose blob is on fewer than `q` validators takes
-a poll, a retrieval and a round. Neither case was measured.
+Both still took their rounds one at a time: 21 s and 50 s for 64 states at a round trip of 0.3 s, in the simulation.
+
+- A lock has the app's timestamp, so voters followed no chain after the vote window. They now also count their vote in a completion, which they keep in memory. The app could get the same vote by signing again.
+  That ends at half of the retention, so that an ancestor can still be completed before its signature expires.
+- The completer polls for a batch's blobs together, and retrieves up to 4 MiB of them at once. A larger blob is still completed alone, which bounds the memory.
+- A voter waits up to 1 s for the vote on the predecessor, since uploads finish out of order. No batch starts after 10 s, so that other apps get their turn.
 
 ## Test
 
 `a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_network`. Before the fix, 15 of 64 states were certified by then.
 `a_window_of_ancestors_is_completed_in_15_s_on_a_distant_network`, `ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network` and `a_liar_cannot_prove_the_rival_of_an_ancestor`.
+`a_window_of_states_from_before_an_outage_*` and `a_window_of_states_on_k_validators_*`.

@@ -11,6 +11,10 @@ use crate::{
     AppState, Denial, Intent, Lock, LockKind, Parameters, Record, Refusal, StateHeader,
     StateProposal, Timestamp, Verified, WriterRound,
 };
+use std::collections::BTreeMap;
+
+/// The timestamps of a validator's latest votes in completions. A lock has only the app's timestamp.
+pub type LateVotes = BTreeMap<StateHeader, Timestamp>;
 
 /// Permission to vote. The vote may leave the process only after `record`, and every record before
 /// it, is synced.
@@ -53,6 +57,18 @@ impl AppState {
         parameters: &Parameters,
         now: Timestamp,
     ) -> Result<Accepted, Refusal> {
+        self.handle_chained_proposal(proposal, timestamp, parameters, now, &LateVotes::new())
+    }
+
+    /// Like [`Self::handle_proposal`]. An ancestor's vote in the vote window may be among `late_votes`.
+    pub fn handle_chained_proposal(
+        &self,
+        proposal: &Verified<StateProposal>,
+        timestamp: Timestamp,
+        parameters: &Parameters,
+        now: Timestamp,
+        late_votes: &LateVotes,
+    ) -> Result<Accepted, Refusal> {
         let header = proposal.header();
         check_vote_window(parameters, timestamp, now)?;
         if let Some(head) = (self.head.as_ref()).filter(|_| self.head_header() == Some(header)) {
@@ -67,7 +83,7 @@ impl AppState {
         if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
-        self.check_ancestors(header, parameters, now)?;
+        self.check_ancestors(header, parameters, now, late_votes)?;
         // The denials show that the headers which others had locked have no certificate.
         let is_blocking = |rival: &&Lock| rival.is_binding() || proposal.denials.is_none();
         if let Some(rival) = self.locks.list_rivals(header).find(is_blocking) {
@@ -167,11 +183,12 @@ impl AppState {
 
     /// Follows `header` down to the head. Each ancestor's vote must still be in the vote window, so
     /// that its fragment is kept about as long as that of the descendant that makes it final.
-    fn check_ancestors(
+    pub fn check_ancestors(
         &self,
         header: &StateHeader,
         parameters: &Parameters,
         now: Timestamp,
+        late_votes: &LateVotes,
     ) -> Result<(), Refusal> {
         let next_sequence = self.next_sequence();
         let missing_predecessor = || Refusal::MissingPredecessor { next_sequence };
@@ -181,8 +198,10 @@ impl AppState {
         let mut lowest = header;
         for sequence in (next_sequence..header.sequence).rev() {
             let is_own_vote = |lock: &&Lock| {
+                let late_vote = late_votes.get(lock.header()).copied();
+                let voted_at = lock.proposal.timestamp().max(late_vote.unwrap_or_default());
                 lock.kind == LockKind::Own
-                    && check_vote_window(parameters, lock.proposal.timestamp(), now).is_ok()
+                    && check_vote_window(parameters, voted_at, now).is_ok()
                     && lowest.is_successor_of(Some(lock.header()))
                     && self.locks.list_rivals(lock.header()).next().is_none()
             };

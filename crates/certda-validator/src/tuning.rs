@@ -100,6 +100,8 @@ pub const CONCURRENT_COMPLETION_COUNT: usize = 4;
 pub const SMALL_BLOB_BYTES: u64 = 4 << 20;
 /// The headers of one chain whose rounds run together.
 pub const MAX_COMPLETION_BATCH_LENGTH: usize = 32;
+/// No batch starts after this time, so that other apps get their turn.
+pub const MAX_BATCHES_DURATION: Duration = Duration::from_secs(10);
 /// The headers in one `ProveAncestors`.
 pub const MAX_PROVEN_ANCESTOR_COUNT: usize = 128;
 /// An app whose debt would take longer to repay gets a completion only for a blob that `k` validators claim.

@@ -308,7 +308,9 @@ impl Validator {
             VerifiedBody::State(proposal) => {
                 // Read under the guard, so that no catch-up answer falls between the check and the lock.
                 let (parameters, now) = (self.network.parameters(), self.environment.now());
-                (state.handle_proposal(proposal, timestamp, parameters, now)?).record
+                let late_votes = &self.completion.late_votes.lock();
+                (state.handle_chained_proposal(proposal, timestamp, parameters, now, late_votes)?)
+                    .record
             }
         });
         if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {

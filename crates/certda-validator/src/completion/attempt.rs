@@ -30,8 +30,8 @@ pub(super) enum Shortfall {
 }
 
 pub(super) struct RetrievedBlob {
-    encoded: EncodedBlob,
-    retrieval_duration: Duration,
+    pub encoded: EncodedBlob,
+    pub retrieval_duration: Duration,
 }
 
 /// The timeout of a round. It uploads up to twice the blob, behind the downloads that were not needed.
@@ -73,9 +73,7 @@ impl Validator {
             if trusted.len() < thresholds.data_fragment_count() {
                 return Ok(Outcome::Inconclusive);
             }
-            let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
-            let max_size = self.network.parameters().max_blob_bytes;
-            let size = (read.await?).map_or(max_size, |(_, stored)| stored.header.size);
+            let size = self.read_blob_size(blob_id).await?;
             let _large_blob = match size > SMALL_BLOB_BYTES {
                 true => Some(self.completion.large_blob.lock().await),
                 false => None,
@@ -119,10 +117,9 @@ impl Validator {
             Err(Shortfall::Fragments | Shortfall::Refusals) => return Ok(Outcome::ShortOfVotes),
         };
         self.submit_completions(vec![certificate]).await?;
-        if let ProposalBody::State(state) = &task.body
-            && is_on_quorum
-        {
-            self.complete_neighbors(state.header()).await?;
+        if let ProposalBody::State(state) = &task.body {
+            self.complete_neighbors(state.header(), is_on_quorum)
+                .await?;
         }
         Ok(Outcome::Resolved)
     }
@@ -197,8 +194,15 @@ impl Validator {
         }
     }
 
+    /// The limit, if this validator has no fragment.
+    pub(super) async fn read_blob_size(&self, blob_id: BlobId) -> Result<u64, Refusal> {
+        let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
+        let max_size = self.network.parameters().max_blob_bytes;
+        Ok((read.await?).map_or(max_size, |(_, stored)| stored.header.size))
+    }
+
     /// After a failure, every holder that did not deliver is a suspect.
-    async fn retrieve_blob(
+    pub(super) async fn retrieve_blob(
         &self,
         blob_id: BlobId,
         holders: &[ValidatorIndex],

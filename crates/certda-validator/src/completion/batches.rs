@@ -1,24 +1,34 @@
 //! Completes the headers around a certified one together, instead of with a poll and a round each.
 
 use super::Completer;
+use super::attempt::RetrievedBlob;
 use super::goals::{list_ancestors, list_descendants};
 use super::voter::Position;
 use crate::certificates::to_refusal;
 use crate::tuning::{
-    COMPLETION_CALL_TIMEOUT, CONCURRENT_COMPLETION_COUNT, MAX_COMPLETION_BATCH_LENGTH,
-    MAX_PROVEN_ANCESTOR_COUNT, MIN_COMPLETION_AGE, PAIRING_COST, POLL_GRACE_PERIOD,
+    COMPLETION_CALL_TIMEOUT, CONCURRENT_COMPLETION_COUNT, MAX_BATCHES_DURATION,
+    MAX_COMPLETION_BATCH_LENGTH, MAX_PROVEN_ANCESTOR_COUNT, MIN_COMPLETION_AGE,
+    MIN_STATE_VOTE_INTERVAL, PAIRING_COST, POLL_GRACE_PERIOD, SMALL_BLOB_BYTES,
 };
 use crate::validator::Validator;
 use certda_core::{
-    Certificate, List, ProposalBody, Refusal, Request, Response, StateHeader, StateProposal,
-    SubjectHash, ValidatorIndex,
+    Certificate, List, ProposalBody, Reconstruction, Refusal, Request, Response, StateHeader,
+    StateProposal, SubjectHash, ValidatorIndex,
 };
 use certda_net::JobClass;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use tokio::time::timeout;
+use std::sync::Arc;
+use tokio::time::{Instant, sleep, timeout};
+
+/// The blob of one round, if it was retrieved, and the validators that need no fragment of it.
+#[derive(Default)]
+struct Upload {
+    blob: Option<RetrievedBlob>,
+    holders: Vec<ValidatorIndex>,
+}
 
 /// The hashes of the latest headers that one peer has shown to be final.
 #[derive(Default)]
@@ -39,8 +49,12 @@ impl ProvenAncestors {
 }
 
 impl Validator {
-    /// A quorum held the blob of `certified`, and so probably holds those of its neighbors.
-    pub(super) async fn complete_neighbors(&self, certified: &StateHeader) -> Result<(), Refusal> {
+    /// If the blob of `certified` was on a quorum, those of its neighbors probably are, and are not retrieved.
+    pub(super) async fn complete_neighbors(
+        self: &Arc<Self>,
+        certified: &StateHeader,
+        is_on_quorum: bool,
+    ) -> Result<(), Refusal> {
         let (parameters, now) = (self.network.parameters(), self.get_proposal_time());
         let (ancestors, descendants) = {
             let apps = self.log.lock_apps();
@@ -50,43 +64,99 @@ impl Validator {
                 list_descendants(state, certified, now - MIN_COMPLETION_AGE),
             )
         };
-        // Voters follow a chain of their own votes only within the vote window (S14).
-        let is_old = |state: &StateProposal| state.timestamp() + parameters.vote_window < now;
+        // Voters follow no chain of votes for proposals that expire soon (S14).
+        let is_old = |state: &StateProposal| {
+            let max_age = parameters
+                .retention
+                .map(|retention| parameters.vote_window.max(retention / 2));
+            max_age.is_some_and(|max_age| state.timestamp() + max_age < now)
+        };
         let max_length = match descendants.iter().any(is_old) {
             true => 1,
             false => MAX_COMPLETION_BATCH_LENGTH,
         };
-        self.complete_in_batches(&descendants, max_length).await?;
+        self.complete_in_batches(&descendants, max_length, is_on_quorum)
+            .await?;
         if ancestors.len() > 1 {
             self.prove_ancestors(&ancestors).await;
         }
-        (self.complete_in_batches(&ancestors, MAX_COMPLETION_BATCH_LENGTH)).await
+        (self.complete_in_batches(&ancestors, MAX_COMPLETION_BATCH_LENGTH, is_on_quorum)).await
     }
 
     /// Stops at the first failure. The batches double, so that a chain which is on fewer validators costs little.
     async fn complete_in_batches(
-        &self,
+        self: &Arc<Self>,
         mut remaining: &[StateProposal],
         max_length: usize,
+        is_on_quorum: bool,
     ) -> Result<(), Refusal> {
-        let run_round = async |state: &StateProposal| {
-            let body = ProposalBody::State(state.clone());
-            (self.collect_votes(&body, self.get_proposal_time(), None, &[])).await
+        let run_round = async |(state, upload): (&StateProposal, &Upload)| {
+            let (body, now) = (ProposalBody::State(state.clone()), self.get_proposal_time());
+            (self.collect_votes(&body, now, upload.blob.as_ref(), &upload.holders)).await
         };
-        let mut batch_length = 1;
-        while !remaining.is_empty() {
-            let batch;
-            (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
-            let results = try_join_all(batch.iter().map(run_round)).await?;
+        let (mut batch_length, deadline) = (1, Instant::now() + MAX_BATCHES_DURATION);
+        while !remaining.is_empty() && Instant::now() < deadline {
+            let batch = &remaining[..batch_length.min(remaining.len())];
+            let uploads = match is_on_quorum {
+                true => batch.iter().map(|_| Upload::default()).collect(),
+                false => self.retrieve_batch(batch).await?,
+            };
+            if uploads.is_empty() {
+                break;
+            }
+            remaining = &remaining[uploads.len()..];
+            let results = try_join_all(batch.iter().zip(&uploads).map(run_round)).await?;
             let certificates = Vec::from_iter(results.into_iter().map_while(Result::ok));
-            let has_failed = certificates.len() < batch.len();
+            let has_failed = certificates.len() < uploads.len();
             self.submit_completions(certificates).await?;
             if has_failed {
+                // Voters would refuse the next attempt's timestamp.
+                sleep(MIN_STATE_VOTE_INTERVAL).await;
                 break;
             }
             batch_length = max_length.min(2 * batch_length);
         }
         Ok(())
+    }
+
+    /// The blobs of a prefix of `batch`, which together count as one small blob.
+    async fn retrieve_batch(
+        self: &Arc<Self>,
+        batch: &[StateProposal],
+    ) -> Result<Vec<Upload>, Refusal> {
+        let (mut blobs, mut total_size) = (Vec::new(), 0);
+        for header in batch.iter().map(StateProposal::header) {
+            let size = self.read_blob_size(header.blob_id).await?;
+            if total_size + size > SMALL_BLOB_BYTES {
+                break;
+            }
+            total_size += size;
+            blobs.push((header.blob_id, None));
+        }
+        if blobs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let claims = self.poll_holders(&blobs).await;
+        let started_at = Instant::now();
+        let retrieve = async |((blob_id, _), holders): (_, Vec<ValidatorIndex>)| {
+            let trusted = self.completion.suspects.list_trusted(&holders);
+            if trusted.len() < self.network.thresholds().data_fragment_count() {
+                return None;
+            }
+            let Reconstruction::Valid(encoded) =
+                self.retrieve_blob(blob_id, &trusted, total_size).await?
+            else {
+                return None;
+            };
+            let retrieval_duration = started_at.elapsed();
+            let blob = Some(RetrievedBlob {
+                encoded,
+                retrieval_duration,
+            });
+            Some(Upload { blob, holders })
+        };
+        let uploads = join_all(blobs.into_iter().zip(claims.holders).map(retrieve)).await;
+        Ok(uploads.into_iter().map_while(|upload| upload).collect())
     }
 
     async fn prove_ancestors(&self, ancestors: &[StateProposal]) {

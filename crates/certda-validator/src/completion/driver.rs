@@ -132,6 +132,8 @@ impl Validator {
     /// Returns the tasks that are due.
     fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
+        let oldest = now - self.network.parameters().vote_window;
+        (self.completion.late_votes.lock()).retain(|_, voted_at| *voted_at >= oldest);
         schedule.scan_apps(&self.log, &self.completion.repeated_votes, now);
         schedule.update_phases(
             self.admission.write_lag.compute_grace_extension(),

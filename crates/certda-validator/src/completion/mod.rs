@@ -24,7 +24,8 @@ use crate::tuning::{
 };
 use batches::ProvenAncestors;
 use certda_core::{
-    AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
+    AppId, BlobId, LateVotes, Parameters, Refusal, StateHeader, StateProposal, Thresholds,
+    Timestamp, ValidatorIndex,
 };
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
@@ -41,6 +42,8 @@ pub(crate) struct CompletionState {
     /// The blobs of the receipts and state votes that completers have obtained since the last scan,
     /// with the latest timestamp. Accessed under the guard of the apps' states.
     repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
+    /// Those of the last vote window.
+    pub late_votes: Mutex<LateVotes>,
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
     peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
@@ -105,6 +108,7 @@ impl CompletionState {
         Self {
             summary: Mutex::default(),
             repeated_votes: Mutex::default(),
+            late_votes: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
             silent_peers: SilentPeers::default(),
@@ -127,6 +131,25 @@ impl CompletionState {
         let mut votes = self.repeated_votes.lock();
         let latest = votes.entry(blob_id).or_default();
         *latest = timestamp.max(*latest);
+    }
+
+    /// Lets votes for descendants rest on one for `proposal` at `timestamp` (S14). Their certificate
+    /// makes it an ancestor, which can be completed only until the app's timestamp expires.
+    fn record_late_vote(
+        &self,
+        parameters: &Parameters,
+        proposal: &StateProposal,
+        timestamp: Timestamp,
+    ) {
+        let age = timestamp.duration_since(proposal.timestamp());
+        if parameters
+            .retention
+            .is_none_or(|retention| age < retention / 2)
+        {
+            let mut votes = self.late_votes.lock();
+            let latest = votes.entry(*proposal.header()).or_default();
+            *latest = timestamp.max(*latest);
+        }
     }
 
     /// The app's overdue votes, if they are too many.

@@ -7,7 +7,7 @@ use super::{Completer, is_ahead, is_covered, is_kept_from, select_state_timestam
 use crate::admission::AppAccount;
 use crate::tuning::{
     BYTES_PER_COST_UNIT, MAX_OVERDUE_COUNT, MAX_RETRY_DELAY, MAX_UNCHECKED_DEBT,
-    MIN_COMPLETION_AGE, PAIRING_COST, POLL_COST,
+    MIN_COMPLETION_AGE, PAIRING_COST, POLL_COST, PREDECESSOR_TIMEOUT,
 };
 use crate::validator::Validator;
 use crate::voting::VerifiedBody;
@@ -19,7 +19,7 @@ use certda_core::{
 use certda_net::JobClass;
 use certda_store::BlobStatus;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 /// Where a header stands in its app's certified chain.
 pub(super) enum Position {
@@ -117,6 +117,9 @@ impl Validator {
         if is_receipt && status.promised.is_some() && status.certified.is_none() {
             self.admit_reopening(completer, &subject).await?;
         }
+        if let Some(header) = subject.state_header().filter(|_| !is_ancestor) {
+            self.wait_for_ancestors(&account, header).await;
+        }
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
             .map_or(0, |fragment| fragment.header.size);
@@ -180,6 +183,12 @@ impl Validator {
                 let voted_at = if has_receipts { now } else { timestamp };
                 self.apply_voting_rule(state, records, &body, voted_at, refusal)?;
                 is_new_vote = records.len() > earlier_count;
+                if let VerifiedBody::State(proposal) = &body
+                    && !is_ahead
+                {
+                    self.completion
+                        .record_late_vote(parameters, proposal, timestamp);
+                }
             }
             if let (VerifiedBody::State(proposal), Some(outdated)) = (&body, &outdated)
                 && let Some(renewal) = state.create_renewal(proposal, outdated, parameters)
@@ -234,6 +243,7 @@ impl Validator {
             records.insert(0, promise.record);
             Ok(())
         })?;
+        account.has_new_predecessor.notify_waiters();
         if is_late_upload {
             self.log.sync(position).await?;
             return Err(Refusal::OutsideVoteWindow {
@@ -246,6 +256,29 @@ impl Validator {
         }
         let signed = self.sign_after_sync(position, &subject, timestamp).await?;
         Ok(Response::Vote(signed.vote))
+    }
+
+    /// The completions of one chain arrive together, and take different times to check.
+    async fn wait_for_ancestors(&self, account: &AppAccount, header: &StateHeader) {
+        let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
+        let is_missing = || {
+            let apps = self.log.lock_apps();
+            let (state, late_votes) = (
+                apps.get_state(header.app_id),
+                self.completion.late_votes.lock(),
+            );
+            let (parameters, now) = (self.network.parameters(), self.environment.now());
+            header.sequence > state.next_sequence()
+                && state
+                    .check_ancestors(header, parameters, now, &late_votes)
+                    .is_err()
+        };
+        loop {
+            let has_new_predecessor = account.has_new_predecessor.notified();
+            if !is_missing() || timeout_at(deadline, has_new_predecessor).await.is_err() {
+                return;
+            }
+        }
     }
 
     /// A proposal that its app is still finishing is not completed, nor one whose retention has ended.

@@ -176,6 +176,7 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
     let world = start_network_with_parameters(7, &[(5, silent), (6, silent)], parameters).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (signers, mut previous) = (to_indexes(&[0, 1, 2]), None);
+    let mut peak_count = 0.0;
     'attack: for _ in 0..8 {
         let mut top = None;
         for draft in app.create_chain(previous.as_ref(), 100, 1.0) {
@@ -187,6 +188,7 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
             }
             (previous, top) = (Some(draft.header), Some((body, now)));
             sleep(Duration::from_millis(15)).await;
+            peak_count = count_overdue_votes(&world).max(peak_count);
         }
         let (body, timestamp) = top.unwrap();
         let mut aggregator = VoteAggregator::new(world.network.clone(), body.subject(), timestamp);
@@ -200,9 +202,14 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
             Request::from_certificate(aggregator.build_certificate().unwrap().into_inner());
         join_all(signers.iter().map(|signer| liar.call(*signer, &request))).await;
     }
-    sleep(Duration::from_secs(5)).await;
-    let count = count_overdue_votes(&world);
-    assert!((100.0..=256.0).contains(&count), "{count} overdue votes");
+    for _ in 0..50 {
+        sleep(Duration::from_millis(100)).await;
+        peak_count = count_overdue_votes(&world).max(peak_count);
+    }
+    assert!(
+        (100.0..=256.0).contains(&peak_count),
+        "{peak_count} overdue votes"
+    );
     wait_for_success(120, async || check_convergence(&world).await).await;
     finish_test(&world);
 }

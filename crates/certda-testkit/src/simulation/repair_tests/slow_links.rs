@@ -122,3 +122,43 @@ async fn ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network() 
     wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
 }
+
+/// Hides 64 state certificates, and leaves no quorum for `outage`. Returns how long the completion then takes.
+async fn measure_window_completion(
+    signer_count: usize,
+    outage: Duration,
+    retention: Option<Duration>,
+) -> Duration {
+    let silent = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+    let parameters = Parameters {
+        retention,
+        ..Parameters::default()
+    };
+    let world = start_network_with_parameters(7, &silent, parameters).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let chain = app.create_chain(None, 64, 1.0);
+    let certificates = app
+        .propose_chain(&chain, None, &validators[..signer_count])
+        .await;
+    assert!(certificates.iter().all(Option::is_some));
+    world.block_links(&[0, 1, 2, 3], &[4], outage);
+    sleep(outage).await;
+    set_peer_latency(&world, Duration::from_millis(150));
+    let duration = wait_for_success(240, async || check_convergence(&world).await).await;
+    finish_test(&world);
+    duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_of_states_from_before_an_outage_is_completed_in_15_s_on_a_distant_network() {
+    for retention in [None, RETENTION] {
+        let duration = measure_window_completion(5, Duration::from_secs(60), retention).await;
+        assert!(duration <= Duration::from_secs(15), "it took {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_of_states_on_k_validators_is_completed_in_15_s_on_a_distant_network() {
+    let duration = measure_window_completion(3, Duration::ZERO, None).await;
+    assert!(duration <= Duration::from_secs(15), "it took {duration:?}");
+}

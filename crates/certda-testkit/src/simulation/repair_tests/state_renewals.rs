@@ -3,6 +3,8 @@
 
 use super::clock_steps::{DAY, step_all_clocks};
 use super::future_votes::replace_all_disks;
+use super::late_completions::send_completion;
+use super::quotas::{ALLOWANCE_S, QUOTA, connect_liar};
 use super::*;
 use certda_core::Certificate;
 
@@ -105,5 +107,38 @@ async fn a_blob_that_is_proposed_again_while_all_clocks_are_behind_keeps_its_ret
     app.submit_certificate(&backdated, &all).await;
     step_all_clocks(&world, DAY).await;
     replace_all_disks(&world, &[draft]).await;
+    finish_test(&world);
+}
+
+/// The quota is one request a second, with a burst of 4 and up to 60 s of debt.
+#[tokio::test(start_paused = true)]
+async fn renewals_that_a_liar_requests_are_charged_to_the_app() {
+    let parameters = Parameters {
+        retention: RETENTION,
+        ..Parameters::default()
+    };
+    let world =
+        start_network_with_parameters(4, &[(3, ValidatorBehavior::Honest)], parameters).await;
+    let app = ScriptedApp::new(
+        &world,
+        world.add_host(),
+        world.admit_app_with_quota("greedy", QUOTA),
+    );
+    let (liar, chain) = (connect_liar(&world), app.create_chain(None, 100, 1.0));
+    for draft in chain.chunks(1) {
+        futures::join!(publish_chain(&app, draft), sleep(Duration::from_secs(1)));
+    }
+    sleep(Duration::from_secs(4)).await;
+    let mut vote_count = 0;
+    for draft in &chain {
+        let signed_at = world.read_true_time() - Duration::from_secs(3);
+        let body = app.sign_header(draft, signed_at, None);
+        let request = send_completion(&liar, &app, (&body, draft), signed_at, TARGET);
+        vote_count += u64::from(futures::join!(request, sleep(Duration::from_millis(100))).0);
+    }
+    assert!(
+        (ALLOWANCE_S..=ALLOWANCE_S + 11).contains(&vote_count),
+        "{vote_count} votes in 10 s"
+    );
     finish_test(&world);
 }
