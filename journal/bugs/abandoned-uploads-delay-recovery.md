@@ -1,6 +1,6 @@
 # Abandoned uploads delay a recovery (open)
 
-Both were reproduced in the simulation. The options below were rejected by reasoning, and not built.
+The first two were reproduced in the simulation. The options below were rejected by reasoning, and not built.
 
 ## A slow liar delays `ready`
 
@@ -26,3 +26,8 @@ Both were reproduced in the simulation. The options below were rejected by reaso
 | Ignore the votes of apps with overdue ones | Under overload honest apps have overdue votes too, and background work would stop yielding just then |
 
 **Test.** `known_issue_slow_votes_for_abandoned_uploads_slow_repair`.
+
+## The scenario with 100 validators
+
+With a vote window of 30 s and a load average of 180, `abandoned-uploads` failed: 160 s after the wipe, 45 of 67 peers had resolved their votes. The last of 2,050 completions had ended after 104 s, so the rest was timers.
+A wiped validator waits for all votes until its first comparison ends, which is over 40 s after its start. By calculation, each takes up to 110 s to become undecided: the vote window, its rank's turn, and 60 s.

@@ -24,5 +24,6 @@ mod scratch;
 mod stored_formats;
 mod torn_votes;
 mod uncertified;
+mod unresolved_votes;
 mod verification;
 mod version_3;
