@@ -24,24 +24,29 @@ the replacement. So it does that in the first run too, and counts among the f.
 denials. But `a_restarted_validator_denies_a_header_that_only_a_peer_signed`, the second run, failed. So plain restarts, such as an upgrade, would spread a lost header of an earlier release
 or of a write in one round trip to more than f validators, and block its chain for good with no faulty validator.
 
-## `ready` within the vote window (open)
+## `ready` within the vote window
 
-A validator votes for a blob, is rolled back, restarts and compares. Only then do the other signers vote, within the same vote window. It is `ready` without the fragment
-until completion restores it: `known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed`.
+A validator votes for a blob, is rolled back, restarts and compares. Only then do the other signers vote, within the same vote window. It was `ready` without the fragment
+until completion restored it: `within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed`.
 
 Until those votes, only the app knows of the forgotten one, so the disk and all messages equal those of a plain restart. A start must therefore either wait until no peer can add a vote, or make the
 peers refuse all earlier timestamps, which would let a liar refuse every write.
 
-**Rejected attempt.** Every start waited for the vote window and twice the clock allowance before its second comparison. That closed the case. It also makes each restart take 40 s by default, which
-is 67 minutes for a rolling upgrade of 100 validators. After a start of the whole network, no read could be not found for that long. Restarts are promised to take seconds, and this
-validator counts among the f, so the wait was not kept. `--recover` gives that wait on request.
-A second trial of that wait also failed four simulation tests, which need a started network to be `ready` sooner. Asking the peers cannot replace it: an operator acts on `ready` later, and the other votes can come in between.
+Asking the peers cannot replace the wait: an operator acts on `ready` later, and the other votes can come in between.
+
+**Rejected attempt.** Every start waited for the vote window and twice the clock allowance before its second comparison. After a start of the whole network, no read could be not found
+for that long, and four simulation tests failed, which need a new network to be `ready` sooner.
+
+**Fix.** Only `ready` waits, for the third comparison (below). Votes, reads and denials do not. The first start after `--init` has no earlier vote, and does not wait.
+A rollback to a snapshot from between `--init` and that start equals a second `--init`, and is not covered.
+
+**Cost.** A restart takes 40 s to `ready` by default, so a rolling upgrade of 100 validators, one at a time, takes over 67 minutes. After a restart of more than f, `app list` exits with 3 for those 40 s.
 
 ## Denials within the vote window
 
 That validator also denied the blob. A denial concerns one instant, so asking the peers suffices. After a start it now denies a blob only if 2f peers have no fragment either. A third comparison ends that,
 once the vote window has closed and 2f peers have resolved their votes until then. Whenever q validators lack a blob, each of them finds those 2f.
 
-**Cost.** For about 40 s after a start, a denial takes one round trip among the validators. Beyond 200 blobs a second, it is withheld. Each start makes one more comparison, after `ready`.
+**Cost.** For about 40 s after a start, a denial takes one round trip among the validators. Beyond 200 blobs a second, it is withheld. Each start makes one more comparison.
 
 **Test.** `within_the_vote_window_of_a_rollback_a_validator_denies_no_blob_that_it_signed`.

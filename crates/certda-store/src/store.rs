@@ -97,6 +97,7 @@ impl Store {
         let index = recover_index(&*disk, network, owner, &mut mark)?;
         let (apps, lock_loss) = (index.apps.clone(), mark.lock_loss.clone());
         let record_count = index.progress.cursor.counts.record_count;
+        let is_first_open = record_count == 0 && index.segments.is_empty() && lock_loss.is_none();
         let store = Self {
             codec: network.codec(),
             owner,
@@ -126,6 +127,7 @@ impl Store {
             store,
             apps,
             lock_loss,
+            is_first_open,
         })
     }
 

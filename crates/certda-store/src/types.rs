@@ -13,6 +13,8 @@ pub struct OpenedStore {
     pub apps: BTreeMap<AppId, AppState>,
     /// Why locks may have been lost. Persists across restarts until `clear_lock_loss`.
     pub lock_loss: Option<String>,
+    /// Whether no process has opened the store since `initialize`.
+    pub is_first_open: bool,
 }
 
 /// A fragment in the log.

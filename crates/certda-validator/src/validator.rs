@@ -194,7 +194,7 @@ impl Validator {
         environment.spawn(validator.clone().run_clock_monitor());
         environment.spawn(validator.clone().run_disk_probes());
         environment.spawn(validator.clone().run_health_log());
-        environment.spawn(validator.clone().run_anti_entropy());
+        environment.spawn(validator.clone().run_anti_entropy(opened.is_first_open));
         environment.spawn(validator.clone().run_repair_requests());
         environment.spawn(validator.clone().run_account_sync());
         let scheduled = validator.clone();

@@ -238,6 +238,7 @@ fn a_damaged_blob_header_is_recorded_as_damage() {
         store,
         apps,
         lock_loss,
+        ..
     } = try_open_store(&content, &disk).unwrap();
     assert_eq!((lock_loss, apps.len()), (None, 2));
     assert!(apps[&certified.header.app_id].unresolved.blobs.is_empty());

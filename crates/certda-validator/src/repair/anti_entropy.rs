@@ -6,6 +6,7 @@
 //!
 //! A certificate that an app hides may hold a vote that this validator has forgotten, and a rollback leaves
 //! no sign. So it compares a second time, with peers that have resolved all their earlier votes (S11).
+//! Peers can add votes to a forgotten one for one vote window, so `ready` needs a comparison after that.
 
 use super::progress::{Comparison, Stage};
 use crate::maintenance::CHECKPOINT_INTERVAL;
@@ -76,7 +77,8 @@ impl Validator {
         }
     }
 
-    pub(crate) async fn run_anti_entropy(self: Arc<Self>) {
+    /// With `is_first_start`, no earlier process has voted with this validator's key.
+    pub(crate) async fn run_anti_entropy(self: Arc<Self>, is_first_start: bool) {
         loop {
             // Peers get time to verify the certificates that this validator may have missed.
             sleep(CHECKPOINT_INTERVAL + RETRY_DELAY).await;
@@ -86,7 +88,12 @@ impl Validator {
             self.compare_with_enough_peers(comparison, is_final, None)
                 .await;
             let finish_comparison = async {
-                while is_final && self.finish_comparison(comparison).await.is_err() {
+                while is_final
+                    && self
+                        .finish_comparison(comparison, is_first_start)
+                        .await
+                        .is_err()
+                {
                     sleep(CHECKPOINT_INTERVAL).await;
                 }
                 std::future::pending::<()>().await;
@@ -103,7 +110,11 @@ impl Validator {
         }
     }
 
-    async fn finish_comparison(&self, comparison: Comparison) -> Result<(), Refusal> {
+    async fn finish_comparison(
+        &self,
+        comparison: Comparison,
+        is_first_start: bool,
+    ) -> Result<(), Refusal> {
         let (progress, started_at) = (&self.repair.progress, Instant::now());
         self.wait_until_index_checked().await;
         self.publish_certificates().await?;
@@ -114,16 +125,21 @@ impl Validator {
         (self.compare_with_enough_peers(comparison, true, Some(started_at))).await;
         flush().await?;
         progress.record_stage(comparison, Stage::Scanned);
+        if is_first_start {
+            progress.record_stage(comparison, Stage::VoteWindowClosed);
+        }
         tracing::info!(backlog = self.get_repair_backlog(), "inventory compared");
         let (parameters, denials) = (self.network.parameters(), &self.repair.early_denials);
         let closed_at =
             denials.started_at + parameters.vote_window + 2 * parameters.clock_allowance;
         if started_at < closed_at {
+            progress.record_vote_window(denials.started_at..closed_at);
             let _ = timeout_at(closed_at, self.wait_for_undecided_blobs(started_at)).await;
             sleep_until(closed_at).await;
             (self.compare_with_enough_peers(comparison, true, Some(closed_at))).await;
             flush().await?;
         }
+        progress.record_stage(comparison, Stage::VoteWindowClosed);
         denials.has_ended.store(true, Ordering::SeqCst);
         self.wait_for_undecided_blobs(started_at.max(closed_at))
             .await;

@@ -4,7 +4,9 @@ use crate::validator::Validator;
 use certda_core::{RecoveryProgress, ValidatorIndex};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
+use tokio::time::Instant;
 
 /// The losses that a full comparison covers. It is out of date once a count rises. No
 /// count falls, so the current comparison is the greatest.
@@ -23,6 +25,8 @@ pub(super) enum Stage {
     HistoryCompared,
     /// So are the certificates of the votes that those peers had not resolved, if there was a loss.
     Scanned,
+    /// So are those of all votes that peers can have added to one from before this validator's start.
+    VoteWindowClosed,
     /// So are the fragments that were missing then.
     Restored,
 }
@@ -42,6 +46,8 @@ struct ComparisonPass {
     completed_count: u64,
     total_count: u64,
     needs_resolved_votes: bool,
+    /// Set while the next pass waits for the end of this interval.
+    vote_window: Option<Range<Instant>>,
 }
 
 impl ComparisonProgress {
@@ -56,7 +62,12 @@ impl ComparisonProgress {
             completed_count: 0,
             total_count: required_count as u64,
             needs_resolved_votes,
+            vote_window: None,
         };
+    }
+
+    pub fn record_vote_window(&self, vote_window: Range<Instant>) {
+        self.pass.lock().vote_window = Some(vote_window);
     }
 
     pub fn record_compared_peer(&self, peer: ValidatorIndex) {
@@ -67,6 +78,17 @@ impl ComparisonProgress {
 
     pub fn describe_pass(&self) -> RecoveryProgress {
         let pass = self.pass.lock();
+        if let Some(Range { start, end }) = pass.vote_window {
+            let total_count = (end - start).as_secs();
+            let completed_count = start.elapsed().as_secs().min(total_count);
+            return RecoveryProgress {
+                reason: format!(
+                    "waiting for its earlier votes to expire: {completed_count} of {total_count} s"
+                ),
+                completed_count,
+                total_count,
+            };
+        }
         let (completed_count, total_count) = (pass.completed_count, pass.total_count);
         let mut reason = "comparing its inventory with its peers'".to_owned();
         if completed_count < total_count {
@@ -116,7 +138,12 @@ impl Validator {
 mod tests {
     use super::*;
 
-    const STAGES: [Stage; 3] = [Stage::HistoryCompared, Stage::Scanned, Stage::Restored];
+    const STAGES: [Stage; 4] = [
+        Stage::HistoryCompared,
+        Stage::Scanned,
+        Stage::VoteWindowClosed,
+        Stage::Restored,
+    ];
 
     fn create_comparison(lock_loss_count: u32, damage_count: u64) -> Comparison {
         Comparison {

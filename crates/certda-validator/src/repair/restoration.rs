@@ -62,7 +62,9 @@ impl Validator {
 
     /// Whether the missing list has every fragment that this validator promised and lacks.
     fn is_missing_list_complete(&self, comparison: Comparison) -> bool {
-        self.repair.progress.has_reached(comparison, Stage::Scanned)
+        self.repair
+            .progress
+            .has_reached(comparison, Stage::VoteWindowClosed)
             && !self
                 .completion
                 .may_lack_fragment(None, comparison.damage_count)

@@ -228,8 +228,8 @@ async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_t
     );
 }
 
-/// The validator has compared before the other signers vote. Returns its answer once it is `ready`.
-async fn read_blob_within_the_vote_window_of_a_rollback() -> FragmentAnswer {
+/// The validator has compared before the other signers vote. Returns its answers then, and once it is `ready`.
+async fn read_blob_within_the_vote_window_of_a_rollback() -> [FragmentAnswer; 2] {
     let parameters = Parameters {
         vote_window: Duration::from_secs(30),
         ..PARAMETERS
@@ -251,6 +251,8 @@ async fn read_blob_within_the_vote_window_of_a_rollback() -> FragmentAnswer {
             sleep(Duration::from_secs(10)).await;
         }
     }
+    let early_answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    assert!(get_status(&world).unwrap().accepts_writes);
     wait_until_ready(&world).await;
     let answer = read_fragment_answer(&world, draft.header.blob_id).await;
     wait_for_all_holders(&world, draft.header.blob_id, 60).await;
@@ -259,23 +261,17 @@ async fn read_blob_within_the_vote_window_of_a_rollback() -> FragmentAnswer {
         FragmentAnswer::NotFound
     );
     world.cluster.lock().stop_all();
-    answer
+    [early_answer, answer]
 }
 
 #[tokio::test(start_paused = true)]
 async fn within_the_vote_window_of_a_rollback_a_validator_denies_no_blob_that_it_signed() {
-    assert_ne!(
-        read_blob_within_the_vote_window_of_a_rollback().await,
-        FragmentAnswer::NotFound
-    );
+    let answers = read_blob_within_the_vote_window_of_a_rollback().await;
+    assert!(!answers.contains(&FragmentAnswer::NotFound), "{answers:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a rolled-back validator is ready within the vote window")]
-async fn known_issue_within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
-    let answer = read_blob_within_the_vote_window_of_a_rollback().await;
-    assert!(
-        matches!(answer, FragmentAnswer::Found(_)),
-        "known issue: a rolled-back validator is ready within the vote window"
-    );
+async fn within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
+    let [_, answer] = read_blob_within_the_vote_window_of_a_rollback().await;
+    assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
 }
