@@ -6,6 +6,7 @@
 //! which the others check in `proof_admission` and `proof_voting`.
 
 mod anti_entropy;
+mod batch_length;
 mod certificate_sync;
 mod deliveries;
 mod early_denials;

@@ -3,10 +3,11 @@
 //! Rebuilding one fragment takes `k`, so a validator that did it alone would download `k` times
 //! what it lost. A repairer decodes a blob once, and sends each recovering validator its fragment.
 
+use super::batch_length::MAX_BATCH_LENGTH;
 use super::deliveries::{Deliveries, Delivery};
 use super::read_timeouts::ReadTimeouts;
 use super::repairer_selection::list_candidates;
-use super::requester::{MAX_BATCH_LENGTH, MAX_BATCHES_PER_REPAIRER};
+use super::requester::MAX_BATCHES_PER_REPAIRER;
 use crate::config::Limits;
 use crate::validator::Validator;
 use bytes::Bytes;
@@ -40,6 +41,9 @@ const ALLOWANCE_SHARE_FACTOR: u64 = 4;
 const MIN_ALLOWANCE_BYTES: u64 = 64 << 20;
 /// What a blob costs at least, whether it is empty or unavailable.
 const MIN_BLOB_COST_BYTES: u64 = 64 << 10;
+/// About what an empty blob adds to `stored_bytes`. The share is computed from those, so a decoded
+/// blob costs at least `k` times this against it, and not `MIN_BLOB_COST_BYTES`.
+const MIN_STORED_BLOB_BYTES: u64 = 512;
 /// How long a response waits for the certificates of proofs, without which the requester counts a failure.
 const CERTIFICATION_WAIT: Duration = Duration::from_secs(3);
 
@@ -55,7 +59,10 @@ struct Requester {
     batches: Arc<Semaphore>,
     last_active_at: Instant,
     period_started_at: Instant,
+    /// The period's cost against `MIN_ALLOWANCE_BYTES`.
     period_bytes: u64,
+    /// The period's cost against the share of the history.
+    share_bytes: u64,
 }
 
 impl Repairer {
@@ -86,10 +93,12 @@ impl Repairer {
         }
     }
 
-    fn charge_bytes(&self, requester: ValidatorIndex, byte_count: u64) {
+    fn charge_bytes(&self, requester: ValidatorIndex, share_bytes: u64) {
+        let byte_count = share_bytes.max(MIN_BLOB_COST_BYTES);
         self.rate.lock().charge(byte_count, Instant::now());
         if let Some(requester) = self.requesters.lock().get_mut(&requester) {
             requester.period_bytes += byte_count;
+            requester.share_bytes += share_bytes;
         }
     }
 }
@@ -192,18 +201,23 @@ impl Validator {
         let fair_share = self.store.get_statistics().stored_bytes
             / thresholds.validator_count() as u64
             * thresholds.data_fragment_count() as u64;
-        let allowance = MIN_ALLOWANCE_BYTES.max(fair_share.saturating_mul(ALLOWANCE_SHARE_FACTOR));
+        let allowance = fair_share.saturating_mul(ALLOWANCE_SHARE_FACTOR);
         let (mut requesters, now) = (self.repair.repairer.requesters.lock(), Instant::now());
         let requester = requesters.entry(index).or_insert_with(|| Requester {
             batches: Arc::new(Semaphore::new(MAX_BATCHES_PER_REPAIRER)),
             last_active_at: now,
             period_started_at: now,
             period_bytes: 0,
+            share_bytes: 0,
         });
         if now - requester.period_started_at > ALLOWANCE_PERIOD {
-            (requester.period_started_at, requester.period_bytes) = (now, 0);
+            requester.period_started_at = now;
+            (requester.period_bytes, requester.share_bytes) = (0, 0);
         }
-        if !is_own && requester.period_bytes > allowance {
+        if !is_own
+            && requester.period_bytes > MIN_ALLOWANCE_BYTES
+            && requester.share_bytes > allowance
+        {
             return Err(Refusal::Overloaded);
         }
         requester.last_active_at = now;
@@ -258,12 +272,14 @@ impl Validator {
         let mut fragment_lists = vec![Vec::new(); recipients.len()];
         let (mut proofs, mut proof_certificates) = (Vec::new(), Vec::new());
         for (blob_id, outcome) in blob_ids.into_iter().zip(outcomes) {
-            let mut size = 0;
+            let mut share_bytes = MIN_BLOB_COST_BYTES;
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
-                    size = fragments
+                    let size = fragments
                         .first()
                         .map_or(0, |fragment| fragment.fragment().header.size);
+                    let fragment_count = self.network.thresholds().data_fragment_count() as u64;
+                    share_bytes = size.max(share_bytes.min(MIN_STORED_BLOB_BYTES * fragment_count));
                     let (codec, recipients) = (self.network.codec(), recipients.clone());
                     let decode = move || decode_for_recipients(codec, fragments, &recipients);
                     match self.run_decoding_job(size, decode).await {
@@ -280,7 +296,7 @@ impl Validator {
                 FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
                 FetchOutcome::NotFound | FetchOutcome::Unavailable { .. } => {}
             }
-            repairer.charge_bytes(requester, size.max(MIN_BLOB_COST_BYTES));
+            repairer.charge_bytes(requester, share_bytes);
         }
         for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
             self.environment.spawn(delivery.send_fragments(fragments));

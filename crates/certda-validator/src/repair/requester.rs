@@ -4,6 +4,7 @@
 //! bounded part of it in memory, and no repairer waits for another: a batch that stalls leaves the
 //! window, and its blobs go to other repairers.
 
+use super::batch_length::BatchLength;
 use super::read_timeouts::MAX_TIMEOUT_FACTOR;
 use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
@@ -25,10 +26,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 const UPLOAD_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_LENGTH: usize = 512;
-pub(super) const MAX_BATCH_LENGTH: usize = 8;
 pub(super) const MAX_BATCHES_PER_REPAIRER: usize = 2;
-/// A blob whose repairer has this many waiting goes to its next candidate.
-const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH;
+/// A blob whose repairer has this many batches waiting goes to its next candidate.
+const MAX_QUEUED_BATCH_COUNT: usize = 8;
 /// With this many peers recovering, a validator fetches the certificates before most fragments. A
 /// decoded blob serves only those that have its certificate, and is decoded again for the others.
 const MIN_SHARING_PEER_COUNT: usize = 4;
@@ -55,6 +55,7 @@ struct Failure {
 struct Schedule {
     selection: RepairerSelection,
     window: Window,
+    batch_length: BatchLength,
     queues: BTreeMap<ValidatorIndex, RepairerQueue>,
     /// Queued or requested.
     scheduled: BTreeSet<BlobId>,
@@ -71,7 +72,7 @@ impl Schedule {
         });
         let (repairer, queue) = open.max_by_key(|(_, queue)| queue.blob_ids.len())?;
         queue.batch_count += 1;
-        let length = queue.blob_ids.len().min(MAX_BATCH_LENGTH);
+        let length = queue.blob_ids.len().min(self.batch_length.blob_count);
         Some((*repairer, queue.blob_ids.drain(..length).collect()))
     }
 
@@ -86,7 +87,7 @@ impl Schedule {
         let (mut used_count, mut filled_count) = (0, 0);
         for queue in self.queues.values() {
             used_count += usize::from(!queue.blob_ids.is_empty() || queue.batch_count > 0);
-            filled_count += usize::from(queue.blob_ids.len() >= MAX_BATCH_LENGTH);
+            filled_count += usize::from(queue.blob_ids.len() >= self.batch_length.blob_count);
         }
         2 * filled_count <= used_count
     }
@@ -115,6 +116,7 @@ impl Validator {
         let mut schedule = Schedule {
             selection: RepairerSelection::new(thresholds, self.index),
             window: Window::new(MAX_BATCHES_PER_REPAIRER * thresholds.validator_count()),
+            batch_length: BatchLength::default(),
             queues: BTreeMap::new(),
             scheduled: BTreeSet::new(),
             failures: BTreeMap::new(),
@@ -186,7 +188,8 @@ impl Validator {
         if let Some(error) = self.store.get_statistics().write_error {
             return Err(crate::validator::to_refusal(error));
         }
-        let page_length = PAGE_LENGTH.min(2 * MAX_BATCH_LENGTH * thresholds.validator_count());
+        let page_length =
+            PAGE_LENGTH.min(2 * schedule.batch_length.blob_count * thresholds.validator_count());
         let page = self
             .run_on_store(JobClass::Read, move |store| {
                 store.list_missing(cursor.as_ref(), page_length)
@@ -242,7 +245,10 @@ impl Validator {
             let repairers = schedule
                 .selection
                 .order_candidates(candidates, failure_count);
-            (repairers, MAX_QUEUE_LENGTH)
+            (
+                repairers,
+                MAX_QUEUED_BATCH_COUNT * schedule.batch_length.blob_count,
+            )
         };
         for repairer in repairers {
             let queue = schedule.queues.entry(repairer).or_default();
@@ -327,6 +333,11 @@ impl Validator {
         result: BatchResult<'a>,
     ) -> Option<BoxFuture<'a, BatchOutcome<'a>>> {
         let (repairer, duration) = (result.repairer, result.started_at.elapsed());
+        let fragment_count = self.network.thresholds().data_fragment_count() as u64;
+        schedule.batch_length.record_totals(
+            self.metrics.repaired_fragments.get(),
+            self.metrics.repaired_bytes.get() * fragment_count,
+        );
         let is_recovering = matches!(
             result.outcome,
             BatchOutcome::Failed(PeerError::Call(CallError::Refused(Refusal::CatchingUp)))

@@ -24,6 +24,7 @@ mod proof_retention;
 mod proofs;
 mod quotas;
 mod recovery;
+mod refills;
 mod relocations;
 mod repeated_proposals;
 mod replaced_disks;
