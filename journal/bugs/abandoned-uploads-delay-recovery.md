@@ -25,7 +25,10 @@ The first two were reproduced in the simulation. The options below were rejected
 |---|---|
 | Ignore the votes of apps with overdue ones | Under overload honest apps have overdue votes too, and background work would stop yielding just then |
 
-**Test.** `known_issue_slow_votes_for_abandoned_uploads_slow_repair`.
+**Fix.** Repair yields only within 5 s of an app's submission of a certificate. Beside finished writes it still yields, also if abandoned uploads are what slows their votes.
+[Longer batches](small-blobs-slow-refill.md) alone gave 2.45 s instead of 1.95.
+
+**Test.** `slow_votes_for_abandoned_uploads_do_not_slow_repair`.
 
 ## The scenario with 100 validators
 

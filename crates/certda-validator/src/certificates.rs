@@ -42,6 +42,7 @@ impl Validator {
         is_one_way: bool,
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
+        self.admission.load.record_submission();
         let (reply, result) = (!is_one_way).then(oneshot::channel).unzip();
         if self.log.lock_apps().get_state(account.app_id).head.as_ref() != Some(&certificate) {
             if is_one_way {

@@ -31,6 +31,8 @@ pub const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
 
 /// How long after the last vote the validator counts as idle.
 pub const LOAD_SAMPLE_TTL: Duration = Duration::from_secs(2);
+/// How long after an app's last certificate repair yields to slow votes.
+pub const SUBMISSION_TTL: Duration = Duration::from_secs(5);
 /// Background work pauses for `PAUSE_FACTOR` times the vote delay beyond this.
 pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
 pub const PAUSE_FACTOR: u32 = 50;

@@ -6,6 +6,7 @@
 
 use crate::tuning::{
     LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, MAX_REPAIR_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY,
+    SUBMISSION_TTL,
 };
 use certda_core::to_milliseconds;
 use parking_lot::Mutex;
@@ -13,7 +14,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 #[derive(Default)]
-pub(crate) struct LoadMonitor(Mutex<Option<Load>>);
+pub(crate) struct LoadMonitor {
+    load: Mutex<Option<Load>>,
+    /// When an app last submitted a certificate.
+    submitted_at: Mutex<Option<Instant>>,
+}
 
 struct Load {
     /// A moving average.
@@ -27,7 +32,7 @@ struct Load {
 
 impl LoadMonitor {
     fn update_load(&self, update: impl FnOnce(&mut Load)) {
-        let (mut load, now) = (self.0.lock(), Instant::now());
+        let (mut load, now) = (self.load.lock(), Instant::now());
         load.take_if(|load| now - load.updated_at >= LOAD_SAMPLE_TTL);
         let load = load.get_or_insert(Load {
             vote_delay: Duration::ZERO,
@@ -47,7 +52,7 @@ impl LoadMonitor {
 
     /// `None` if the validator is idle.
     fn read_load<T>(&self, read: impl FnOnce(&Load) -> T) -> Option<T> {
-        let load = self.0.lock();
+        let load = self.load.lock();
         (load
             .as_ref()
             .filter(|load| load.updated_at.elapsed() < LOAD_SAMPLE_TTL))
@@ -60,6 +65,10 @@ impl LoadMonitor {
 
     pub fn record_vote_delay(&self, delay: Duration) {
         self.update_load(|load| load.vote_delay = (15 * load.vote_delay + delay) / 16);
+    }
+
+    pub fn record_submission(&self) {
+        *self.submitted_at.lock() = Some(Instant::now());
     }
 
     /// The fragment bytes written a second, or `None` if no app is writing.
@@ -79,7 +88,12 @@ impl LoadMonitor {
 
     /// How long a repair batch waits. Votes can be slow for ever, and repair must still keep up with
     /// the writes, so this stays below what a requester counts as a late or stalled batch.
+    /// Without a recent submission the slow votes are for abandoned uploads, and repair does not yield (S11).
     pub fn compute_repair_pause(&self) -> Duration {
+        let submitted_at = *self.submitted_at.lock();
+        if submitted_at.is_none_or(|instant| instant.elapsed() >= SUBMISSION_TTL) {
+            return Duration::ZERO;
+        }
         self.compute_background_pause().min(MAX_REPAIR_PAUSE)
     }
 

@@ -186,12 +186,11 @@ async fn measure_repair_beside_slow_votes(is_abandoning: bool) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: abandoned uploads slow repair")]
-async fn known_issue_slow_votes_for_abandoned_uploads_slow_repair() {
+async fn slow_votes_for_abandoned_uploads_do_not_slow_repair() {
     let baseline = measure_repair_beside_slow_votes(false).await;
     let duration = measure_repair_beside_slow_votes(true).await;
     assert!(
         duration <= baseline * 5 / 4,
-        "known issue: abandoned uploads slow repair from {baseline:?} to {duration:?}"
+        "abandoned uploads slow repair from {baseline:?} to {duration:?}"
     );
 }
