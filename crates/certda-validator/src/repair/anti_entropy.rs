@@ -85,12 +85,14 @@ impl Validator {
             // A comparison before the validator votes gets repair going, but others may still add
             // votes to one that it lost, so it does not count.
             let (comparison, is_final) = (self.get_current_comparison(), self.can_vote());
+            // Each loss in `comparison` precedes this, however long the first round takes.
+            let started_at = Instant::now();
             self.compare_with_enough_peers(comparison, is_final, None)
                 .await;
             let finish_comparison = async {
                 while is_final
                     && self
-                        .finish_comparison(comparison, is_first_start)
+                        .finish_comparison(comparison, started_at, is_first_start)
                         .await
                         .is_err()
                 {
@@ -113,9 +115,10 @@ impl Validator {
     async fn finish_comparison(
         &self,
         comparison: Comparison,
+        started_at: Instant,
         is_first_start: bool,
     ) -> Result<(), Refusal> {
-        let (progress, started_at) = (&self.repair.progress, Instant::now());
+        let progress = &self.repair.progress;
         self.wait_until_index_checked().await;
         self.publish_certificates().await?;
         progress.record_stage(comparison, Stage::HistoryCompared);
