@@ -19,6 +19,7 @@ mod expected_posts;
 mod first_attempt;
 mod flush;
 mod grant_refresh;
+mod holders;
 mod intent;
 mod log;
 mod pipeline;

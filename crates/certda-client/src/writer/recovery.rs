@@ -6,7 +6,7 @@
 //! | Log's header | Validators               | Action                                              |
 //! |--------------|--------------------------|-----------------------------------------------------|
 //! | any          | certified at or after it | adopt that head                                     |
-//! | any          | an intent for `Q`        | finish `Q`, or replace it if its blob has expired   |
+//! | any          | an intent for `Q`        | finish `Q`, or replace it if its blob is lost       |
 //! | `P`          | no other lock            | finish `P`                                          |
 //! | none         | locked `Q`               | finish `Q`, or replace it if its blob is lost       |
 //! | `P`          | locked `Q`               | finish the latest replacement, or the most widely locked |
@@ -20,6 +20,7 @@
 use super::WriteError;
 use super::chain::{Chain, Entry, WINDOW_LENGTH};
 use super::dispersal::{CONTENDED_REASON_CODE, Upload};
+use super::holders::wait_for_blob_loss;
 use super::log::LOG_STAGE;
 use super::replacement::{describe_denial_error, prepare_replacement, store_on_quorum};
 use super::round::collect_promises;
@@ -350,8 +351,13 @@ impl Chain {
         }
         if self.has_intent(&header) {
             let mut retrievals = self.retrieve_successors(self.head_header(), deadline);
-            match retrievals.next().await {
-                // A quorum has stored the blob, so it is lost only if it has expired.
+            // A quorum has stored the blob, so it is lost only after its expiry or more than `f` faults.
+            let first = tokio::select! {
+                biased;
+                first = retrievals.next() => first,
+                () = wait_for_blob_loss(&self.context, header.blob_id).boxed() => None,
+            };
+            match first {
                 None | Some(Err(WriteError::Read(ReadError::NotFound))) => {}
                 Some(first) => {
                     self.take_over_entries(first?, retrievals).await;

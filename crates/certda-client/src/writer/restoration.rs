@@ -4,13 +4,12 @@
 use super::WriteError;
 use super::context::Context;
 use super::dispersal::{Upload, certify_blob};
+use super::holders::has_quorum_of_holders;
 use super::state_post::LazyBlob;
-use super::submission::compute_grace_period;
 use crate::FetchOutcome;
-use certda_core::{BlobId, Certificate, EncodedBlob, List, Request, Response, Verified};
-use futures::stream::{FuturesUnordered, StreamExt};
+use certda_core::{Certificate, EncodedBlob, Verified};
 use std::sync::Arc;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 /// Reads the certificate at `sequence`, and restores `blob` if that takes long. The validators can
 /// certify a final header again only while they have its blob.
@@ -53,30 +52,4 @@ pub(super) async fn restore_blob(
     drop(reservation);
     let result = certify_blob(context, blob, Upload::OnRequest, deadline).await;
     result.map(drop).map_err(WriteError::mark_pending)
-}
-
-/// Whether `q` validators, and so `k` correct ones, report a stored fragment. It transfers none.
-async fn has_quorum_of_holders(context: &Context, blob_id: BlobId, deadline: Instant) -> bool {
-    let (thresholds, started_at) = (context.thresholds(), Instant::now());
-    let blob_ids = List(vec![blob_id]);
-    let request = Request::GetPromises { blob_ids };
-    let mut answers: FuturesUnordered<_> = (thresholds.validator_indexes())
-        .map(|validator| context.client.transport.call(validator, &request))
-        .collect();
-    let mut deadline = Context::compute_lookup_deadline(deadline);
-    let (mut answer_count, mut holder_count) = (0, 0);
-    while holder_count < thresholds.quorum()
-        && holder_count + answers.len() >= thresholds.quorum()
-        && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
-    {
-        let Ok(Response::Promises(promises)) = answer else {
-            continue;
-        };
-        holder_count += usize::from(matches!(promises.0[..], [Some(_)]));
-        answer_count += 1;
-        if answer_count == thresholds.quorum() {
-            deadline = deadline.min(Instant::now() + compute_grace_period(started_at.elapsed()));
-        }
-    }
-    holder_count >= thresholds.quorum()
 }

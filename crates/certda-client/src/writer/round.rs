@@ -177,9 +177,17 @@ impl Chain {
         self.intents.accepted = promises.intents.accepted;
         let head_header = self.head_header().copied();
         // The acceptors of a cancelled replacement refuse its rivals until an intent overwrites it.
-        let min_replacement_end = (self.intents.accepted.iter())
+        let mut min_replacement_end = (self.intents.accepted.iter())
             .rfind(|intent| intent.denials.is_some())
             .map_or(0, |intent| intent.header.sequence.saturating_add(1));
+        // If that replacement's blob is lost, the app may post the replaced header again. The intents
+        // after it, which `retain_chain` drops, may then be its signed successors.
+        while min_replacement_end > self.next_sequence()
+            && min_replacement_end < NO_INTENTS
+            && self.intents.get_at_sequence(min_replacement_end).is_some()
+        {
+            min_replacement_end += 1;
+        }
         self.intents.retain_chain(head_header.as_ref());
         if (self.intents.accepted.iter()).any(|intent| !self.has_entry(&intent.header)) {
             self.context.unreturned.lock().mark_returns_unknown();

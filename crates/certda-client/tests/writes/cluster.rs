@@ -77,6 +77,7 @@ impl Cluster {
             clock_skew_ms: 0,
             app_state: AppState::default(),
             fragments: Default::default(),
+            missing_fragment_answer: FragmentAnswer::NotFound,
             states: Default::default(),
             requests: Vec::new(),
         };

@@ -10,6 +10,7 @@ mod dispersal;
 mod final_errors;
 mod intents;
 mod log_format;
+mod lost_blobs;
 mod memory;
 mod overload;
 mod recovery;

@@ -39,6 +39,7 @@ pub struct Validator {
     pub clock_skew_ms: i64,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,
+    pub missing_fragment_answer: FragmentAnswer,
     pub states: BTreeMap<u64, Certificate>,
     /// Everything sent to this validator, whatever its fault.
     pub requests: Vec<Request>,
@@ -152,7 +153,7 @@ impl Validator {
             (_, Request::GetFragments { blob_ids }) => {
                 let fragments = blob_ids.0.iter().map(|id| self.fragments.get(id).cloned());
                 let to_answer = |found: Option<_>| {
-                    found.map_or(FragmentAnswer::NotFound, FragmentAnswer::Found)
+                    found.map_or(self.missing_fragment_answer.clone(), FragmentAnswer::Found)
                 };
                 Ok(Response::Fragments(List(
                     fragments.map(to_answer).collect(),
