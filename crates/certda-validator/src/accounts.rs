@@ -28,8 +28,17 @@ impl Validator {
     }
 
     /// Puts `grant` in force without its app, unless a later one is.
-    pub(crate) async fn accept_grant(&self, grant: AppGrant) -> Result<Response, Refusal> {
-        let app_id = self.open_account(grant.clone())?.app_id;
+    pub(crate) async fn accept_grant(
+        self: &Arc<Self>,
+        grant: AppGrant,
+    ) -> Result<Response, Refusal> {
+        let app_id = grant.app_id;
+        let is_new = || self.log.lock_apps().get_state(app_id).is_new_grant(&grant);
+        let was_new = is_new();
+        self.open_account(grant.clone())?;
+        if was_new && !is_new() {
+            self.forward_grant(app_id);
+        }
         self.log.write(&[]).await?;
         let apps = self.log.lock_apps();
         let state = apps.get_state(app_id);

@@ -17,6 +17,7 @@ mod deletion_limit;
 mod disk_monitor;
 mod expiry;
 mod forced_recovery;
+mod grant_forwarding;
 mod group_commit;
 mod intents;
 mod log;

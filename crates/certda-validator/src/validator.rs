@@ -7,6 +7,7 @@ use crate::completion::CompletionState;
 use crate::config::Limits;
 use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
+use crate::grant_forwarding::UnsentGrants;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
@@ -80,6 +81,7 @@ pub struct Validator {
     pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
     pub(crate) expiry: Expiry,
+    pub(crate) unsent_grants: UnsentGrants,
     pub(crate) health: Health,
     pub(crate) metrics: Metrics,
 }
@@ -172,6 +174,7 @@ impl Validator {
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::default(),
+            unsent_grants: UnsentGrants::default(),
             health: Health::default(),
             metrics,
             network,

@@ -37,6 +37,8 @@ pub struct Host {
     pub peer_proof_certificate: Mutex<Option<Certificate>>,
     /// The invalid blob of each proposal that the validator has sent.
     pub proposed_headers: Mutex<Vec<BlobHeader>>,
+    /// The serial numbers of the grants that each peer has received. Other peers do not answer.
+    pub peer_grants: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
 }
 
 /// Served one fragment a request, whatever proof is requested.
@@ -98,6 +100,12 @@ impl Transport for Host {
         peer: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::SubmitGrant(grant) = request
+            && let Some(serial_numbers) = self.peer_grants.lock().get_mut(&peer)
+        {
+            serial_numbers.push(grant.serial_number);
+            return ready(Ok(Response::Done)).boxed();
+        }
         if let Request::ProposeInvalidEncoding { header, .. } = request {
             self.proposed_headers.lock().push(*header);
         }
@@ -175,6 +183,7 @@ impl Fixture {
             peer_fragments: Mutex::default(),
             peer_proof_certificate: Mutex::default(),
             proposed_headers: Mutex::default(),
+            peer_grants: Mutex::default(),
         });
         let validator = Validator::start(ValidatorSetup {
             network: network.clone(),

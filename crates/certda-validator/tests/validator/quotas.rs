@@ -256,3 +256,31 @@ async fn only_the_admin_can_lower_the_quota_of_a_connected_app() {
         assert_eq!(is_over_quota(&response), expected == Response::Done);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_published_grant_is_forwarded_until_each_peer_has_it() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app_id = fixture.connect_app(1).await.key.app_id();
+    let peer_grants = &fixture.host.peer_grants;
+    let connect_peer = |peer| peer_grants.lock().insert(ValidatorIndex(peer), Vec::new());
+    connect_peer(1);
+    let (key, network_id) = (testing::create_admin_key(), fixture.network.id());
+    for serial_number in [1, 2, 2] {
+        let grant = AppGrant::sign(
+            &key,
+            network_id,
+            app_id,
+            String::new(),
+            serial_number,
+            QUOTA,
+        );
+        let session = fixture.open_anonymous_session();
+        let response = call(&session, Request::SubmitGrant(grant)).await;
+        assert_eq!(response, Response::Done);
+        sleep(Duration::from_secs(30)).await;
+    }
+    connect_peer(2);
+    sleep(Duration::from_secs(11)).await;
+    let serial_numbers = Vec::from_iter(peer_grants.lock().values().cloned());
+    assert_eq!(serial_numbers, [vec![1, 2], vec![2]]);
+}
