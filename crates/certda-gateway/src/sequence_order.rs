@@ -131,6 +131,12 @@ impl OrderedWrite {
         });
     }
 
+    /// Whether an earlier sequence is neither known to be certified nor being written.
+    pub fn is_after_gap(&self) -> bool {
+        let state = self.order.0.borrow();
+        (state.next_sequence..self.key.0).any(|sequence| state.get_stage(sequence).is_none())
+    }
+
     pub fn record_certificate(&self) {
         self.order.advance_to(self.key.0.saturating_add(1));
     }

@@ -132,7 +132,13 @@ impl WriteBudget {
 
     /// Whether the cached blobs of the app with `share` may delay a write.
     pub fn needs_eviction(&self, share: &AppShare) -> bool {
-        self.is_half_full() || share.classes.large.is_half_full()
+        self.is_half_full() || self.is_share_half_full(Some(share))
+    }
+
+    /// `share` is `None` for the gateway's only app.
+    pub fn is_share_half_full(&self, share: Option<&AppShare>) -> bool {
+        let classes = share.map_or(&self.total, |share| &share.classes);
+        classes.small.is_half_full() || classes.large.is_half_full()
     }
 
     /// Whether the pending blobs of an app that cannot be synchronized may delay a write.
@@ -251,6 +257,16 @@ mod tests {
         assert!(!budget.needs_eviction(&share));
         let mut chunked_body = Box::pin(reserve(64 << 20));
         assert!(chunked_body.as_mut().now_or_never().is_none());
+        assert!(budget.needs_eviction(&share));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_share_of_small_bodies_causes_an_eviction() {
+        let capacities = BudgetCapacities::new(4 << 20, 1 << 20);
+        let budget = WriteBudget::new(&capacities, 1 << 20, Duration::from_secs(90));
+        let share = budget.create_app_share();
+        let cached_blob = budget.reserve_body(Some(&share), WriteKind::Blob, 1 << 20);
+        let _cached_blob = cached_blob.await.unwrap();
         assert!(budget.needs_eviction(&share));
     }
 

@@ -58,6 +58,19 @@ impl GatewayContext {
         .await
     }
 
+    /// Refuses a state that would hold scarce memory while it waits for a missing sequence. That
+    /// one's blob may need the memory, and a blob has no sequence by which it could take precedence.
+    pub fn check_gap(&self, app: &HeldApp, write: &OrderedWrite) -> Result<(), ApiError> {
+        if !self.write_budget.is_share_half_full(self.select_share(app)) || !write.is_after_gap() {
+            return Ok(());
+        }
+        // Another copy of the app may have filled the gap.
+        let _ = app.synchronization_requests.try_send(());
+        Err(Reason::Overloaded.with_message(
+            "an earlier sequence is missing, and the app's write budget is half full; retry later",
+        ))
+    }
+
     /// Must precede the first call about states, which loads and encodes the blocks in the log.
     pub async fn reserve_log(&self, app: &HeldApp) -> Result<(), ApiError> {
         let reserve = async {

@@ -168,6 +168,7 @@ async fn write_state(
     let parse = move || parse_state_body(&network, &body);
     let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
     let ordered_write = context.order_write(&app, sequence).await?;
+    context.check_gap(&app, &ordered_write)?;
     let blob_id = blob.subject.blob_id();
     // A cached blob still has the reservation of its body.
     let cached_blob = app.writer.take_cached_blob(blob_id);

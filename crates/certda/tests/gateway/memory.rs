@@ -146,3 +146,29 @@ async fn stalled_lookups_of_two_apps_leave_the_budget_to_the_others() {
     assert_eq!(refusal.unwrap().status(), 429);
     expect_json(gateway.get("/v1/apps/{app}/states/0")).await;
 }
+
+#[tokio::test]
+async fn a_state_after_a_gap_leaves_a_half_full_share_to_the_missing_blob() {
+    let network = TestNetwork::start_with("--max-blob-size 128KiB");
+    // An app's share is 192 KiB.
+    let gateway = (network.start_gateway("--apps-dir apps --max-buffered 1MiB")).await;
+    expect_json(gateway.put_block(0, "first")).await;
+    let blob = expect_json(gateway.put("/v1/apps/{app}/blobs", "second")).await;
+    let body =
+        serde_json::json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    let put_state = |sequence: u64| {
+        gateway.put(
+            &format!("/v1/apps/{{app}}/states/{sequence}"),
+            body.to_string(),
+        )
+    };
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+    expect_error(put_state(2), 409, "sequence_gap").await;
+    let header = format!("Content-Length: {}", 128 << 10);
+    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", 128 << 10)).await;
+    expect_error(put_state(2), 429, "overloaded").await;
+    for sequence in [1, 2] {
+        assert_eq!(expect_json(put_state(sequence)).await["sequence"], sequence);
+    }
+}
