@@ -92,3 +92,31 @@ async fn votes_outlast_read_errors_on_all_their_fragments() {
     wait_for_success(60, async || check_convergence(&world).await).await;
     finish_test(&world);
 }
+
+/// Only the top of a run of ancestors is given up, and a header's vote is the only one for its blob.
+#[tokio::test(start_paused = true)]
+async fn no_ancestor_blob_is_denied_during_read_errors() {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    // They fill the first block of each log.
+    post_blobs(&world, 50, None).await;
+    let drafts = app.create_chain(None, 4, 1.0);
+    let head = (app.propose_chain(&drafts, None, &validators[..3]).await).pop();
+    (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
+    sleep(Duration::from_secs(2)).await;
+    for index in &validators {
+        (world.cluster.lock().get_node(*index).disk).fail_file_reads("segment-", 4096..u64::MAX);
+    }
+    let reader = create_reader(&world);
+    for _ in 0..10 {
+        for draft in &drafts {
+            let result = reader.get_blob(draft.header.blob_id).await;
+            assert!(
+                matches!(result, Err(ReadError::Unavailable { .. })),
+                "{result:?}"
+            );
+        }
+        sleep(Duration::from_secs(15)).await;
+    }
+    finish_test(&world);
+}

@@ -20,7 +20,8 @@ pub(in crate::completion) struct Summary {
     pub overdue_count: u64,
     pub excess_counts: BTreeMap<AppId, u32>,
     pub lost_fragments: BTreeSet<BlobId>,
-    /// Lost fragments that no peer can restore. They withhold a denial, and do not delay `ready`.
+    /// Lost fragments that no peer can restore, and the fragments of ancestors, which are not checked
+    /// for loss. They withhold a denial, and do not delay `ready`.
     pub unreadable_fragments: BTreeSet<BlobId>,
     pub checked_damage_count: Option<u64>,
 }
@@ -51,8 +52,10 @@ impl Schedule {
                     && entry.vote.is_ancestor
                 {
                     let run = runs.range(header.sequence..).next();
-                    let is_active = run.is_some_and(|(_, is_active)| *is_active);
-                    let resolved_until = match is_active {
+                    let run = run.map_or(AncestorRun::default(), |(_, run)| *run);
+                    summary.unreadable_fragments.insert(header.blob_id);
+                    (summary.undecided_blobs).extend(run.is_undecided.then_some(header.blob_id));
+                    let resolved_until = match run.is_active {
                         true => entry.first_voted_after,
                         false if entry.seen_at.elapsed() < resolution_timeout => {
                             entry.resolved_until
@@ -116,12 +119,22 @@ impl Schedule {
     }
 }
 
-/// The highest sequence of each run of ancestors, and whether its completion has not been given up.
-fn list_ancestor_runs(entries: &BTreeMap<Goal, Entry>) -> BTreeMap<u64, bool> {
-    let mut runs = BTreeMap::new();
+/// Consecutive ancestors. Only the highest has a state goal, and the others wait for it.
+#[derive(Clone, Copy, Default)]
+struct AncestorRun {
+    /// Its completion has not been given up.
+    is_active: bool,
+    is_undecided: bool,
+}
+
+/// By highest sequence.
+fn list_ancestor_runs(entries: &BTreeMap<Goal, Entry>) -> BTreeMap<u64, AncestorRun> {
+    let mut runs = BTreeMap::<_, AncestorRun>::new();
     for (goal, entry) in entries.iter().filter(|(_, entry)| entry.vote.is_ancestor) {
         if let Goal::State(header) = goal {
-            *runs.entry(header.sequence).or_default() |= !entry.is_given_up;
+            let run = runs.entry(header.sequence).or_default();
+            run.is_active |= !entry.is_given_up;
+            run.is_undecided |= entry.is_undecided;
         }
     }
     runs

@@ -72,3 +72,30 @@ async fn ancestor_that_is_given_up_stays_undecided_and_is_retried_every_30_s() {
     let due_at = Instant::now() + Duration::from_secs(30);
     assert!(schedule.apps[&header.app_id][&goal].phase == Phase::Waiting { due_at });
 }
+
+#[tokio::test(start_paused = true)]
+async fn ancestors_below_one_that_is_given_up_are_undecided() {
+    let network = create_network(4, Parameters::default());
+    let (key, mut state) = (Ed25519SecretKey::from_seed([1; 32]), AppState::default());
+    let (app_id, blob_ids) = (key.app_id(), [2, 3, 4].map(|byte| BlobId([byte; 32])));
+    let (mut highest, wall_time) = (None, Timestamp(1_000_000));
+    for blob_id in blob_ids {
+        let header = StateHeader::new_successor(app_id, highest.as_ref(), blob_id, StateRoot::ZERO);
+        let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), None);
+        state.unresolved.ancestors.insert(header, proposal);
+        highest = Some(header);
+    }
+    let mut schedule = Schedule::new(network, ValidatorIndex(0));
+    schedule.update_app(app_id, list_goals(&state), Instant::now(), |_| None);
+    let mut summary = Summary::default();
+    schedule.summarize_votes(&mut summary, wall_time, Timestamp(0));
+    assert_eq!(summary.unreadable_fragments, BTreeSet::from(blob_ids));
+    assert_eq!(summary.undecided_blobs, BTreeSet::new());
+    for _ in 0..2 {
+        tokio::time::advance(HOLDER_TIMEOUT).await;
+        let task = schedule.start_task(app_id, Goal::State(highest.unwrap()), &state, wall_time);
+        schedule.record_outcome(&task.unwrap(), Outcome::ShortOfHolders, wall_time);
+    }
+    schedule.summarize_votes(&mut summary, wall_time, Timestamp(0));
+    assert_eq!(summary.undecided_blobs, BTreeSet::from(blob_ids));
+}
