@@ -32,10 +32,4 @@ The first two were reproduced in the simulation. The options below were rejected
 
 ## The scenario with 100 validators
 
-With a vote window of 30 s and a load average of 180, `abandoned-uploads` failed: 160 s after the wipe, 45 of 67 peers had resolved their votes. The last of 2,050 completions had ended after 104 s, so the rest was timers.
-A wiped validator waits for all votes until its first comparison ends, which is over 40 s after its start. By calculation, each takes up to 110 s to become undecided: the vote window, its rank's turn, and 60 s.
-
-## The wait covered later votes than it needs
-
-A recovering validator waited for its peers' votes until the end of its first comparison. Each loss precedes the start of that comparison, so it now waits only for the votes until then.
-Beside continuous abandoned uploads, that should save the comparison's duration. This comes from reading the code: it was not measured, and has no test of its own.
+Its failure had [another cause](recovery-waits-for-later-uploads.md).

@@ -139,6 +139,10 @@ pub enum Request {
     ProveAncestors { headers: List<StateHeader> },
     /// `Done` once the vote for a blob is synced, without its signature. Otherwise like `Propose`.
     StoreBlob(Proposal),
+    /// `UnresolvedAge`, counted from the earliest instant at which another validator can have signed what
+    /// this one has not resolved, or may still sign. `UndecidedBlobs` if that is at most `max_age_ms`.
+    /// Needs a validator's authentication.
+    GetUnresolvedWindow { max_age_ms: u64 },
 }
 
 impl Request {

@@ -441,6 +441,9 @@ impl ValidatorSession {
                         validator.list_uncertified_blobs(start).await
                     }
                     Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
+                    Request::GetUnresolvedWindow { max_age_ms } => {
+                        validator.read_unresolved_window(max_age_ms).await
+                    }
                     Request::GetBlobProposal { app_id, blob_id } => {
                         validator.read_blob_proposal(app_id, blob_id)
                     }

@@ -302,6 +302,7 @@ impl Validator {
             records.push(Record::Equivocation(proof));
         }
         earlier_refusal.map_or(Ok(()), Err)?;
+        self.record_vote_window(body);
         records.extend(match body {
             VerifiedBody::Blob(proposal) => (state.unresolved.is_new_blob_vote(proposal))
                 .then(|| Record::BlobVote(BlobProposal::clone(proposal))),
@@ -317,6 +318,19 @@ impl Validator {
             records.extend(state.create_renewal(proposal, head, self.network.parameters()));
         }
         Ok(())
+    }
+
+    fn record_vote_window(&self, body: &VerifiedBody) {
+        let mut windows = self.completion.vote_windows.lock();
+        match body {
+            VerifiedBody::Blob(proposal) => {
+                let (parameters, now) = (self.network.parameters(), self.environment.now());
+                windows.record_blob_vote(parameters, proposal.blob_id, proposal.timestamp, now);
+            }
+            VerifiedBody::State(proposal) => {
+                windows.record_unknown_window(proposal.header().blob_id)
+            }
+        }
     }
 
     /// Bounds the rate at which an app can abandon proposals. A retry adds none, and may resolve one.

@@ -132,6 +132,7 @@ pub fn list_requests() -> Vec<Request> {
             body: blob_body,
             fragment: Some(create_fragment()),
         }),
+        Request::GetUnresolvedWindow { max_age_ms: 40_000 },
     ]
 }
 

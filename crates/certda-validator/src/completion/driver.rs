@@ -135,6 +135,8 @@ impl Validator {
         let oldest = now - self.network.parameters().vote_window;
         (self.completion.late_votes.lock()).retain(|_, voted_at| *voted_at >= oldest);
         schedule.scan_apps(&self.log, &self.completion.repeated_votes, now);
+        let recent_windows = std::mem::take(&mut *self.completion.vote_windows.lock());
+        schedule.update_vote_windows(recent_windows);
         schedule.update_phases(
             self.admission.write_lag.compute_grace_extension(),
             now,

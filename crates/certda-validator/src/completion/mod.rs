@@ -3,7 +3,7 @@
 //! `goals` lists this validator's own votes, `schedule` decides when each is examined, and `driver` runs it.
 //! `claims` asks who holds the blob. `attempt` retrieves and disperses it in the app's place, and
 //! `voter` is the other side of that. Repair never sees a blob before it has a certificate.
-//! `undecided` tells a recovering peer which votes are still open.
+//! `undecided` tells a recovering peer which votes are still open, and `vote_windows` which may concern it.
 
 mod attempt;
 mod batches;
@@ -16,6 +16,7 @@ mod replays;
 mod schedule;
 mod unclaimed_proofs;
 mod undecided;
+mod vote_windows;
 mod voter;
 
 use crate::tuning::{
@@ -36,12 +37,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
 use unclaimed_proofs::UnclaimedProofs;
+use vote_windows::VoteWindows;
+
+pub(crate) use undecided::AwaitedVotes;
 
 pub(crate) struct CompletionState {
     summary: Mutex<Summary>,
     /// The blobs of the receipts and state votes that completers have obtained since the last scan,
     /// with the latest timestamp. Accessed under the guard of the apps' states.
     repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
+    /// Of the votes since the last scan. A vote is recorded here before it is appended to the log.
+    pub vote_windows: Mutex<VoteWindows>,
     /// Those of the last vote window.
     pub late_votes: Mutex<LateVotes>,
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
@@ -108,6 +114,7 @@ impl CompletionState {
         Self {
             summary: Mutex::default(),
             repeated_votes: Mutex::default(),
+            vote_windows: Mutex::default(),
             late_votes: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),

@@ -9,6 +9,7 @@ pub(super) use summary::Summary;
 
 use super::goals::{Goal, UnresolvedVote, list_goals};
 use super::is_ahead;
+use super::vote_windows::VoteWindows;
 use crate::log::Log;
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
@@ -121,6 +122,7 @@ pub(super) struct Schedule {
     own_index: ValidatorIndex,
     apps: BTreeMap<AppId, BTreeMap<Goal, Entry>>,
     scanned_at: Option<Instant>,
+    vote_windows: VoteWindows,
     /// The app that the last poll served last, among the open goals and the given-up ones.
     last_polled_apps: [Option<AppId>; 2],
 }
@@ -132,6 +134,7 @@ impl Schedule {
             own_index,
             apps: BTreeMap::new(),
             scanned_at: None,
+            vote_windows: VoteWindows::default(),
             last_polled_apps: [None; 2],
         }
     }
@@ -170,6 +173,12 @@ impl Schedule {
             }
         }
         self.scanned_at = Some(now);
+    }
+
+    /// `recent` must be taken after the scan, so that it has every scanned vote.
+    pub fn update_vote_windows(&mut self, recent: VoteWindows) {
+        let goals = self.apps.values().flat_map(BTreeMap::keys);
+        (self.vote_windows).update_windows(goals.map(Goal::blob_id), recent);
     }
 
     fn update_app(

@@ -14,6 +14,14 @@ use certda_net::CallError;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
+/// The votes that a peer must resolve before it counts toward a comparison.
+#[derive(Clone, Copy)]
+pub(crate) struct AwaitedVotes {
+    pub cast_until: Instant,
+    /// If set, this validator has lost no later vote, so votes whose windows opened later are left out.
+    pub lost_until: Option<Instant>,
+}
+
 /// A collision only withholds a denial.
 fn compute_prefix(blob_id: &BlobId) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| blob_id.0[index]))
@@ -55,9 +63,25 @@ impl CompletionState {
 }
 
 impl Validator {
-    /// The peer compares certificates next, so those that resolved the votes are committed first.
     pub(crate) async fn read_undecided_blobs(&self) -> Result<Response, Refusal> {
         let age_ms = to_milliseconds(self.completion.get_unresolved_age()).saturating_add(1);
+        self.list_undecided_blobs(age_ms).await
+    }
+
+    pub(crate) async fn read_unresolved_window(
+        &self,
+        max_age_ms: u64,
+    ) -> Result<Response, Refusal> {
+        let resolved_until = self.completion.summary.lock().windows_resolved_until;
+        let age = resolved_until.map_or(Duration::MAX, |until| until.elapsed());
+        match to_milliseconds(age).saturating_add(1) {
+            age_ms if age_ms <= max_age_ms => self.list_undecided_blobs(age_ms).await,
+            age_ms => Ok(Response::UnresolvedAge { age_ms }),
+        }
+    }
+
+    /// The peer compares certificates next, so those that resolved the votes are committed first.
+    async fn list_undecided_blobs(&self, age_ms: u64) -> Result<Response, Refusal> {
         let prefixes = {
             let summary = self.completion.summary.lock();
             Vec::from_iter(summary.undecided_blobs.iter().map(compute_prefix))
@@ -69,16 +93,16 @@ impl Validator {
         Ok(Response::UndecidedBlobs { age_ms, prefixes })
     }
 
-    /// Whether each of `peer`'s votes before `until` is resolved, or now recorded as undecided.
+    /// Whether each of `peer`'s `awaited` votes is resolved, or now recorded as undecided.
     pub(crate) async fn has_resolved_votes(
         &self,
         peer: ValidatorIndex,
-        until: Option<Instant>,
+        awaited: Option<AwaitedVotes>,
     ) -> bool {
-        let Some(until) = until else {
+        let Some(awaited) = awaited else {
             return true;
         };
-        let prefixes = self.fetch_undecided_blobs(peer, until).await;
+        let prefixes = self.fetch_awaited_blobs(peer, awaited).await;
         (prefixes.map(|prefixes| self.completion.set_peer_undecided_blobs(peer, prefixes)))
             .is_some()
     }
@@ -108,6 +132,28 @@ impl Validator {
         {
             self.completion.set_peer_undecided_blobs(peer, remaining);
         }
+    }
+
+    /// Like [`Self::fetch_undecided_blobs`], for the `awaited` votes.
+    async fn fetch_awaited_blobs(
+        &self,
+        peer: ValidatorIndex,
+        awaited: AwaitedVotes,
+    ) -> Option<Vec<u64>> {
+        if let Some(lost_until) = awaited.lost_until {
+            let max_age_ms = to_milliseconds(lost_until.elapsed());
+            let request = Request::GetUnresolvedWindow { max_age_ms };
+            match self.call_peer(peer, &request).await {
+                Ok(Response::UndecidedBlobs { mut prefixes, .. }) => {
+                    prefixes.sort_unstable();
+                    return Some(prefixes);
+                }
+                // An earlier release knows only when it cast its votes.
+                Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))) => {}
+                _ => return None,
+            }
+        }
+        self.fetch_undecided_blobs(peer, awaited.cast_until).await
     }
 
     /// The ascending prefixes, unless `peer` is still working on a vote from before `until`.

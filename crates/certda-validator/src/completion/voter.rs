@@ -173,6 +173,7 @@ impl Validator {
         let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.
             let is_recent = self.store.get_recent_fragment(blob_id).is_some();
+            (self.completion.vote_windows.lock()).record_unknown_window(blob_id);
             let mut is_new_vote = false;
             if !is_ancestor {
                 let now = self.environment.now();

@@ -9,6 +9,7 @@
 //! Peers can add votes to a forgotten one for one vote window, so `ready` needs a comparison after that.
 
 use super::progress::{Comparison, Stage};
+use crate::completion::AwaitedVotes;
 use crate::maintenance::CHECKPOINT_INTERVAL;
 use crate::peers::PeerError;
 use crate::validator::Validator;
@@ -79,6 +80,7 @@ impl Validator {
 
     /// With `is_first_start`, no earlier process has voted with this validator's key.
     pub(crate) async fn run_anti_entropy(self: Arc<Self>, is_first_start: bool) {
+        let mut lock_loss = None;
         loop {
             // Peers get time to verify the certificates that this validator may have missed.
             sleep(CHECKPOINT_INTERVAL + RETRY_DELAY).await;
@@ -87,12 +89,20 @@ impl Validator {
             let (comparison, is_final) = (self.get_current_comparison(), self.can_vote());
             // Each loss in `comparison` precedes this, however long the first round takes.
             let started_at = Instant::now();
+            if !is_final && comparison.lock_loss_count > 0 {
+                lock_loss = Some((comparison, started_at));
+            }
+            let awaited = AwaitedVotes {
+                cast_until: started_at,
+                lost_until: lock_loss
+                    .and_then(|(covered, at)| (covered == comparison).then_some(at)),
+            };
             self.compare_with_enough_peers(comparison, is_final, None)
                 .await;
             let finish_comparison = async {
                 while is_final
                     && self
-                        .finish_comparison(comparison, started_at, is_first_start)
+                        .finish_comparison(comparison, awaited, is_first_start)
                         .await
                         .is_err()
                 {
@@ -115,17 +125,17 @@ impl Validator {
     async fn finish_comparison(
         &self,
         comparison: Comparison,
-        started_at: Instant,
+        awaited: AwaitedVotes,
         is_first_start: bool,
     ) -> Result<(), Refusal> {
-        let progress = &self.repair.progress;
+        let (progress, started_at) = (&self.repair.progress, awaited.cast_until);
         self.wait_until_index_checked().await;
         self.publish_certificates().await?;
         progress.record_stage(comparison, Stage::HistoryCompared);
         // The checkpoint brings the count of missing blobs up to date.
         let flush = || self.run_on_store(JobClass::Background, Store::flush);
         flush().await?;
-        (self.compare_with_enough_peers(comparison, true, Some(started_at))).await;
+        (self.compare_with_enough_peers(comparison, true, Some(awaited))).await;
         flush().await?;
         progress.record_stage(comparison, Stage::Scanned);
         if is_first_start {
@@ -139,7 +149,11 @@ impl Validator {
             progress.record_vote_window(denials.started_at..closed_at);
             let _ = timeout_at(closed_at, self.wait_for_undecided_blobs(started_at)).await;
             sleep_until(closed_at).await;
-            (self.compare_with_enough_peers(comparison, true, Some(closed_at))).await;
+            let awaited = AwaitedVotes {
+                cast_until: closed_at,
+                lost_until: Some(denials.started_at),
+            };
+            (self.compare_with_enough_peers(comparison, true, Some(awaited))).await;
             flush().await?;
         }
         progress.record_stage(comparison, Stage::VoteWindowClosed);
@@ -149,12 +163,12 @@ impl Validator {
         Ok(())
     }
 
-    /// With `resolved_until`, a peer counts only once it has resolved its votes up to then.
+    /// A peer counts only once it has resolved its `awaited` votes.
     async fn compare_with_enough_peers(
         &self,
         comparison: Comparison,
         is_final: bool,
-        resolved_until: Option<Instant>,
+        awaited: Option<AwaitedVotes>,
     ) {
         let thresholds = self.network.thresholds();
         let mut remaining_count = match self.repair.progress.has_unrestored_lock_loss(comparison) {
@@ -167,7 +181,7 @@ impl Validator {
             .map(|peer| (peer, Instant::now()))
             .collect();
         let peers = waiting.iter().map(|(peer, _)| *peer).collect();
-        (self.repair.progress).start_pass(peers, remaining_count, resolved_until.is_some());
+        (self.repair.progress).start_pass(peers, remaining_count, awaited.is_some());
         let mut exchanges = FuturesUnordered::new();
         let mut next_extra_at = Instant::now() + EXTRA_EXCHANGE_INTERVAL;
         while remaining_count > 0 && (is_final || !self.can_vote()) {
@@ -180,7 +194,7 @@ impl Validator {
             let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
             for (peer, _) in waiting.drain(..due.count().min(free_count)) {
                 exchanges.push(async move {
-                    let is_resolved = self.has_resolved_votes(peer, resolved_until).await;
+                    let is_resolved = self.has_resolved_votes(peer, awaited).await;
                     (
                         peer,
                         is_resolved && self.compare_with_peer(peer, is_final).await,

@@ -134,6 +134,7 @@ impl Validator {
             }
             let voted_at =
                 (apps.get_state(vote.app_id).unresolved).find_unsigned_vote(vote.blob_id);
+            (self.completion.vote_windows.lock()).record_unknown_window(vote.blob_id);
             let mut records = vec![promise.record];
             match is_kept_from(self.network.parameters(), voted_at, timestamp) {
                 true => (self.completion).record_repeated_vote(vote.blob_id, timestamp),

@@ -367,3 +367,47 @@ async fn late_signers_of_a_hidden_certificate_delay_ready() {
     assert_found(&world, draft.header.blob_id).await;
     finish_test(&world);
 }
+
+/// Beside a silent validator, each upload to two validators takes 60 s to become undecided.
+#[tokio::test(start_paused = true)]
+async fn uploads_that_are_signed_after_a_wipe_do_not_delay_ready() {
+    let liar = [(6, ValidatorBehavior::Silent)];
+    let world = start_network_with_parameters(7, &liar, Parameters::default()).await;
+    wipe_target(&world);
+    // Longer than twice `clock_allowance`, plus the offset of a holder's clock.
+    sleep(Duration::from_secs(20)).await;
+    let first_upload_at = Instant::now();
+    for _ in 0..4 {
+        upload_blob(&world, &[1, 2]).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    wait_until_ready(&world).await;
+    let duration = first_upload_at.elapsed();
+    assert!(duration < Duration::from_secs(60), "{duration:?}");
+    finish_test(&world);
+}
+
+/// The late signers also vote at a timestamp from after the wipe, before or after the hidden vote.
+#[tokio::test(start_paused = true)]
+async fn a_later_timestamp_does_not_hide_a_late_signer_from_a_wiped_validator() {
+    for is_hidden_vote_first in [true, false] {
+        let liars = [5, 6].map(|index| (index, ValidatorBehavior::FalseDenials));
+        let world = start_network_with_parameters(7, &liars, Parameters::default()).await;
+        let app = create_app(&world);
+        let draft = app.create_draft(None, true);
+        let hidden = app.sign_blob(&draft, world.read_true_time() + Duration::from_secs(4));
+        app.propose_body(&hidden, &draft, &[TARGET]).await;
+        wipe_target(&world);
+        sleep(Duration::from_secs(31)).await;
+        let mut bodies = [app.sign_blob(&draft, world.read_true_time()), hidden];
+        bodies.rotate_left(is_hidden_vote_first.into());
+        for body in &bodies {
+            (app.propose_body(body, &draft, &to_indexes(&[1, 2, 3]))).await;
+        }
+        world.block_links(&[3], &[0, 1, 2, 4, 5, 6], Duration::from_secs(45));
+        let timeout = Duration::from_secs(200);
+        assert!(world.wait_until(timeout, || is_ready(&world)).await);
+        assert_found(&world, draft.header.blob_id).await;
+        finish_test(&world);
+    }
+}

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 pub(in crate::completion) struct Summary {
     /// Earlier votes are resolved or undecided.
     pub resolved_until: Option<Instant>,
+    /// So are the votes that can share a certificate with another validator's earlier vote, and no more can follow.
+    pub windows_resolved_until: Option<Instant>,
     /// Validators that may hold these were silent, or did not deliver, for `HOLDER_TIMEOUT`.
     pub undecided_blobs: BTreeSet<BlobId>,
     pub overdue_count: u64,
@@ -36,6 +38,10 @@ impl Schedule {
     ) {
         let resolution_timeout = self.compute_resolution_timeout();
         (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
+        let closing_duration = self.compute_closing_duration();
+        let find_earliest_opening =
+            |voted_after: Option<Instant>| voted_after?.checked_sub(closing_duration);
+        let mut earliest_opening = find_earliest_opening(self.scanned_at);
         summary.excess_counts.clear();
         summary.undecided_blobs.clear();
         summary.unreadable_fragments.clear();
@@ -46,6 +52,9 @@ impl Schedule {
             for (goal, entry) in unexpired.clone().filter(|(goal, _)| goal.is_blob()) {
                 if entry.phase != Phase::Finished && !entry.is_given_up {
                     summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
+                    let opening = find_earliest_opening(entry.resolved_until)
+                        .max(self.vote_windows.get_opening(goal.blob_id()));
+                    earliest_opening = earliest_opening.min(opening);
                 }
                 // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
                 if let Goal::HeaderBlob(header) = goal
@@ -63,6 +72,7 @@ impl Schedule {
                         false => self.scanned_at,
                     };
                     summary.resolved_until = summary.resolved_until.min(resolved_until);
+                    earliest_opening = earliest_opening.min(find_earliest_opening(resolved_until));
                 }
                 summary.overdue_count +=
                     u64::from(entry.phase != Phase::Recent && !entry.is_unreadable);
@@ -77,6 +87,7 @@ impl Schedule {
                 (summary.excess_counts).insert(app_id, u32::try_from(count).unwrap_or(u32::MAX));
             }
         }
+        summary.windows_resolved_until = earliest_opening;
     }
 
     fn compute_resolution_timeout(&self) -> Duration {
