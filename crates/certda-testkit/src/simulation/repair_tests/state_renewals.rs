@@ -142,3 +142,25 @@ async fn renewals_that_a_liar_requests_are_charged_to_the_app() {
     );
     finish_test(&world);
 }
+
+/// A head is not replaced by a later certificate of its header.
+#[tokio::test(start_paused = true)]
+async fn a_renewed_head_is_readable_after_its_first_certificate_expires() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let (app, retention) = (create_app(&world), RETENTION.unwrap());
+    let chain = app.create_chain(None, 1, 1.0);
+    publish_chain(&app, &chain).await;
+    sleep(retention * 9 / 10).await;
+    let hidden = certify_chain(&app, &chain, &SIGNERS).await;
+    sleep(retention * 9 / 10).await;
+    let (reader, app_id) = (create_reader(&world), app.grant.app_id);
+    let (state, bytes) = reader.get_block(app_id, 0).await.unwrap();
+    assert!(state.timestamp >= hidden[0].timestamp);
+    let head = reader.get_head(app_id).await.unwrap();
+    assert_eq!(head.subject, state.subject);
+    assert_eq!(reader.get_certified_blob(&head).await.unwrap(), bytes);
+    let auditor = certda_client::Auditor::new(reader, 1);
+    let first_retained = auditor.skip_expired_states(app_id, 0..1, world.read_true_time());
+    assert_eq!(first_retained.await, 0);
+    finish_test(&world);
+}
