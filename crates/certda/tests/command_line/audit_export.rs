@@ -364,6 +364,40 @@ async fn an_export_with_an_older_manifest_or_without_its_finding_fails() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an export with an older manifest and its parts verifies")]
+fn known_issue_an_export_that_is_truncated_with_its_manifest_fails() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(export);
+    let older_manifest = workspace.read_file("export/manifest.json");
+    post_blocks(&workspace, 1..2);
+    workspace.run_json(export);
+    assert_verified_range(&workspace, "export", 0, 1);
+    workspace.write_file("export/manifest.json", older_manifest);
+    fs::remove_file(workspace.resolve_path(&format_part_name("export", 2))).unwrap();
+    let output = workspace.run_command("audit verify-export export");
+    assert!(
+        !output.status.success(),
+        "known issue: an export with an older manifest and its parts verifies"
+    );
+}
+
+#[test]
+fn a_replay_before_its_first_manifest_does_not_hide_a_failed_one() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let export = "audit replay --all --output-dir export";
+    post_blocks(&workspace, 0..1);
+    workspace.run_json(export);
+    workspace.run_json("localnet kill --dir net");
+    run_lines(&workspace, &format!("{export} --timeout 1s"), 3);
+    // A replay takes this lock first, whichever app it selects.
+    let directory_lock = fs::File::open(workspace.resolve_path("export")).unwrap();
+    directory_lock.lock().unwrap();
+    run_lines(&workspace, "audit verify-export export", 3);
+}
+
+#[test]
 fn a_later_from_omits_no_block_of_a_resumed_export_of_all_apps() {
     let workspace = Workspace::with_localnet("--apps 2");
     let export = "audit replay --all --output-dir export";

@@ -21,13 +21,18 @@ use certda_core::{AppId, Artifact, Certificate, Network};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
+use std::fs::{File, Permissions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tempfile::NamedTempFile;
 
 /// One more item has two files, and the part's manifest is another.
 const SEAL_FILE_COUNT: usize = MAX_PART_FILES - 2;
+/// Locked by a running replay, once the manifest names the apps that it has selected.
+const RUN_LOCK_FILE: &str = "replay.lock";
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct PartLimits {
@@ -53,6 +58,8 @@ pub struct PartLimits {
 
 pub struct Export {
     directory: PathBuf,
+    /// Precedes `_directory_lock`, so that it is removed before another replay can start.
+    run_lock: Option<NamedTempFile>,
     /// Holds the lock against a second replay.
     _directory_lock: File,
     network: Arc<Network>,
@@ -71,9 +78,7 @@ impl Export {
         create_directory(directory).context("cannot open --output-dir")?;
         let directory_handle = File::open(directory)
             .with_context(|| format!("cannot open --output-dir {}", directory.display()))?;
-        // A shared lock is that of `is_replay_running`, which releases it at once.
-        (directory_handle.try_lock_shared().map_err(Into::into))
-            .and_then(|()| directory_handle.lock())
+        (directory_handle.try_lock())
             .with_context(|| format!("another replay is writing to {}", directory.display()))?;
         let manifest_path = directory.join(MANIFEST_FILE);
         let manifest = match manifest_path.try_exists()? {
@@ -93,6 +98,7 @@ impl Export {
         rename_sealed_part(directory, position.open_part_index.saturating_sub(1))?;
         let mut export = Self {
             directory: directory.to_owned(),
+            run_lock: None,
             _directory_lock: directory_handle,
             network,
             limits,
@@ -128,7 +134,15 @@ impl Export {
         }
         (self.position.selected_app_id, self.has_changed) = (app_id, true);
         self.commit_changes(false).await?;
-        self.wait_for_checkpoint().await
+        self.wait_for_checkpoint().await?;
+        let run_lock = create_run_lock(&self.directory).with_context(|| {
+            format!(
+                "cannot lock {RUN_LOCK_FILE} in {}",
+                self.directory.display()
+            )
+        })?;
+        self.run_lock = Some(run_lock);
+        Ok(())
     }
 
     /// An export has no gaps, so `from` must lie within it, and `to` cannot precede it. With
@@ -405,12 +419,31 @@ impl Export {
     }
 }
 
-/// Whether a replay holds the lock of `directory`.
+/// Replaces the file of a killed replay, which another user may own.
+fn create_run_lock(directory: &Path) -> io::Result<NamedTempFile> {
+    let path = directory.join(RUN_LOCK_FILE);
+    if path.try_exists()? {
+        std::fs::remove_file(path)?;
+    }
+    let run_lock = tempfile::Builder::new()
+        .prefix(RUN_LOCK_FILE)
+        .rand_bytes(0)
+        .permissions(Permissions::from_mode(0o644))
+        .tempfile_in(directory)?;
+    // A shared lock is that of `is_replay_running`, which releases it at once.
+    run_lock.as_file().lock()?;
+    Ok(run_lock)
+}
+
+/// Whether the replay that last wrote the manifest of `directory` is running.
 pub fn is_replay_running(directory: &Path) -> Result<bool> {
-    let directory_handle =
-        File::open(directory).with_context(|| format!("cannot read {}", directory.display()))?;
+    let path = directory.join(RUN_LOCK_FILE);
+    let run_lock = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    };
     Ok(matches!(
-        directory_handle.try_lock_shared(),
+        run_lock.try_lock_shared(),
         Err(TryLockError::WouldBlock)
     ))
 }
