@@ -34,7 +34,8 @@ of its remaining time: 2 of 128 blocks at a round trip of 1.5 s and a timeout of
 
 **Cost.** Apps that overload the validators can queue 3 s of writes there instead of 1 s. In that model, 133 two-call blocks ended within 10 s, against 163 before; one-call blocks were unchanged.
 
-**Limit.** An app with far more than 64 sequences in flight, a timeout of 10 s and 3 s between retries still stayed 7 to 132 s behind. With 64 in flight, or the default timeout, it drained.
+**Open.** An app with far more than 64 sequences in flight, a timeout of 10 s and 3 s between retries still stayed 7 to 132 s behind. With 64 in flight, or the default timeout, it drained.
+In `known_issue_with_short_timeouts_and_slow_retries_an_app_drains_its_backlog`, block 750 takes 132 s in one call, and 10 s in two.
 
 **Tests.** The three in `backlogs.rs`, `a_batch_is_pipelined_after_one_with_varying_round_trips`, `a_dropped_call_does_not_serialize_a_distant_writer` and
 `retries_after_timeouts_upload_each_block_once` fail without the fixes. `saturated_validators_keep_their_goodput` is the model of overload.

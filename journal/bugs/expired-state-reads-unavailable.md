@@ -11,5 +11,6 @@ Reporting `Expired` from q complete histories without a certificate was rejected
 
 **What remains.** A blob id has no timestamp. While f validators catch up and one other still has its fragment, `get --blob-id` of an expired blob has neither k fragments nor q denials,
 which is also how a certified blob in repair looks. It stays `Unavailable` for that time; reads by certificate or sequence give `Expired`.
+See `known_issue_an_expired_blob_with_one_holder_is_not_found_during_a_recovery`.
 
 **Test.** `an_expired_state_reads_as_expired_after_every_disk_was_replaced`.

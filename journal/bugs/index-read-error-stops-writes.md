@@ -12,6 +12,6 @@ loss that it had found, and a rollover left a minimum length that would have mad
 **The first fix was incomplete.** Its tests passed, and the original case still stopped all four validators: a checkpoint also reads its new table back.
 A batch that fails before it writes a manifest is now repeated too, and its tables are removed.
 
-**Cost.** Each failed merge leaves its partial tables until the next start. That is why the sixth consecutive failure is still final.
+**Cost.** Each failed merge leaves its partial tables until the next start. That is why the sixth consecutive failure is still final: `known_issue_writes_resume_after_six_failures_of_a_merge`.
 
 **Tests.** `maintenance_resumes_after_a_read_error_at_any_lookup`, `a_checkpoint_whose_table_fails_is_repeated_and_leaves_no_file` and `a_merge_that_cannot_read_a_table_is_repeated_a_bounded_number_of_times` fail without the fix.

@@ -11,5 +11,6 @@ The replay and `verify-export` count missed blocks from there.
 
 **What has no fix.** Validators delete a block no earlier than the clock allowance after its expiry. If an outage or a kill delays the search beyond such a deletion, no certificate
 shows where the gap ended, and the whole range counts. Accepting it instead would pass a replay that has missed blocks.
+`known_issue_a_delayed_search_for_the_initial_gap_counts_only_missed_blocks` shows it, with a manifest that is edited to what such a kill leaves.
 
 **Test.** `from_oldest_does_not_count_the_initial_gap_after_it_has_grown`.

@@ -38,7 +38,8 @@ Asking the peers cannot replace the wait: an operator acts on `ready` later, and
 for that long, and four simulation tests failed, which need a new network to be `ready` sooner.
 
 **Fix.** Only `ready` waits, for the third comparison (below). Votes, reads and denials do not. The first start after `--init` has no earlier vote, and does not wait.
-A rollback to a snapshot from between `--init` and that start equals a second `--init`, and is not covered.
+A rollback to a snapshot from between `--init` and that start equals a second `--init`, and is not covered:
+`known_issue_after_a_rollback_to_before_its_first_start_a_ready_validator_has_its_blobs`.
 
 **Cost.** A restart takes 40 s to `ready` by default, so a rolling upgrade of 100 validators, one at a time, takes over 67 minutes. After a restart of more than f, `app list` exits with 3 for those 40 s.
 

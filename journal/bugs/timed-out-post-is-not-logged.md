@@ -17,3 +17,5 @@ Found by an independent test of the clients.
 exit code 3, and would have to retry exactly as now.
 
 **Result.** The code is unchanged, and the documents say that the state may never appear. A retry puts it in the chain once in either case.
+
+**Test.** `known_issue_a_post_that_found_no_quorum_is_finished_by_the_next_one`.

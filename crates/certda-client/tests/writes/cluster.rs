@@ -344,7 +344,8 @@ impl Transport for Connection {
             if let Request::GetFragments { .. } = request {
                 delay += validator.download_duration;
             }
-            if let Request::Propose(_) | Request::AcceptIntent(_) = request {
+            if let Request::Propose(_) | Request::StoreBlob(_) | Request::AcceptIntent(_) = request
+            {
                 let now = Instant::now();
                 validator.busy_until = validator.busy_until.max(now) + validator.service_duration;
                 delay += validator.busy_until - now;

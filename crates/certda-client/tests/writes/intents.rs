@@ -456,3 +456,31 @@ async fn a_logged_header_with_an_unseen_intent_yields_to_a_locked_or_certified_o
         cluster.assert_no_equivocation();
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: synchronize cancels no replacement of an expired intent")]
+async fn known_issue_after_an_expired_intent_a_sequence_reported_as_free_stays_free() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    crash_during_posts(&cluster, writer, 1..2, 0..0).await;
+    cluster.map_validators(ALL, |validator| validator.fragments.clear());
+
+    cluster.set_fault(1..7, Fault::DropsIntents);
+    let result = post_block(&cluster.open_writer(&MemoryLog::default()), 2).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 1, .. }));
+    cluster.kill_writers();
+    cluster.clear_faults();
+
+    cluster.set_fault(0..1, Fault::Unreachable);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.kill_writers();
+    cluster.clear_faults();
+    cluster.set_fault(5..7, Fault::Unreachable);
+    let sequence = post_after_failover(&cluster).await;
+    cluster.assert_no_fork_attempt();
+    assert_eq!(
+        sequence, 1,
+        "known issue: synchronize cancels no replacement of an expired intent"
+    );
+}

@@ -209,3 +209,21 @@ async fn a_writer_under_load_recovers_after_an_outage_above_the_timeout() {
         assert_eq!(failures.count(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a post that finds no quorum is not logged")]
+async fn known_issue_a_post_that_found_no_quorum_is_finished_by_the_next_one() {
+    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    drop(start_writer_with_one_state(&cluster, &log).await);
+    cluster.kill_writers();
+    cluster.set_fault(ALL, Fault::Silent);
+    let error = post_block(&cluster.open_writer(&log), 1).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    cluster.kill_writers();
+    cluster.clear_faults();
+    let header = get_header(post_block(&cluster.open_writer(&log), 2).await);
+    assert_eq!(
+        header.sequence, 2,
+        "known issue: a post that finds no quorum is not logged"
+    );
+}

@@ -125,3 +125,33 @@ fn a_checkpoint_whose_table_fails_is_repeated_and_leaves_no_file() {
     drop(store);
     assert_eq!(list_keys(&fixture.open_intact()).len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the sixth failure of a merge stops writes")]
+fn known_issue_writes_resume_after_six_failures_of_a_merge() {
+    let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
+    let chain = create_chain(&fixture.network, 1, 101, 100);
+    let (last_block, earlier_blocks) = chain.split_last().unwrap();
+    let store = fixture.open_intact();
+    let write_block = |block: &Block| {
+        store.append(&block.to_records())?;
+        store.flush()
+    };
+    write_block(&earlier_blocks[0]).unwrap();
+    let (table_path, moved_path) = (path.join("index/tables/0"), path.join("table"));
+    fs::rename(&table_path, &moved_path).unwrap();
+    fs::create_dir(&table_path).unwrap();
+    let results = earlier_blocks[1..].iter().map(write_block);
+    let written_count = results.take_while(Result::is_ok).count();
+    assert!(written_count >= 62, "{written_count}");
+    fs::remove_dir(&table_path).unwrap();
+    fs::rename(&moved_path, &table_path).unwrap();
+    let result = write_block(last_block);
+    drop(store);
+    commit_records(&fixture.open_intact(), &last_block.to_records());
+    assert_eq!(
+        result,
+        Ok(()),
+        "known issue: the sixth failure of a merge stops writes"
+    );
+}

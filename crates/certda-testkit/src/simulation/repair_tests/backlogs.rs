@@ -17,9 +17,10 @@ struct App {
     host: Host,
     writer: Writer,
     is_two_call: bool,
+    retry_delay: Duration,
 }
 
-async fn retry_call<T>(call: impl AsyncFn() -> Result<T, WriteError>) -> T {
+async fn retry_call<T>(retry_delay: Duration, call: impl AsyncFn() -> Result<T, WriteError>) -> T {
     loop {
         match call().await {
             Ok(value) => return value,
@@ -27,7 +28,7 @@ async fn retry_call<T>(call: impl AsyncFn() -> Result<T, WriteError>) -> T {
             Err(WriteError::SequenceGap { .. }) => {}
             Err(error) => assert!(error.is_retryable(), "{error}"),
         }
-        sleep(SECOND).await;
+        sleep(retry_delay).await;
     }
 }
 
@@ -53,6 +54,7 @@ impl App {
             host,
             writer: writer.unwrap(),
             is_two_call,
+            retry_delay: SECOND,
         };
         app.post_block(0).await;
         tokio::spawn(async move {
@@ -70,10 +72,16 @@ impl App {
         let block = || Bytes::from(sequence.to_le_bytes().to_vec());
         let (writer, sequence) = (&self.writer, Some(sequence.into()));
         if self.is_two_call {
-            let blob = retry_call(async || writer.post_blob(block()).await).await;
-            retry_call(async || writer.post_state(&blob, StateRoot::ZERO, sequence).await).await;
+            let blob = retry_call(self.retry_delay, async || writer.post_blob(block()).await).await;
+            retry_call(self.retry_delay, async || {
+                writer.post_state(&blob, StateRoot::ZERO, sequence).await
+            })
+            .await;
         } else {
-            retry_call(async || writer.post_block(block(), StateRoot::ZERO, sequence).await).await;
+            retry_call(self.retry_delay, async || {
+                writer.post_block(block(), StateRoot::ZERO, sequence).await
+            })
+            .await;
         }
     }
 
@@ -144,7 +152,10 @@ async fn measure_overload_goodput(app: &App) -> u32 {
         let writer = &app.writer;
         if let Ok(blob) = writer.post_blob(index.to_be_bytes().to_vec().into()).await {
             let sequence = Some(allocate_sequence().into());
-            retry_call(async || writer.post_state(&blob, StateRoot::ZERO, sequence).await).await;
+            retry_call(app.retry_delay, async || {
+                writer.post_state(&blob, StateRoot::ZERO, sequence).await
+            })
+            .await;
             state_count.update(|count| count + 1);
         }
     };
@@ -166,4 +177,20 @@ async fn an_app_above_its_quota_gets_its_quota_from_slow_validators() {
         let percentage = measure_overload_goodput(&app).await;
         assert!(percentage >= 90, "{percentage}%");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: short timeouts and slow retries keep a backlog")]
+async fn known_issue_with_short_timeouts_and_slow_retries_an_app_drains_its_backlog() {
+    let mut latencies = Vec::new();
+    for is_two_call in [false, true] {
+        let mut app = App::start(is_two_call, 1500..=1500, 10 * SECOND).await;
+        app.retry_delay = 3 * SECOND;
+        app.schedule_outage();
+        latencies.push(app.offer_blocks(750, SECOND / 5).await);
+    }
+    assert!(
+        latencies.iter().all(|latency| *latency <= 5 * SECOND),
+        "known issue: short timeouts and slow retries keep a backlog: {latencies:?}"
+    );
 }

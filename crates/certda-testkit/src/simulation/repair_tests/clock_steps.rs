@@ -256,8 +256,9 @@ async fn an_unpublished_certificate_from_clocks_that_were_ahead_is_repaired() {
 }
 
 /// Earlier releases voted under a future horizon, and each validator deleted the blob at another time.
-/// Asserts that a validator without the blob is ready after a restart, and returns the holders.
-async fn upgrade_with_future_horizon(holders: &[u16]) -> Vec<ValidatorIndex> {
+/// Asserts that a validator without the blob is ready after a restart, and returns the holders and
+/// the error of a read by the blob's id.
+async fn upgrade_with_future_horizon(holders: &[u16]) -> (Vec<ValidatorIndex>, Option<ReadError>) {
     let world = start_custom_network(4, &[], Some(HOUR)).await;
     let (app, all) = (create_app(&world), world.scenario.list_honest());
     let get_disk = |index| world.cluster.lock().get_node(index).disk.clone();
@@ -291,22 +292,35 @@ async fn upgrade_with_future_horizon(holders: &[u16]) -> Vec<ValidatorIndex> {
     (world.cluster.lock().get_node(all[1])).stop_for(Duration::ZERO);
     sleep(Duration::from_secs(200)).await;
     let status = world.cluster.lock().get_node(all[1]).get_status().unwrap();
+    let read_error = create_reader(&world).get_blob(blob_id).await.err();
     world.cluster.lock().stop_all();
     assert_eq!(
         (status.state, status.repair_backlog),
         (ValidatorState::Ready, 0)
     );
-    holders
+    (holders, read_error)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready() {
-    assert_eq!(upgrade_with_future_horizon(&[0]).await, [TARGET]);
+    assert_eq!(upgrade_with_future_horizon(&[0]).await.0, [TARGET]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a blob that an earlier release lost is not found")]
+async fn known_issue_a_blob_that_an_earlier_release_lost_is_unavailable() {
+    let error = upgrade_with_future_horizon(&[0]).await.1.unwrap();
+    assert!(
+        !matches!(error, ReadError::NotFound),
+        "known issue: a blob that an earlier release lost is not found"
+    );
+    assert!(matches!(error, ReadError::Unavailable { .. }), "{error}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_certificate_below_a_future_horizon_with_k_holders_is_repaired() {
-    let holders = upgrade_with_future_horizon(&[0, 2]).await;
+    let (holders, read_error) = upgrade_with_future_horizon(&[0, 2]).await;
+    assert!(read_error.is_none(), "{read_error:?}");
     assert_eq!(holders, to_indexes(&[0, 1, 2, 3]));
 }
 

@@ -83,3 +83,29 @@ async fn a_replay_returns_a_retained_state_between_expired_ones() {
     );
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an expired blob is unavailable during a recovery")]
+async fn known_issue_an_expired_blob_with_one_holder_is_not_found_during_a_recovery() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 1, 1.0);
+    let blob_id = chain[0].header.blob_id;
+    post_drafts(&world, &app, &chain, Duration::ZERO).await;
+    sleep(RETENTION.unwrap() * 2).await;
+    // Stands for a validator that deletes its fragment after the others.
+    let holders = to_indexes(&[1]);
+    assert!(app.propose_blob(&chain[0], &holders).await.is_none());
+    assert_eq!(list_holders(&world, blob_id).await, holders);
+    let client = world.create_client(&Process::start(&world, world.add_host()), None);
+    let reader = Reader::new(client.with_timeout(Duration::from_secs(3)));
+    let error = reader.get_blob(blob_id).await.unwrap_err();
+    assert!(matches!(error, ReadError::NotFound), "{error}");
+    assert!(inject_fault(&world, Fault::Wipe, TARGET, Duration::ZERO));
+    let error = reader.get_blob(blob_id).await.unwrap_err();
+    world.cluster.lock().stop_all();
+    assert!(
+        matches!(error, ReadError::NotFound),
+        "known issue: an expired blob is unavailable during a recovery: {error}"
+    );
+}

@@ -229,7 +229,10 @@ async fn known_issue_after_an_undetected_rollback_a_validator_denies_no_header_t
 }
 
 /// The validator has compared before the other signers vote. Returns its answers then, and once it is `ready`.
-async fn read_blob_within_the_vote_window_of_a_rollback() -> [FragmentAnswer; 2] {
+/// With `is_snapshot_unused`, the snapshot precedes the validator's first start.
+async fn read_blob_within_the_vote_window_of_a_rollback(
+    is_snapshot_unused: bool,
+) -> [FragmentAnswer; 2] {
     let parameters = Parameters {
         vote_window: Duration::from_secs(30),
         ..PARAMETERS
@@ -237,6 +240,11 @@ async fn read_blob_within_the_vote_window_of_a_rollback() -> [FragmentAnswer; 2]
     let world = start_network_with_parameters(4, &[], parameters).await;
     wait_until_all_ready(&world).await;
     take_backup(&world, TARGET);
+    if is_snapshot_unused {
+        let disk = certda_store::MemoryDisk::new();
+        certda_store::Store::initialize(&disk, &world.network, TARGET).unwrap();
+        world.cluster.lock().get_node(TARGET).backup = Some(disk.take_snapshot());
+    }
     let app = create_app(&world);
     let draft = app.create_draft(None, true);
     let body = app.sign_blob(&draft, world.read_true_time());
@@ -252,6 +260,11 @@ async fn read_blob_within_the_vote_window_of_a_rollback() -> [FragmentAnswer; 2]
         }
     }
     let early_answer = read_fragment_answer(&world, draft.header.blob_id).await;
+    // The validator already denies other blobs, so `early_answer` is specific to this one.
+    assert_eq!(
+        read_fragment_answer(&world, BlobId::ZERO).await,
+        FragmentAnswer::NotFound
+    );
     assert!(get_status(&world).unwrap().accepts_writes);
     wait_until_ready(&world).await;
     let answer = read_fragment_answer(&world, draft.header.blob_id).await;
@@ -266,12 +279,22 @@ async fn read_blob_within_the_vote_window_of_a_rollback() -> [FragmentAnswer; 2]
 
 #[tokio::test(start_paused = true)]
 async fn within_the_vote_window_of_a_rollback_a_validator_denies_no_blob_that_it_signed() {
-    let answers = read_blob_within_the_vote_window_of_a_rollback().await;
+    let answers = read_blob_within_the_vote_window_of_a_rollback(false).await;
     assert!(!answers.contains(&FragmentAnswer::NotFound), "{answers:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn within_the_vote_window_of_a_rollback_a_ready_validator_has_what_it_signed() {
-    let [_, answer] = read_blob_within_the_vote_window_of_a_rollback().await;
+    let [_, answer] = read_blob_within_the_vote_window_of_a_rollback(false).await;
     assert!(matches!(answer, FragmentAnswer::Found(_)), "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a rollback to before the first start skips the wait")]
+async fn known_issue_after_a_rollback_to_before_its_first_start_a_ready_validator_has_its_blobs() {
+    let [_, answer] = read_blob_within_the_vote_window_of_a_rollback(true).await;
+    assert!(
+        matches!(answer, FragmentAnswer::Found(_)),
+        "known issue: a rollback to before the first start skips the wait"
+    );
 }
