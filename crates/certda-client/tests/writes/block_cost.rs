@@ -1,10 +1,11 @@
-//! Which blocks cost the validators a second signature, for the blob.
+//! The requests and the signatures that a block costs each validator.
 
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_client::MemoryLog;
 use certda_core::*;
 use futures::future::{join, join_all};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -22,8 +23,8 @@ fn count_blob_certificates(cluster: &Cluster) -> usize {
     certificates.iter().filter(is_blob).count()
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_block_after_the_first_takes_four_requests_and_one_signature() {
+/// The validators keep the requests of these blocks only, which follow the writer's first.
+async fn post_ten_blocks() -> Arc<Cluster> {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     sleep(BLOCK_INTERVAL).await;
@@ -32,11 +33,28 @@ async fn a_block_after_the_first_takes_four_requests_and_one_signature() {
         post_block(&writer, block_number).await.unwrap();
         sleep(BLOCK_INTERVAL).await;
     }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_after_the_first_takes_four_requests_and_one_signature() {
+    let cluster = post_ten_blocks().await;
     for index in ALL {
         assert_eq!(count_vote_requests(&cluster, index), 10);
         assert_eq!(cluster.get_validator(index).count_uploads(), 10);
         assert_eq!(cluster.get_validator(index).requests.len(), 40);
     }
+}
+
+/// In docs/performance-one-machine.md, 32 cores sustain the nominal load at two requests a block, and not at four.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a block takes four requests to each validator")]
+async fn known_issue_a_block_takes_too_many_requests_for_one_machine() {
+    let cluster = post_ten_blocks().await;
+    assert!(
+        cluster.get_validator(0).requests.len() < 40,
+        "known issue: a block takes four requests to each validator"
+    );
 }
 
 #[tokio::test(start_paused = true)]
