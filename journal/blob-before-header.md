@@ -26,7 +26,7 @@ The rule is one condition at the point of signing, so it also covers headers fro
 
 ## Cost
 
-One more round trip for `post_block`, and one more vote on each validator. A header queues behind the fragments of later blocks on the same connection.
+One more round trip for `post_block`, and one more vote on each validator, which is [mostly unsigned](bugs/nominal-load-exceeds-one-machine.md). A header queues behind the fragments of later blocks on the same connection.
 The window of 64 blocks now spans both round trips, which halves the highest rate of one distant app.
 
 `Writer::with_single_round_trip`, or the file `single-round-trip` in the app directory, restores the old write. It is a property of an app, and a gateway holds many, so it
