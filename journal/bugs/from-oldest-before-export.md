@@ -6,6 +6,9 @@
 
 **Cause.** Only a numeric `--from` was compared with the export's start.
 
-**Fix.** It is a usage error, unless every earlier block had expired at the first run. With a retention, an export of an earlier release does not show why it starts late, and is accepted.
+**Fix.** It is a usage error, unless every earlier block had expired at the first run.
 
 **Test.** `from_oldest_is_refused_for_an_export_that_starts_after_a_retained_block`.
+
+**A second find.** An independent test of that fix showed the same for an export that `43a83c5` began, with a retention. Its manifest has no request, which read as
+a start at 0. The export's own first sequence now counts: `from_oldest_is_refused_for_a_version_2_export_that_starts_after_a_retained_block`.

@@ -502,3 +502,23 @@ fn from_oldest_is_refused_for_an_export_that_starts_after_a_retained_block() {
         );
     }
 }
+
+#[test]
+fn from_oldest_is_refused_for_a_version_2_export_that_starts_after_a_retained_block() {
+    let workspace = Workspace::with_localnet("--apps 1 --retention 1h");
+    post_blocks(&workspace, 0..2);
+    let export = "audit replay --all --output-dir export";
+    workspace.run_json(&format!("{export} --from 1"));
+    let mut manifest = read_manifest(&workspace);
+    manifest["format_version"] = json!(2);
+    let position = manifest["position"].as_object_mut().unwrap();
+    position.retain(|name, _| name.starts_with("open_part_") || name == "last_headers");
+    let manifest_path = workspace.resolve_path("export/manifest.json");
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+
+    let from_oldest = format!("{export} --from oldest");
+    workspace.assert_failure(&from_oldest, 2, "starts at sequence 1");
+    workspace.run_json(export);
+    assert_eq!(read_manifest(&workspace)["format_version"], 3);
+    workspace.assert_failure(&from_oldest, 2, "starts at sequence 1");
+}

@@ -183,10 +183,10 @@ impl Export {
 
     /// Whether `app` starts after a block that is not known to have expired at its first run.
     fn omits_retained_block(&self, app_id: AppId, app: &AppExport) -> bool {
-        match self.network.parameters().retention {
+        let request = self.position.requests.get(&app_id);
+        match self.network.parameters().retention.and(request) {
             None => app.first_sequence > 0,
-            Some(_) => (self.position.requests.get(&app_id))
-                .is_some_and(|request| request.initial_gap_end_sequence < request.first_sequence),
+            Some(request) => request.initial_gap_end_sequence < request.first_sequence,
         }
     }
 
@@ -216,7 +216,7 @@ impl Export {
         if exported_count > 0 || self.position.has_all_apps {
             request.initial_state_count = exported_count;
             if exported_count > 0 || self.position.selected_app_id.is_none() {
-                request.first_sequence = 0;
+                request.first_sequence = self.get_app(app_id).map_or(0, |app| app.first_sequence);
             }
         }
         request
