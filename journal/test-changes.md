@@ -129,7 +129,7 @@ Models that had written none of these changes read them, except where the verdic
 | Test or check | Change | Verdict |
 |---|---|---|
 | The promise check's backlogs and outages | A backlog must drain, and a slow recovery opens no outage | Stricter |
-| Its lost directories | No failed or pending failover is excused, and the cut comes at each round trip | Not reviewed |
+| Its lost directories | No failed or pending failover is excused, and the cut comes at each round trip | Stricter: two exceptions are gone, and the earlier cut is one of the three |
 | `check_sequence_gaps` | A gap is true while an earlier state's blob uploads | **Looser**, justified; narrowed after the review |
 | The simulation's check of `ready` | It excuses an undecided blob | **Looser**. It trusted the product, and now needs an injected outage of the holders. The cut of a client's link is none |
 | `vote_outside_window` | A completion may repeat a future timestamp that an honest vote has | Narrow and justified |
@@ -141,15 +141,38 @@ Models that had written none of these changes read them, except where the verdic
 | `lost_directories_neither_block_*` | One signed header for each sequence, instead of a replacement | It no longer exercised a replacement. `lost_directories_without_intents_*` has the original workload and assertions |
 | `a_lost_log_with_a_full_window_*`; four former known issues of failovers | The first runs only in one round trip, the others only in three | **Narrower**. All now run in both modes. In one round trip the four still fail, as `known_issue_in_one_round_trip_*` |
 | `a_chain_continues_after_two_interrupted_failovers` | The third vote is optional | **Looser**. The original case requires it again. After a header without an intent it is forbidden, since the intent has no quorum |
-| `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | Not reviewed |
+| `abandoned-uploads`; `waiting_state_posts_hold_*` | Restored, the second with 16 MiB beyond the window | The first is stricter: a liar, and six wipes. The second is as strict, since it names each retrieved blob. Its bound is the window's 32 MiB higher |
 | `a_relocation_starts_only_*`; `a_full_disk_frees_the_expired_part_*` | The capacity is lifted before the relocation ends; errors of `prepare_relocation` are ignored | **Was looser; restored.** Both end the relocation on the limited disk, and fail on any error. A sweep over the free space then [found such an error](bugs/space-is-not-freed.md) |
 
 ## Changes beside the gateway's fixes
 
 | Test | Change | Verdict |
 |---|---|---|
-| `an_unread_log_reserves_*` | Three pending blocks of 1 MiB instead of 3 MiB of zeros, which need no memory | Not reviewed |
-| `waits_take_at_most_*` | A shutdown gives 503, not 404 | Not reviewed |
-| `an_unloaded_block_with_a_damaged_record_*` | `synchronize()` succeeds, where it expected the bug's error | Not reviewed |
-| `a_copied_app_is_not_open_*` | It allowed writes after 2 s. Now a case of `an_app_whose_copy_pauses_*` allows none | Not reviewed |
-| `a_liar_cannot_add_ancestors_*` | Its limits of 100 to 256 overdue votes apply to the peak, not to the count 5 s after the attack, which faster completion lowered to 98 | The upper bound is stricter. Not reviewed |
+| `an_unread_log_reserves_*` | Three pending blocks of 1 MiB instead of 3 MiB of zeros, which need no memory | As strict: the same 3 MiB must be reserved |
+| `waits_take_at_most_*` | A shutdown gives 503, not 404 | As strict. It had pinned a wrong answer |
+| `an_unloaded_block_with_a_damaged_record_*` | `synchronize()` succeeds, where it expected the bug's error | As strict: it names the sequence, and the repost is still checked |
+| `a_copied_app_is_not_open_*` | It allowed writes after 2 s. Now a case of `an_app_whose_copy_pauses_*` allows none | Stricter |
+| `a_liar_cannot_add_ancestors_*` | Its limits of 100 to 256 overdue votes apply to the peak, not to the count 5 s after the attack, which faster completion lowered to 98 | Stricter above and **looser** below, which only checks the set-up. Without the limit the peak was just 299, and with `no-wait-for-peers` applied too the test passed. So a second case has 50 ms between the correct validators, where the peak is 188 with the limit and 691 without |
+
+## Changes after `e058941`
+
+A model that had written none of these changes read them, and those of the previous table. It ran only the mutations that it names as run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `within_the_vote_window_of_a_rollback_*`, in `755f4c4` | `ready` comes after the vote window, so the blob is read before it too | **Was looser; restored.** The denial of another blob had moved past the window, so a validator that denied nothing within it would pass. It is now required at both times |
+| Other tests of `ready` after a restart | None. They see `ready` later, within the same limits | As strict. `no-wait-for-peers` was run, and is still caught |
+| The SDK's mock validators, in `15655e4` | They treat `StoreBlob` like a proposal | **Was looser; restored.** It took no service time, so `saturated_validators_keep_their_goodput` could have more capacity than its limit assumes |
+| The simulation's observer, the adversaries and the request fuzzer | The same | As strict: an honest `Done` is checked as a vote |
+| `block_links` | Only a link between validators counts as a fault | Stricter |
+| `a_repeated_post_uploads_its_block_*` | The two remaining holders get no upload | As strict: the counts are exact |
+| `known_issue_a_full_disk_*` | The long log opens, with five times the records. The known issue has 1.1 million | Stricter |
+| `a_takeover_keeps_to_the_write_budget` | A plain test, with the same assertion | Stricter |
+| `a_relocation_starts_only_*`, `a_full_disk_frees_*`, `a_logged_header_yields_*`, `a_chain_continues_after_two_*`, the failovers in both modes, `lost_directories_*` | The restorations above. `lost_directories_neither_*` keeps its assertions | Stricter |
+| `an_app_whose_copy_pauses_*`, `an_apps_token_authorizes_*`, the stages of `progress.rs` | More cases | Stricter |
+| The test of key files; `a_damaged_blob_header_*`; the schedule's tests; the wire vectors; `known_issue_without_disk_space_*` | One more file, field or request; a new name | As strict |
+| The promise check | Its record must hold each kind of failover | Stricter |
+| Its promise about `ready` | It covers the blobs from before the full comparison | The text is narrower, and now equals that of docs/repair.md. `check_sampled_holders` is unchanged |
+| `no-lock`, `settlement-in-vote-window`, `completion-past-overdue-limit`, `no-wait-for-peers` | They follow the code | The same mutations. The last two were run, and are caught |
+| `stale-ancestor` | It removes only the check of old votes, and keeps that of future ones | Stricter: a smaller mutation |
+| The fixtures of the SDK and the validator; `a_block_after_the_first_*` | New options with the earlier defaults; a shared set-up | As strict |

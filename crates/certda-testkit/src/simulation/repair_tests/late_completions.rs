@@ -165,9 +165,16 @@ async fn a_liar_cannot_add_blob_votes_past_the_limit_of_overdue_ones() {
     finish_test(&world);
 }
 
-/// The liar publishes one certificate for each hundred headers, faster than the others are completed.
 #[tokio::test(start_paused = true)]
 async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
+    // Without latency, completion alone can keep the count within the limit.
+    for peer_latency in [Duration::ZERO, Duration::from_millis(50)] {
+        check_limit_of_overdue_ancestors(peer_latency).await;
+    }
+}
+
+/// The liar publishes one certificate for each hundred headers, faster than the others are completed.
+async fn check_limit_of_overdue_ancestors(peer_latency: Duration) {
     let parameters = Parameters {
         vote_window: Duration::from_secs(30),
         ..PARAMETERS
@@ -176,6 +183,15 @@ async fn a_liar_cannot_add_ancestors_past_the_limit_of_overdue_votes() {
     let world = start_network_with_parameters(7, &[(5, silent), (6, silent)], parameters).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (signers, mut previous) = (to_indexes(&[0, 1, 2]), None);
+    // The liar's links stay fast.
+    for host in world
+        .scenario
+        .list_honest()
+        .into_iter()
+        .map(ValidatorIndex::to_usize)
+    {
+        world.set_added_latency(host, (0..).map(ValidatorIndex).take(host), peer_latency);
+    }
     let mut peak_count = 0.0;
     'attack: for _ in 0..8 {
         let mut top = None;
