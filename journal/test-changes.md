@@ -176,3 +176,4 @@ A model that had written none of these changes read them, and those of the previ
 | `no-lock`, `settlement-in-vote-window`, `completion-past-overdue-limit`, `no-wait-for-peers` | They follow the code | The same mutations. The last two were run, and are caught |
 | `stale-ancestor` | It removes only the check of old votes, and keeps that of future ones | Stricter: a smaller mutation |
 | The fixtures of the SDK and the validator; `a_block_after_the_first_*` | New options with the earlier defaults; a shared set-up | As strict |
+| `a_window_of_states_from_before_an_outage_*` | A known issue, with the same limit, since its fix [lost states](bugs/late-vote-supports-descendant.md) | Not reviewed |

@@ -22,8 +22,7 @@ Following the voter's own unresolved ancestors needs no message, and was rejecte
 
 Both still took their rounds one at a time: 21 s and 50 s for 64 states at a round trip of 0.3 s, in the simulation.
 
-- A lock has the app's timestamp, so voters followed no chain after the vote window. They now also count their vote in a completion, which they keep in memory. The app could get the same vote by signing again.
-  That ends at half of the retention, so that an ancestor can still be completed before its signature expires.
+- Open: a lock has the app's timestamp, so voters follow no chain after the vote window. Counting their vote in a completion [lost states](late-vote-supports-descendant.md), and was undone.
 - The completer polls for a batch's blobs together, and retrieves up to 4 MiB of them at once. A larger blob is still completed alone, which bounds the memory.
 - A voter waits up to 1 s for the vote on the predecessor, since uploads finish out of order. No batch starts after 10 s, so that other apps get their turn.
 
@@ -31,4 +30,4 @@ Both still took their rounds one at a time: 21 s and 50 s for 64 states at a rou
 
 `a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_network`. Before the fix, 15 of 64 states were certified by then.
 `a_window_of_ancestors_is_completed_in_15_s_on_a_distant_network`, `ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network` and `a_liar_cannot_prove_the_rival_of_an_ancestor`.
-`a_window_of_states_from_before_an_outage_*` and `a_window_of_states_on_k_validators_*`.
+`known_issue_a_window_of_states_from_before_an_outage_*` and `a_window_of_states_on_k_validators_*`.

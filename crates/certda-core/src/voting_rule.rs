@@ -11,10 +11,6 @@ use crate::{
     AppState, Denial, Intent, Lock, LockKind, Parameters, Record, Refusal, StateHeader,
     StateProposal, Timestamp, Verified, WriterRound,
 };
-use std::collections::BTreeMap;
-
-/// The timestamps of a validator's latest votes in completions. A lock has only the app's timestamp.
-pub type LateVotes = BTreeMap<StateHeader, Timestamp>;
 
 /// Permission to vote. The vote may leave the process only after `record`, and every record before
 /// it, is synced.
@@ -57,18 +53,6 @@ impl AppState {
         parameters: &Parameters,
         now: Timestamp,
     ) -> Result<Accepted, Refusal> {
-        self.handle_chained_proposal(proposal, timestamp, parameters, now, &LateVotes::new())
-    }
-
-    /// Like [`Self::handle_proposal`]. An ancestor's vote in the vote window may be among `late_votes`.
-    pub fn handle_chained_proposal(
-        &self,
-        proposal: &Verified<StateProposal>,
-        timestamp: Timestamp,
-        parameters: &Parameters,
-        now: Timestamp,
-        late_votes: &LateVotes,
-    ) -> Result<Accepted, Refusal> {
         let header = proposal.header();
         check_vote_window(parameters, timestamp, now)?;
         if let Some(head) = (self.head.as_ref()).filter(|_| self.head_header() == Some(header)) {
@@ -83,7 +67,7 @@ impl AppState {
         if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
-        self.check_ancestors(header, parameters, now, late_votes)?;
+        self.check_ancestors(header, parameters, now)?;
         // The denials show that the headers which others had locked have no certificate.
         let is_blocking = |rival: &&Lock| rival.is_binding() || proposal.denials.is_none();
         if let Some(rival) = self.locks.list_rivals(header).find(is_blocking) {
@@ -188,7 +172,6 @@ impl AppState {
         header: &StateHeader,
         parameters: &Parameters,
         now: Timestamp,
-        late_votes: &LateVotes,
     ) -> Result<(), Refusal> {
         let next_sequence = self.next_sequence();
         let missing_predecessor = || Refusal::MissingPredecessor { next_sequence };
@@ -198,10 +181,8 @@ impl AppState {
         let mut lowest = header;
         for sequence in (next_sequence..header.sequence).rev() {
             let is_own_vote = |lock: &&Lock| {
-                let late_vote = late_votes.get(lock.header()).copied();
-                let voted_at = lock.proposal.timestamp().max(late_vote.unwrap_or_default());
                 lock.kind == LockKind::Own
-                    && check_vote_window(parameters, voted_at, now).is_ok()
+                    && check_vote_window(parameters, lock.proposal.timestamp(), now).is_ok()
                     && lowest.is_successor_of(Some(lock.header()))
                     && self.locks.list_rivals(lock.header()).next().is_none()
             };

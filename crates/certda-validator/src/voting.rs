@@ -309,9 +309,7 @@ impl Validator {
             VerifiedBody::State(proposal) => {
                 // Read under the guard, so that no catch-up answer falls between the check and the lock.
                 let (parameters, now) = (self.network.parameters(), self.environment.now());
-                let late_votes = &self.completion.late_votes.lock();
-                (state.handle_chained_proposal(proposal, timestamp, parameters, now, late_votes)?)
-                    .record
+                (state.handle_proposal(proposal, timestamp, parameters, now)?).record
             }
         });
         if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {

@@ -64,13 +64,8 @@ impl Validator {
                 list_descendants(state, certified, now - MIN_COMPLETION_AGE),
             )
         };
-        // Voters follow no chain of votes for proposals that expire soon (S14).
-        let is_old = |state: &StateProposal| {
-            let max_age = parameters
-                .retention
-                .map(|retention| parameters.vote_window.max(retention / 2));
-            max_age.is_some_and(|max_age| state.timestamp() + max_age < now)
-        };
+        // Voters follow no chain of proposals that have left the vote window (S14).
+        let is_old = |state: &StateProposal| state.timestamp() + parameters.vote_window < now;
         let max_length = match descendants.iter().any(is_old) {
             true => 1,
             false => MAX_COMPLETION_BATCH_LENGTH,

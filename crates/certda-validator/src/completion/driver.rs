@@ -132,8 +132,6 @@ impl Validator {
     /// Returns the tasks that are due.
     fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
-        let oldest = now - self.network.parameters().vote_window;
-        (self.completion.late_votes.lock()).retain(|_, voted_at| *voted_at >= oldest);
         schedule.scan_apps(&self.log, &self.completion.repeated_votes, now);
         let recent_windows = std::mem::take(&mut *self.completion.vote_windows.lock());
         schedule.update_vote_windows(recent_windows);

@@ -25,8 +25,7 @@ use crate::tuning::{
 };
 use batches::ProvenAncestors;
 use certda_core::{
-    AppId, BlobId, LateVotes, Parameters, Refusal, StateHeader, StateProposal, Thresholds,
-    Timestamp, ValidatorIndex,
+    AppId, BlobId, Parameters, Refusal, StateHeader, Thresholds, Timestamp, ValidatorIndex,
 };
 use certda_net::RateLimiter;
 use certda_store::BlobStatus;
@@ -48,8 +47,6 @@ pub(crate) struct CompletionState {
     repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
     /// Of the votes since the last scan. A vote is recorded here before it is appended to the log.
     pub vote_windows: Mutex<VoteWindows>,
-    /// Those of the last vote window.
-    pub late_votes: Mutex<LateVotes>,
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
     peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
@@ -115,7 +112,6 @@ impl CompletionState {
             summary: Mutex::default(),
             repeated_votes: Mutex::default(),
             vote_windows: Mutex::default(),
-            late_votes: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
             silent_peers: SilentPeers::default(),
@@ -138,25 +134,6 @@ impl CompletionState {
         let mut votes = self.repeated_votes.lock();
         let latest = votes.entry(blob_id).or_default();
         *latest = timestamp.max(*latest);
-    }
-
-    /// Lets votes for descendants rest on one for `proposal` at `timestamp` (S14). Their certificate
-    /// makes it an ancestor, which can be completed only until the app's timestamp expires.
-    fn record_late_vote(
-        &self,
-        parameters: &Parameters,
-        proposal: &StateProposal,
-        timestamp: Timestamp,
-    ) {
-        let age = timestamp.duration_since(proposal.timestamp());
-        if parameters
-            .retention
-            .is_none_or(|retention| age < retention / 2)
-        {
-            let mut votes = self.late_votes.lock();
-            let latest = votes.entry(*proposal.header()).or_default();
-            *latest = timestamp.max(*latest);
-        }
     }
 
     /// The app's overdue votes, if they are too many.

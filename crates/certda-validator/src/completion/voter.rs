@@ -184,12 +184,6 @@ impl Validator {
                 let voted_at = if has_receipts { now } else { timestamp };
                 self.apply_voting_rule(state, records, &body, voted_at, refusal)?;
                 is_new_vote = records.len() > earlier_count;
-                if let VerifiedBody::State(proposal) = &body
-                    && !is_ahead
-                {
-                    self.completion
-                        .record_late_vote(parameters, proposal, timestamp);
-                }
             }
             if let (VerifiedBody::State(proposal), Some(outdated)) = (&body, &outdated)
                 && let Some(renewal) = state.create_renewal(proposal, outdated, parameters)
@@ -264,15 +258,10 @@ impl Validator {
         let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
         let is_missing = || {
             let apps = self.log.lock_apps();
-            let (state, late_votes) = (
-                apps.get_state(header.app_id),
-                self.completion.late_votes.lock(),
-            );
+            let state = apps.get_state(header.app_id);
             let (parameters, now) = (self.network.parameters(), self.environment.now());
             header.sequence > state.next_sequence()
-                && state
-                    .check_ancestors(header, parameters, now, &late_votes)
-                    .is_err()
+                && state.check_ancestors(header, parameters, now).is_err()
         };
         loop {
             let has_new_predecessor = account.has_new_predecessor.notified();

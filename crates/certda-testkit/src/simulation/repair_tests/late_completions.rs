@@ -374,3 +374,20 @@ async fn later_votes_of_two_kinds_do_not_replace_those_of_a_hidden_certificate()
     wait_for_all_holders(&world, draft.header.blob_id, 30).await;
     finish_test(&world);
 }
+
+/// A hidden certificate of the successor could otherwise make the header final after its signature has expired.
+#[tokio::test(start_paused = true)]
+async fn the_completion_of_an_old_header_supports_no_vote_for_its_successor() {
+    for retention in [RETENTION, None] {
+        let world = start_custom_network(7, &[(6, LIAR)], retention).await;
+        let (app, liar) = (create_app(&world), connect_liar(&world));
+        let chain = app.create_chain(None, 2, 1.0);
+        let now = world.read_true_time();
+        let old = app.sign_header(&chain[0], now - Duration::from_secs(100), None);
+        assert!(send_completion(&liar, &app, (&old, &chain[0]), now, TARGET).await);
+        let successor = app.sign_header(&chain[1], world.read_true_time(), None);
+        app.propose_body(&successor, &chain[1], &[TARGET]).await;
+        assert_eq!(get_status(&world).unwrap().vote_count, 1);
+        finish_test(&world);
+    }
+}
