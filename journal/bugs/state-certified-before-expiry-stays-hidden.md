@@ -12,6 +12,8 @@ The blob is completed and readable. The head is pending and audits fail, as [bes
 | Late votes only at the app's timestamp | A liar could certify a state whose block expires before anyone can read it |
 | A late vote extends the deadline | The last vote has the same problem, or rival locks let a liar renew the blob for ever |
 
-Left to try: after the expiry, complete the header with receipts at the timestamp of its blob's certificate.
+**Built, and not merged.** After the expiry, the header is completed with receipts at the timestamp of its blob's certificate, at most one retention after the signature. A receipt needs the voter's own lock, or those of `k` validators.
+With six correct signers of seven, the head then had the hidden certificate's timestamp. But such a vote is outside the vote window, so the simulation's check of S4 failed. S4 and that check would need an exception,
+which has had no review. The case with only `k` correct signers was not run.
 
 **Test.** `known_issue_a_state_that_is_certified_just_before_its_signature_expires_is_completed`.
