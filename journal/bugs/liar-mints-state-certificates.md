@@ -11,6 +11,7 @@ only the first vote is charged to the app. Only the peer's budget bounded the ra
 |---|---|
 | Charge the app | A liar could put an honest app in debt |
 | Accept only multiples of 2 s | Voters would refuse the completions of validators that are not upgraded yet |
+| One timestamp in 2 s | It was tried, and met the known issue's limit, but only halves the rate. The interval starts after the voter's polls and waits, so it needs a margin below the retry delay, or a correct retry can be refused |
 
 **Not covered.** The limit is for each header and peer, so many pending headers still let a liar use its whole budget.
 

@@ -25,7 +25,8 @@ unchanged, but after an idle time they can store those 10 minutes at once. A pro
 
 **Open.** A validator counts only from the app's first connection since its start, so a replay just after a restart can still cause up to 60 s of debt there
 (`known_issue_uncertified_proposals_from_before_the_first_connection_cause_debt`). Counting from the start itself was tried: a new app then exceeded the
-limits of three quota tests.
+limits of three quota tests. Opening each account with 60 s of unused quota was tried too. The debt was gone, but
+`a_liar_cannot_complete_signed_blobs_past_the_quota` failed: a dishonest app and a liar get the same credit.
 
 **Tests.** `certified_proposals_that_a_liar_replays_after_an_outage_cause_no_debt` and `..._during_a_partition_cause_no_debt` fail without the
 fix, and `uncertified_proposals_that_a_liar_replays_cause_no_debt` without the second. The attacks in the simulation's `quotas.rs` keep their limits.

@@ -141,13 +141,23 @@ async fn start_network_with_commit_delay(
 }
 
 async fn post_blobs(world: &Arc<World>, count: u64, reachable: Option<BTreeSet<ValidatorIndex>>) {
+    post_sized_blobs(world, count, size_of::<u64>(), reachable).await;
+}
+
+async fn post_sized_blobs(
+    world: &Arc<World>,
+    count: u64,
+    blob_bytes: usize,
+    reachable: Option<BTreeSet<ValidatorIndex>>,
+) {
     let process = Process::start(world, world.add_host());
     let (key, grant) = world.admit_app("honest");
     let client = world.create_client(&process, reachable);
     let writer = &Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
     let posts = (0..count).map(|index| async move {
         sleep(Duration::from_millis(20 * index)).await;
-        let blob = index.to_le_bytes().to_vec();
+        let mut blob = index.to_le_bytes().to_vec();
+        blob.resize(blob_bytes, 0);
         writer.post_blob(blob.into()).await.unwrap();
     });
     join_all(posts).await;

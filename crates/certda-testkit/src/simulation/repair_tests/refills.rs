@@ -5,6 +5,7 @@ use super::*;
 /// The nominal load: 300 apps with one block a second.
 const NOMINAL_BLOBS_PER_SECOND: u64 = 300;
 const STORED_BLOB_COUNT: u64 = 4000;
+const SMALL_BLOB_BYTES: usize = 8;
 
 /// Returns the time from the first repaired fragment of a wiped `TARGET` to the last.
 async fn measure_refill(world: &Arc<World>) -> Duration {
@@ -19,16 +20,17 @@ async fn measure_refill(world: &Arc<World>) -> Duration {
     wait_for_fragments(STORED_BLOB_COUNT).await - started_at
 }
 
-async fn start_filled_network(max_commit_delay_ms: u64) -> Arc<World> {
+async fn start_filled_network(max_commit_delay_ms: u64, blob_bytes: usize) -> Arc<World> {
     let world = start_network_with_commit_delay(4, &[], PARAMETERS, max_commit_delay_ms).await;
-    join_all([(); 8].map(|()| post_blobs(&world, STORED_BLOB_COUNT / 8, None))).await;
+    join_all([(); 8].map(|()| post_sized_blobs(&world, STORED_BLOB_COUNT / 8, blob_bytes, None)))
+        .await;
     sleep(Duration::from_secs(10)).await;
     world
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_refill_of_small_blobs_stays_within_the_allowance_of_the_repairers() {
-    let world = start_filled_network(2).await;
+    let world = start_filled_network(2, SMALL_BLOB_BYTES).await;
     measure_refill(&world).await;
     let running = world.cluster.lock().get_node(TARGET).running.clone();
     let metrics = running.unwrap().validator.encode_metrics();
@@ -38,9 +40,9 @@ async fn a_refill_of_small_blobs_stays_within_the_allowance_of_the_repairers() {
     finish_test(&world);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_refill_beside_slow_votes_is_faster_than_the_nominal_load() {
-    let world = start_filled_network(100).await;
+/// Returns the repaired blobs per second.
+async fn measure_refill_beside_slow_votes(blob_bytes: usize) -> u64 {
+    let world = start_filled_network(100, blob_bytes).await;
     let duration = tokio::select! {
         biased;
         duration = measure_refill(&world) => duration,
@@ -48,6 +50,21 @@ async fn a_refill_beside_slow_votes_is_faster_than_the_nominal_load() {
     };
     let blobs_per_second = STORED_BLOB_COUNT * 1000 / certda_core::to_milliseconds(duration);
     println!("{blobs_per_second} blobs a second");
-    assert!(blobs_per_second > NOMINAL_BLOBS_PER_SECOND);
     finish_test(&world);
+    blobs_per_second
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_beside_slow_votes_is_faster_than_the_nominal_load() {
+    assert!(measure_refill_beside_slow_votes(SMALL_BLOB_BYTES).await > NOMINAL_BLOBS_PER_SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the refill is slower than the nominal load")]
+async fn known_issue_a_refill_of_large_blobs_beside_slow_votes_is_slower_than_the_nominal_load() {
+    let blobs_per_second = measure_refill_beside_slow_votes(16 << 10).await;
+    assert!(
+        blobs_per_second > NOMINAL_BLOBS_PER_SECOND,
+        "known issue: the refill is slower than the nominal load: {blobs_per_second} blobs a second"
+    );
 }
