@@ -12,3 +12,7 @@
 
 **A second find.** An independent test of that fix showed the same for an export that `43a83c5` began, with a retention. Its manifest has no request, which read as
 a start at 0. The export's own first sequence now counts: `from_oldest_is_refused_for_a_version_2_export_that_starts_after_a_retained_block`.
+
+**A regression.** That fix first refused every such export. The next independent test showed that `43a83c5` also starts late with `--from oldest`, whose own command then no longer resumed.
+The first run now asks the validators whether the earlier states have expired. If not, it still continues the export, and then exits with 2:
+`from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks`. If a kill or an outage cuts that search short, a run without `--from` repeats it.

@@ -1,7 +1,7 @@
 //! An audit that missed blocks through expiry fails, unless `--from` excludes them.
 
 use crate::audit::{post_blocks, run_lines};
-use crate::audit_export::read_manifest;
+use crate::audit_export::{convert_manifest_to_version_2, read_manifest};
 use crate::harness::{Workspace, assert_exit_code, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -233,4 +233,20 @@ fn from_oldest_does_not_count_the_initial_gap_after_it_has_grown() {
     let output = workspace.run_command("audit verify-export export --from oldest");
     assert_exit_code(&output, 4);
     assert!(String::from_utf8_lossy(&output.stderr).contains("read them: 1."));
+}
+
+#[test]
+fn from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    wait_until_expired(&workspace, 1);
+    post_blocks(&workspace, 2..3);
+    // In version 2, `--from oldest` also began an export at its first retained block.
+    workspace.run_json("audit replay --all --from 2 --output-dir export");
+    convert_manifest_to_version_2(&workspace);
+    for sequence in 3..5 {
+        post_blocks(&workspace, sequence..sequence + 1);
+        let summary = workspace.run_json("audit replay --all --from oldest --output-dir export");
+        assert_eq!(summary["block_count"], 1);
+    }
 }

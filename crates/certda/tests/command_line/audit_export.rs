@@ -15,6 +15,15 @@ pub fn read_manifest(workspace: &Workspace) -> Value {
     bytes.map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
 }
 
+pub fn convert_manifest_to_version_2(workspace: &Workspace) {
+    let mut manifest = read_manifest(workspace);
+    manifest["format_version"] = json!(2);
+    let position = manifest["position"].as_object_mut().unwrap();
+    position.retain(|name, _| name.starts_with("open_part_") || name == "last_headers");
+    let manifest_path = workspace.resolve_path("export/manifest.json");
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+}
+
 fn format_part_name(directory: &str, part_index: u64) -> String {
     format!("{directory}/part-{part_index:010}.tar")
 }
@@ -509,15 +518,12 @@ fn from_oldest_is_refused_for_a_version_2_export_that_starts_after_a_retained_bl
     post_blocks(&workspace, 0..2);
     let export = "audit replay --all --output-dir export";
     workspace.run_json(&format!("{export} --from 1"));
-    let mut manifest = read_manifest(&workspace);
-    manifest["format_version"] = json!(2);
-    let position = manifest["position"].as_object_mut().unwrap();
-    position.retain(|name, _| name.starts_with("open_part_") || name == "last_headers");
-    let manifest_path = workspace.resolve_path("export/manifest.json");
-    fs::write(manifest_path, manifest.to_string()).unwrap();
+    convert_manifest_to_version_2(&workspace);
 
     let from_oldest = format!("{export} --from oldest");
-    workspace.assert_failure(&from_oldest, 2, "starts at sequence 1");
+    let output = workspace.run_command(&from_oldest);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("starts at sequence 1"));
     workspace.run_json(export);
     assert_eq!(read_manifest(&workspace)["format_version"], 3);
     workspace.assert_failure(&from_oldest, 2, "starts at sequence 1");

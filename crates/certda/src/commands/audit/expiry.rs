@@ -34,6 +34,11 @@ impl Start {
 }
 
 impl AppRequest {
+    /// Whether a block before `first_sequence` may have been retained at the first run.
+    pub fn starts_after_initial_gap(&self) -> bool {
+        self.initial_gap_end_sequence < self.first_sequence
+    }
+
     /// The end of the known initial gap, or 0 if that leaves no block up to `to`.
     pub fn get_accepted_end_sequence(&self, to: Option<u64>) -> u64 {
         let end_sequence = Some(self.initial_gap_end_sequence);

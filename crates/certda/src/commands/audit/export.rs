@@ -174,7 +174,8 @@ impl Export {
             };
             return Err(ExitReason::Usage.to_error(format!(
                 "{option} does not continue the export of app {app_id} in {}, which starts at \
-                 sequence {first_sequence} and resumes at {next_sequence}; use another --output-dir",
+                 sequence {first_sequence} and resumes at {next_sequence}; omit it, or use \
+                 another --output-dir",
                 self.directory.display()
             )));
         }
@@ -183,10 +184,11 @@ impl Export {
 
     /// Whether `app` starts after a block that is not known to have expired at its first run.
     fn omits_retained_block(&self, app_id: AppId, app: &AppExport) -> bool {
-        let request = self.position.requests.get(&app_id);
-        match self.network.parameters().retention.and(request) {
+        match self.network.parameters().retention {
             None => app.first_sequence > 0,
-            Some(request) => request.initial_gap_end_sequence < request.first_sequence,
+            // Without a request, as in versions 1 and 2, the search for the initial gap decides.
+            Some(_) => (self.position.requests.get(&app_id))
+                .is_some_and(AppRequest::starts_after_initial_gap),
         }
     }
 

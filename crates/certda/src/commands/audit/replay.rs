@@ -250,12 +250,15 @@ impl Replay {
         }
         self.apps.insert(app_id, coverage);
         self.extend_progress(app_id, request.end_sequence);
+        let max_gap_end_sequence = match is_before_first_block {
+            true => request.initial_state_count,
+            false => request.initial_state_count.min(request.first_sequence),
+        };
         if self.network.parameters().retention.is_some()
-            && is_before_first_block
-            && request.initial_gap_end_sequence < request.initial_state_count
+            && request.initial_gap_end_sequence < max_gap_end_sequence
             && (self.export.is_some() || self.arguments.from == Some(Start::Oldest))
         {
-            self.start_gap_search(app_id, request, options);
+            self.start_gap_search(app_id, request, max_gap_end_sequence, options);
         } else {
             self.queue_app(app_id, request, options);
         }
@@ -263,11 +266,17 @@ impl Replay {
 
     /// Finds the end of the initial gap before the validators delete the states after it. That is
     /// a task of its own, since neither other apps' blocks nor a slow output may delay it.
-    fn start_gap_search(&mut self, app_id: AppId, request: AppRequest, options: ReplayOptions) {
+    fn start_gap_search(
+        &mut self,
+        app_id: AppId,
+        request: AppRequest,
+        max_end_sequence: u64,
+        options: ReplayOptions,
+    ) {
         let (auditor, permits) = (self.auditor.clone(), self.gap_search_permits.clone());
         let search = async move {
             let _permit = permits.acquire().await;
-            let sequences = request.initial_gap_end_sequence..request.initial_state_count;
+            let sequences = request.initial_gap_end_sequence..max_end_sequence;
             let time = Timestamp(request.initial_time_ms);
             let end_sequence = auditor.skip_expired_states(app_id, sequences, time).await;
             Event::InitialGapFound(app_id, end_sequence, Box::new(options))
@@ -284,6 +293,14 @@ impl Replay {
         app.request.initial_gap_end_sequence = end_sequence;
         let request = app.request;
         (self.export.iter_mut()).for_each(|export| export.record_request(app_id, request));
+        if self.arguments.from == Some(Start::Oldest) && request.starts_after_initial_gap() {
+            self.first_error
+                .get_or_insert(ExitReason::Usage.to_error(format!(
+                    "the export of app {app_id} starts at sequence {}, and earlier blocks are not \
+                 known to have expired; omit --from oldest, or use another --output-dir",
+                    request.first_sequence
+                )));
+        }
         self.queue_app(app_id, request, options);
     }
 
