@@ -11,7 +11,7 @@ and then uploads only the fragments that validators ask for, so each attempt kee
 
 **Not chosen.** Only the second half. The votes queue behind the abandoned download on the same connections, and each repeat costs quota and extends the retention.
 
-**Cost.** One more round trip and a grace period where fewer than q report the block, as with validators of 0.1.0. A report comes from the index, so it misses damage that no read has found yet.
+**Cost.** One more round trip and a grace period where fewer than q report the block, as with validators of 0.1.0. A report came from the index, so it [missed undetected damage](repeat-misses-undetected-damage.md).
 
 **Tests.** `a_repeated_post_transfers_no_fragment_of_a_block_that_a_quorum_holds`, `a_repeated_post_whose_download_times_out_uploads_only_the_missing_fragments`.
 `a_repeated_post_uploads_its_block_only_if_that_is_not_retrievable` expected uploads to the two remaining holders too, which was the bug. It now expects none there.

@@ -75,8 +75,8 @@ pub enum Request {
     CatchUp { after: Option<AppId> },
     /// `UnresolvedAge`.
     GetUnresolvedAge,
-    /// `Promises`: for each blob, the timestamp of the latest promise on a stored fragment. Needs no
-    /// authentication.
+    /// `Promises`: for each blob, the timestamp of the latest promise on a stored fragment. A client
+    /// may name one blob, whose fragment is verified first.
     GetPromises { blob_ids: List<BlobId> },
     /// `Needs`: for each blob, whether the validator is waiting for its fragment.
     GetNeeds { blob_ids: List<BlobId> },

@@ -6,7 +6,8 @@ use crate::admission::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    AppId, Authentication, ChannelBinding, Principal, Refusal, Request, Response, ValidatorIndex,
+    AppId, Authentication, BlobId, ChannelBinding, FragmentAnswer, Principal, Refusal, Request,
+    Response, ValidatorIndex,
 };
 use certda_net::{
     ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session, sleep_unless_zero,
@@ -188,7 +189,6 @@ fn is_public_read(request: &Request) -> bool {
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
-            | Request::GetPromises { .. }
             | Request::GetUnresolvedAge
     )
 }
@@ -356,6 +356,11 @@ impl ValidatorSession {
                 }
                 Ok(response)
             }
+            Request::GetPromises { blob_ids }
+                if blob_ids.0.len() == 1 && self.state.lock().peer.is_none() =>
+            {
+                self.read_verified_promise(blob_ids.0[0], reservation).await
+            }
             request => {
                 if let Request::GetStates {
                     app_id,
@@ -385,6 +390,27 @@ impl ValidatorSession {
                 self.run_read(kind, reservation, read).await
             }
         }
+    }
+
+    /// A client may discard its copy after this answer, so the fragment's checksum is verified first.
+    /// That read is charged as if the fragment were sent.
+    async fn read_verified_promise(
+        &self,
+        blob_id: BlobId,
+        reservation: &Reservation,
+    ) -> Result<Response, Refusal> {
+        let read = |limits| {
+            self.validator
+                .read_fragments(Arc::new(vec![blob_id]), limits)
+        };
+        let is_intact = matches!(
+            self.run_read(ReadKind::Fragment, reservation, read).await?,
+            Response::Fragments(answers) if matches!(answers.0[..], [FragmentAnswer::Found(_)])
+        );
+        if !is_intact {
+            return Ok(Response::Promises(certda_core::List(vec![None])));
+        }
+        self.validator.read_promises(vec![blob_id]).await
     }
 
     async fn run_read<F: Future<Output = Result<ReadOutput, Refusal>>>(

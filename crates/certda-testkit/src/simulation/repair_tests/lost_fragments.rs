@@ -1,6 +1,6 @@
 //! Damage takes the fragment of a vote whose blob then has `k - 1` correct holders. `n = 7`, so `k = 3`.
 
-use super::unresolved_votes::damage_fragment;
+use super::unresolved_votes::{damage_fragment, flip_fragment_bit};
 use super::*;
 
 async fn is_ready_after_damage(liar: ValidatorBehavior, holders: &[u16]) -> bool {
@@ -118,5 +118,32 @@ async fn no_ancestor_blob_is_denied_during_read_errors() {
         }
         sleep(Duration::from_secs(15)).await;
     }
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_post_restores_a_block_with_undetected_damage() {
+    let world = start_custom_network(4, &[], None).await;
+    let (_process, writer) = create_writer(&world);
+    let block = bytes::Bytes::from(Vec::from_iter(0..100));
+    let post_block = || writer.post_block(block.clone(), StateRoot::ZERO, Some(0));
+    let certificate = post_block().await.unwrap();
+    let blob_id = certificate.subject.state_header().unwrap().blob_id;
+    wait_for_all_holders(&world, blob_id, 10).await;
+    let blob_ids = List(vec![blob_id]);
+    let request = Request::GetPromises { blob_ids };
+    let response = query_target(&world, request.clone()).await;
+    assert!(matches!(response, Some(Response::Promises(promises)) if promises.0[0].is_some()));
+    for index in to_indexes(&[0, 1, 2]) {
+        flip_fragment_bit(&world, index, blob_id).await;
+    }
+    // The indexes of a quorum still list the fragment after this.
+    let response = query_target(&world, request).await;
+    assert_eq!(response, Some(Response::Promises(List(vec![None]))));
+    post_block().await.unwrap();
+    assert_eq!(
+        create_reader(&world).get_blob(blob_id).await.unwrap(),
+        block
+    );
     finish_test(&world);
 }

@@ -107,11 +107,22 @@ async fn a_restarted_holder_still_delays_ready() {
 
 /// Flips a bit of the fragment of `blob_id` on the disk of `TARGET`, which finds that by a read.
 pub(super) async fn damage_fragment(world: &World, blob_id: BlobId) {
-    let FragmentAnswer::Found(fragment) = read_fragment_answer(world, blob_id).await else {
+    flip_fragment_bit(world, TARGET, blob_id).await;
+    let answer = read_fragment_answer(world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+}
+
+pub(super) async fn flip_fragment_bit(world: &World, index: ValidatorIndex, blob_id: BlobId) {
+    let blob_ids = List(vec![blob_id]);
+    let response = query_index(world, index, Request::GetFragments { blob_ids }).await;
+    let Some(Response::Fragments(List(mut answers))) = response else {
+        panic!("unexpected response: {response:?}");
+    };
+    let FragmentAnswer::Found(fragment) = answers.remove(0) else {
         panic!("expected the fragment of blob {blob_id}");
     };
     let encoded = certda_core::encode(&fragment);
-    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    let disk = world.cluster.lock().get_node(index).disk.clone();
     for name in certda_store::Disk::list_files(&disk).unwrap() {
         let mut bytes = disk.get_file_content(&name).unwrap_or_default();
         let mut windows = bytes.windows(encoded.len());
@@ -120,8 +131,6 @@ pub(super) async fn damage_fragment(world: &World, blob_id: BlobId) {
             disk.set_file_content(&name, bytes);
         }
     }
-    let answer = read_fragment_answer(world, blob_id).await;
-    assert_eq!(answer, FragmentAnswer::CatchingUp);
 }
 
 #[tokio::test(start_paused = true)]
