@@ -28,6 +28,7 @@ pub const BLOCK_ROUND_TRIPS: u32 = STATE_ROUND_TRIPS + !IS_SINGLE_ROUND_TRIP as 
 pub const BLOCK_PROPOSAL_COUNT: usize = 1 + !IS_SINGLE_ROUND_TRIP as usize;
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BLOB_BYTES: usize = 1 << 20;
+const UPLINK_BYTE_DURATION: Duration = Duration::from_nanos(400);
 pub const ROOT: StateRoot = StateRoot([9; 32]);
 
 pub type WriteResult = Result<Verified<Certificate>, WriteError>;
@@ -40,6 +41,8 @@ pub struct Cluster {
     pub log_delay: Mutex<Duration>,
     pub log_job_count: AtomicUsize,
     pub deferred_count: AtomicUsize,
+    /// When a link that all requests cross becomes idle. Clusters may share it.
+    pub uplink_busy_until: Mutex<Option<Arc<Mutex<Instant>>>>,
     validators: Mutex<Vec<Validator>>,
     /// The connections of the writers that have not been killed.
     connections: Mutex<Vec<Arc<Connection>>>,
@@ -96,6 +99,7 @@ impl Cluster {
             log_delay: Mutex::default(),
             log_job_count: AtomicUsize::new(0),
             deferred_count: AtomicUsize::new(0),
+            uplink_busy_until: Mutex::default(),
             connections: Mutex::default(),
             started_at: Instant::now(),
         })
@@ -349,6 +353,12 @@ impl Transport for Connection {
                 let now = Instant::now();
                 validator.busy_until = validator.busy_until.max(now) + validator.service_duration;
                 delay += validator.busy_until - now;
+            }
+            if let Some(busy_until) = &*self.cluster.uplink_busy_until.lock() {
+                let (mut busy_until, now) = (busy_until.lock(), Instant::now());
+                let byte_count = u32::try_from(encode(request).len()).unwrap();
+                *busy_until = now.max(*busy_until) + UPLINK_BYTE_DURATION * byte_count;
+                delay += *busy_until - now;
             }
             return sleep(delay).map(|()| result).boxed();
         }

@@ -3,9 +3,12 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{MemoryLog, WriteError};
+use certda_client::{DEFAULT_TIMEOUT, MemoryLog, WriteError, Writer};
 use certda_core::*;
 use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -345,4 +348,54 @@ async fn retries_after_timeouts_upload_each_block_once() {
     let posts = futures::future::join(join_all((0..128).map(retry_post)), end_outage);
     tokio::time::timeout(30 * TIMEOUT, posts).await.unwrap();
     assert_eq!(cluster.get_validator(6).count_uploads(), 128);
+}
+
+/// The certified blocks in each 10 s, of 30 apps with 64 blocks in flight each. The link carries about 150.
+async fn measure_shared_uplink_goodput() -> Vec<u32> {
+    let (busy_until, block_count) = (Arc::new(Mutex::new(Instant::now())), Mutex::new(0));
+    let run_app = async |_| {
+        let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
+        *cluster.uplink_busy_until.lock() = Some(busy_until.clone());
+        let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+        let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
+        let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+        let retry_post = async |sequence: u64| {
+            let block = bytes::Bytes::from(sequence.to_le_bytes().repeat(8 << 10));
+            while let Err(error) = writer.post_block(block.clone(), ROOT, Some(sequence)).await {
+                let is_gap = matches!(error, WriteError::SequenceGap { .. });
+                assert!(is_gap || error.is_retryable(), "{error}");
+                sleep(Duration::from_secs(1)).await;
+            }
+            *block_count.lock() += 1;
+        };
+        let delay_post = async |sequence| {
+            sleep(Duration::from_millis(50)).await;
+            sequence
+        };
+        let posts = stream::iter(0..).then(delay_post).map(&retry_post);
+        posts.buffered(64).count().await
+    };
+    let sample_count = async |_| {
+        sleep(Duration::from_secs(10)).await;
+        std::mem::take(&mut *block_count.lock())
+    };
+    tokio::select! {
+        biased;
+        block_counts = stream::iter(0..12).then(sample_count).collect() => block_counts,
+        _ = join_all((0..30).map(run_app)) => unreachable!("the apps post without end"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: writes stall on a saturated uplink")]
+async fn known_issue_apps_on_a_saturated_uplink_make_steady_progress() {
+    let block_counts = measure_shared_uplink_goodput().await;
+    assert!(
+        block_counts[4..].iter().sum::<u32>() >= 800,
+        "{block_counts:?}"
+    );
+    assert!(
+        block_counts[4..].iter().all(|count| *count >= 100),
+        "known issue: writes stall on a saturated uplink: {block_counts:?}"
+    );
 }
