@@ -470,7 +470,10 @@ impl Store {
             .saturating_add(allocated_bytes)
             .saturating_sub(BLOCK_BYTES as u64);
         self.published.lock().0.writable_bytes = append_bytes;
-        if append_bytes < MIN_APPEND_SPACE_BYTES {
+        // Preallocated blocks would take appends, but not the write that found the disk full.
+        let is_still_full =
+            spare_bytes == 0 && (self.log.get_error().is_some() || self.log.lacks_space());
+        if append_bytes < MIN_APPEND_SPACE_BYTES || is_still_full {
             self.log.refuse_appends(StoreError::DiskFull);
         } else {
             self.log.grant_space(append_bytes);

@@ -55,6 +55,23 @@ fn a_full_disk_refuses_appends_serves_reads_opens_and_resumes() {
 }
 
 #[test]
+fn a_full_disk_does_not_resume_on_preallocated_blocks() {
+    let (fixture, disk) = Fixture::in_memory(None);
+    let chain = create_chain(&fixture.network, 1, 11, 20_000);
+    let store = fixture.open_intact();
+    commit_blocks(&store, &chain[..10]);
+    store.maintain_storage(START, Duration::ZERO).unwrap();
+    disk.set_capacity(Some(0));
+    assert_eq!(store.flush(), Err(StoreError::DiskFull));
+    store.maintain_storage(START, Duration::ZERO).unwrap();
+    let result = store.append(&chain[10].to_records());
+    assert_eq!(result, Err(StoreError::DiskFull));
+    disk.set_capacity(None);
+    store.maintain_storage(START, Duration::ZERO).unwrap();
+    commit_blocks(&store, &chain[10..]);
+}
+
+#[test]
 fn records_stay_buffered_when_the_disk_fills_under_a_commit() {
     let (fixture, disk) = Fixture::in_memory(None);
     let chain = create_chain(&fixture.network, 1, 1, 20_000);
