@@ -18,8 +18,6 @@ window of 64 reaches that sequence only when the head covers every cancelled int
 
 **Cost.** No more requests. A validator accepts a cancellation only once it has the head.
 
-**Open.** Nothing is cancelled if the next sequence has a visible intent whose blob has expired, since that header and its successors may be signed.
-A later writer then finishes a replacement that only a minority had accepted: `known_issue_after_an_expired_intent_a_sequence_reported_as_free_stays_free`.
-Repeating the visible intent in the new round would outrank that replacement. It was not tried: an intent's round also decides whether its header needs denials.
+**Limit.** Nothing was cancelled beside a visible intent whose blob had expired. [That is fixed](expired-intent-prevents-cancellation.md).
 
 **Tests.** `reposting_lost_blocks_after_synchronize_revives_no_successor`, which fails without the fix, and `a_window_that_is_signed_after_a_cancellation_is_finished`.

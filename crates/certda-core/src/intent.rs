@@ -90,7 +90,7 @@ impl Intent {
         intent
     }
 
-    /// "No intent of a round below `round` has been signed at `first_sequence` or above."
+    /// "No intent of a round below `round` is to be finished at `first_sequence` or above."
     pub fn sign_cancellation(
         key: &Ed25519SecretKey,
         network_id: NetworkId,
@@ -192,16 +192,25 @@ impl Intents {
         (self.accepted).retain(|held| held.header.sequence >= next_sequence);
     }
 
-    /// Keeps the uncancelled intents that form a chain after `head`. In a quorum's promises no other
-    /// can have been signed, because a writer signs a header only after its predecessor.
-    pub fn retain_chain(&mut self, head: Option<&StateHeader>) {
+    /// Removes the cancellations and the intents that they cover, and returns the sequence after the
+    /// last of those intents, or 0. A cancelled header may be signed, so its rival needs denials.
+    pub fn remove_cancelled(&mut self) -> u64 {
         let cancellations: Vec<_> = (self.accepted.iter())
             .filter_map(|held| Some((held.round, held.get_first_cancelled_sequence()?)))
             .collect();
-        for (round, first_sequence) in cancellations {
-            (self.accepted)
-                .retain(|held| held.round >= round || held.header.sequence < first_sequence);
-        }
+        (self.accepted).retain(|held| held.get_first_cancelled_sequence().is_none());
+        let is_cancelled = |held: &mut Intent| {
+            (cancellations.iter()).any(|(round, first_sequence)| {
+                held.round < *round && held.header.sequence >= *first_sequence
+            })
+        };
+        let last_cancelled = self.accepted.extract_if(.., is_cancelled).last();
+        last_cancelled.map_or(0, |held| held.header.sequence.saturating_add(1))
+    }
+
+    /// Keeps the intents that form a chain after `head`. In a quorum's promises no other can have been
+    /// signed, because a writer signs a header only after its predecessor.
+    pub fn retain_chain(&mut self, head: Option<&StateHeader>) {
         let mut previous = head.copied();
         self.accepted.retain(|held| {
             let is_linked = held.header.is_successor_of(previous.as_ref());

@@ -108,7 +108,8 @@ impl Chain {
     }
 
     /// Before `synchronize` reports the next sequence as free, cancels the intents from there on, which
-    /// a later writer would otherwise finish. Returns whether recovery must choose again.
+    /// a later writer would otherwise finish. Any known header there has been denied. Returns whether
+    /// recovery must choose again.
     pub async fn cancel_unseen_intent(&mut self, deadline: Instant) -> Result<bool, WriteError> {
         let is_due = self.may_have_unseen_intent
             && self.confirmed_at.is_some()
@@ -118,11 +119,6 @@ impl Chain {
             return Ok(false);
         };
         let sequence = self.next_sequence();
-        // This intent has been denied. It may be signed, so later writers must see it.
-        if self.intents.get_at_sequence(sequence).is_some() {
-            self.may_have_unseen_intent = false;
-            return Ok(false);
-        }
         let network_id = self.context.client.network.id();
         let intent = Intent::sign_cancellation(&self.context.key, network_id, round, sequence);
         self.is_round_used_up = true;

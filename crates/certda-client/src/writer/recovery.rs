@@ -333,9 +333,14 @@ impl Chain {
         if intent.is_some_and(|intent| intent.header == header && self.needs_denials(intent)) {
             // A logged header takes precedence, since it may be that rival.
             if self.window.is_empty() {
-                match self.find_blob(header.blob_id, deadline).await {
-                    Err(WriteError::Read(ReadError::NotFound)) => {}
-                    blob => {
+                let blob = tokio::select! {
+                    biased;
+                    blob = self.find_blob(header.blob_id, deadline) => Some(blob),
+                    () = wait_for_blob_loss(&self.context, header.blob_id).boxed() => None,
+                };
+                match blob {
+                    None | Some(Err(WriteError::Read(ReadError::NotFound))) => {}
+                    Some(blob) => {
                         let entry = Entry::new(header, None, Some(blob?));
                         self.take_over_entries(entry, futures::stream::empty())
                             .await;

@@ -188,6 +188,7 @@ impl Chain {
         {
             min_replacement_end += 1;
         }
+        min_replacement_end = min_replacement_end.max(self.intents.remove_cancelled());
         self.intents.retain_chain(head_header.as_ref());
         if (self.intents.accepted.iter()).any(|intent| !self.has_entry(&intent.header)) {
             self.context.unreturned.lock().mark_returns_unknown();

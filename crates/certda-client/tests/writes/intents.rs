@@ -458,8 +458,7 @@ async fn a_logged_header_with_an_unseen_intent_yields_to_a_locked_or_certified_o
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: synchronize cancels no replacement of an expired intent")]
-async fn known_issue_after_an_expired_intent_a_sequence_reported_as_free_stays_free() {
+async fn after_an_expired_intent_a_sequence_reported_as_free_stays_free() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
     crash_during_posts(&cluster, writer, 1..2, 0..0).await;
@@ -477,10 +476,62 @@ async fn known_issue_after_an_expired_intent_a_sequence_reported_as_free_stays_f
     cluster.kill_writers();
     cluster.clear_faults();
     cluster.set_fault(5..7, Fault::Unreachable);
-    let sequence = post_after_failover(&cluster).await;
+    assert_eq!(post_after_failover(&cluster).await, 1);
     cluster.assert_no_fork_attempt();
-    assert_eq!(
-        sequence, 1,
-        "known issue: synchronize cancels no replacement of an expired intent"
-    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn signed_headers_whose_intents_are_cancelled_get_no_ordinary_rivals() {
+    for (repost_count, synchronization_count) in [(0, 1), (1, 1), (2, 1), (0, 2), (1, 2)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..4, 0..1).await;
+        assert_eq!(cluster.get_validator(0).app_state.locks.len(), 3);
+        let blob_id = cluster.compute_blob_id(1);
+        cluster.map_validators(ALL, |validator| validator.fragments.remove(&blob_id));
+        cluster.set_fault(0..1, Fault::Unreachable);
+        for _ in 0..synchronization_count {
+            let writer = cluster.open_writer(&MemoryLog::default());
+            assert_eq!(writer.synchronize().await.unwrap(), 1);
+            cluster.kill_writers();
+        }
+        for sequence in 1..5 {
+            let block_number = sequence + if sequence <= repost_count { 0 } else { 50 };
+            let writer = cluster.open_writer(&MemoryLog::default());
+            let post = writer.post_block(create_block(block_number), ROOT, Some(sequence.into()));
+            let expected_blob_id = cluster.compute_blob_id(block_number);
+            assert_eq!(get_header(post.await).blob_id, expected_blob_id);
+            writer.flush().await;
+        }
+        cluster.assert_no_fork_attempt();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intent_that_yields_to_a_lost_header_takes_no_sequence_reported_as_free() {
+    let cluster = Cluster::new();
+    sign_rival_of_unseen_intent(&cluster).await;
+    let blob_id = cluster.compute_blob_id(2);
+    cluster.map_validators(ALL, |validator| validator.fragments.remove(&blob_id));
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.kill_writers();
+    cluster.set_fault(1..2, Fault::Unreachable);
+    assert_eq!(post_after_failover(&cluster).await, 1);
+    cluster.assert_no_fork_attempt();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intent_that_needs_denials_is_replaced_if_its_blob_has_fewer_than_k_holders() {
+    let cluster = Cluster::new();
+    sign_rival_of_unseen_intent(&cluster).await;
+    cluster.set_fault(1..2, Fault::Unreachable);
+    cluster.map_validators(ALL, |validator| {
+        validator.fragments.clear();
+        validator.missing_fragment_answer = FragmentAnswer::CatchingUp;
+    });
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let post = writer.post_block(create_block(3), ROOT, Some(1));
+    assert_eq!(get_header(post.await).blob_id, cluster.compute_blob_id(3));
+    cluster.assert_no_fork_attempt();
 }
