@@ -6,11 +6,11 @@ use super::context::Context;
 use super::state_post::Content;
 use super::unreturned::{FirstAttempt, StateContent, get_content};
 use crate::ReadError;
-use futures::StreamExt;
+use crate::reader::{StateRange, retry_read};
 use tokio::time::Instant;
 
+/// One response holds at most this many certificates.
 const MAX_SEARCHED_STATE_COUNT: u64 = 1024;
-const CONCURRENT_READ_COUNT: usize = 16;
 
 /// `None` if the call at `call_index` is a new state.
 pub(super) async fn find_first_attempt(
@@ -57,19 +57,22 @@ async fn search_chain(
         return Ok(Some(FirstAttempt::Possible { sequence: None }));
     }
     let reader = context.create_reader(deadline);
-    let mut results = futures::stream::iter((0..end_sequence).rev())
-        .map(|sequence| reader.get_state(context.app_id, sequence))
-        .buffered(CONCURRENT_READ_COUNT);
-    while let Some(result) = results.next().await {
-        if let Err(ReadError::Expired { .. }) = result {
-            continue;
-        }
-        if let Some(header) = result?.subject.state_header()
-            && get_content(header) == content
-        {
-            let sequence = Some(header.sequence);
-            return Ok(Some(FirstAttempt::Possible { sequence }));
+    let (mut from, mut equal_sequence) = (0, None);
+    while from < end_sequence {
+        let count = u16::try_from(end_sequence - from).unwrap_or(u16::MAX);
+        let read = |attempt| reader.read_states(context.app_id, from, count, attempt);
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        match retry_read(timeout, read).await? {
+            StateRange::Certified(states) => {
+                let mut headers = states.iter().filter_map(|own| own.subject.state_header());
+                let equal_header = headers.rfind(|header| get_content(header) == content);
+                equal_sequence = equal_header.map(|own| own.sequence).or(equal_sequence);
+                from += states.len() as u64;
+            }
+            StateRange::Expired { last_sequence, .. } => from = last_sequence.saturating_add(1),
         }
     }
-    Ok(None)
+    Ok(equal_sequence.map(|sequence| FirstAttempt::Possible {
+        sequence: Some(sequence),
+    }))
 }

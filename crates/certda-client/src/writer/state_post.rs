@@ -21,7 +21,8 @@ use tokio::time::{Instant, timeout_at};
 /// Encodes or retrieves the blob when it is first polled, so a refused call costs neither.
 pub(super) type LazyBlob = Shared<BoxFuture<'static, Result<EncodedBlob, WriteError>>>;
 /// The call's sequence, which is final, and its certificate if the chain has it.
-pub(super) type Answer = Result<(u64, Option<Verified<Certificate>>), WriteError>;
+type Outcome = (u64, Option<Verified<Certificate>>);
+pub(super) type Answer = Result<Outcome, WriteError>;
 /// Identifies a call, and can be upgraded until its future ends.
 pub(super) type CallId = Weak<()>;
 
@@ -99,7 +100,7 @@ impl ChainHandle {
     }
 
     pub async fn synchronize_chain(&self, deadline: Instant) -> Result<u64, WriteError> {
-        let (next_sequence, _) = self.send_call(&Arc::new(()), None, None, deadline).await?;
+        let (_, (next_sequence, _)) = self.send_call(&Arc::new(()), None, None, deadline).await?;
         let pending_return = self.context.unreturned.lock().begin_report(next_sequence);
         self.log_returns(&pending_return, deadline).await?;
         self.context.unreturned.lock().finish_report(next_sequence);
@@ -130,7 +131,8 @@ impl ChainHandle {
         let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
         let is_dispersed = content.is_dispersed.clone();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
-        let (sequence, certificate) = answer.await?;
+        let is_sequenced = sequence.is_some();
+        let (call_index, (sequence, certificate)) = answer.await?;
         let has_block = matches!(source, BlobSource::New { .. });
         let certificate = match certificate {
             Some(certificate) => certificate,
@@ -159,7 +161,7 @@ impl ChainHandle {
         let unreturned = &self.context.unreturned;
         let pending_return = unreturned.lock().begin_return(sequence);
         self.log_returns(&pending_return, deadline).await?;
-        unreturned.lock().finish_return(sequence);
+        (unreturned.lock()).finish_return(sequence, is_sequenced.then_some(call_index));
         Ok(certificate)
     }
 
@@ -209,13 +211,14 @@ impl ChainHandle {
         Ok(chain.list_unloaded_sizes())
     }
 
+    /// Returns the call's index and outcome.
     async fn send_call(
         &self,
         call_token: &Arc<()>,
         content: Option<Content>,
         sequence: Option<u64>,
         deadline: Instant,
-    ) -> Answer {
+    ) -> Result<(u64, Outcome), WriteError> {
         if self.queue.state.borrow().unloading_token.strong_count() > 0 {
             let cause = "the app's pending blocks are waiting for memory".to_owned();
             return Err(WriteError::Overloaded { cause });
@@ -223,12 +226,13 @@ impl ChainHandle {
         // Dropped after `receiver`, so that the task finds the call closed when the guard wakes it.
         let _guard = CallerGuard(&self.queue);
         let (answer, receiver) = oneshot::channel();
-        let mut was_task_running = false;
+        let (mut index, mut was_task_running) = (0, false);
         self.queue.state.send_modify(|state| {
+            index = self.context.unreturned.lock().allocate_call_index();
             state.caller_count += 1;
             state.new_calls.push(Call {
                 id: Arc::downgrade(call_token),
-                index: self.context.unreturned.lock().allocate_call_index(),
+                index,
                 content,
                 sequence,
                 arrived_at: Instant::now(),
@@ -242,7 +246,8 @@ impl ChainHandle {
             (self.context.client.environment).spawn(self.clone().run_chain_task());
         }
         let stage = "the writer's task, which has ended";
-        receiver.await.unwrap_or(Err(WriteError::Timeout { stage }))
+        let answer = receiver.await.unwrap_or(Err(WriteError::Timeout { stage }));
+        Ok((index, answer?))
     }
 
     async fn run_chain_task(self) {

@@ -3,6 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
+use bytes::Bytes;
 use certda_client::{LOG_FILES, MemoryLog, WriteError, Writer};
 use futures::future::{join, join_all};
 use std::sync::atomic::Ordering;
@@ -338,4 +339,45 @@ async fn known_issue_a_snapshot_rollback_to_a_post_in_flight_drops_an_equal_bloc
         is_refused || get_header(result).sequence == 2,
         "known issue: an equal block is dropped after a snapshot rollback"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_equal_post_in_flight_does_not_resolve_a_skipped_retry() {
+    for second_sequence in [None, Some(2)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let skip_retry = async {
+            drop_post_in_flight(&writer, 1).await;
+            post_block(&writer, 3).await
+        };
+        let second_post = writer.post_block(create_block(1), ROOT, second_sequence);
+        let results: [_; 2] = join(skip_retry, second_post).await.into();
+        assert_eq!(results.map(|result| get_header(result).sequence), [3, 2]);
+        assert_sequence_required(post_block(&writer, 1).await, 1, 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_of_1000_states_is_searched_within_the_timeout_on_a_distant_network() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let post_empty_block = async |writer: &Writer, sequence: u64, passed_sequence| {
+        let mut state_root = ROOT;
+        state_root.0[..8].copy_from_slice(&sequence.to_le_bytes());
+        let post = writer.post_block(Bytes::new(), state_root, passed_sequence);
+        post.await
+    };
+    for sequence in 0..1000 {
+        (post_empty_block(&writer, sequence, Some(sequence)).await).unwrap();
+    }
+    writer.flush().await;
+    cluster.kill_writers();
+    cluster.set_round_trip(Duration::from_millis(500));
+    let writer = cluster.open_writer(&MemoryLog::default());
+    let header = get_header(post_empty_block(&writer, 1000, None).await);
+    assert_eq!(header.sequence, 1000);
+    for sequence in [0, 511, 512, 998] {
+        let result = post_empty_block(&writer, sequence, None).await;
+        assert_sequence_required(result, sequence, 1001);
+    }
 }
