@@ -63,7 +63,7 @@ impl Validator {
                 () = sleep_until(next_scan_at) => {
                     next_scan_at = Instant::now() + SCAN_INTERVAL;
                     let damage_count = self.store.get_statistics().damage_count;
-                    let tasks = self.scan_votes(&mut schedule, paused_until <= Instant::now());
+                    let tasks = self.scan_votes(&mut schedule, paused_until <= Instant::now(), damage_count);
                     polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
                     let decrease_count = self.get_expiry_cutoff().decrease_count;
                     if fragment_checks.is_empty() && decrease_count != checked_decrease_count {
@@ -130,9 +130,19 @@ impl Validator {
     }
 
     /// Returns the tasks that are due.
-    fn scan_votes(&self, schedule: &mut Schedule, is_unpaused: bool) -> Vec<Task> {
+    fn scan_votes(
+        &self,
+        schedule: &mut Schedule,
+        is_unpaused: bool,
+        damage_count: u64,
+    ) -> Vec<Task> {
         let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
-        schedule.scan_apps(&self.log, &self.completion.repeated_votes, now);
+        schedule.scan_apps(
+            &self.log,
+            &self.completion.repeated_votes,
+            now,
+            damage_count,
+        );
         let recent_windows = std::mem::take(&mut *self.completion.vote_windows.lock());
         schedule.update_vote_windows(recent_windows);
         schedule.update_phases(
@@ -217,6 +227,7 @@ impl Validator {
         let blobs = join_all(polled.iter().map(create_query)).await;
         let (claims, thresholds) = (self.poll_holders(&blobs).await, self.network.thresholds());
         let has_quorum = claims.answer_count >= thresholds.quorum();
+        let damage_count = self.store.get_statistics().damage_count;
         let (mut disputed, mut lost) = (Vec::new(), Vec::new());
         for (task, holders) in polled.into_iter().zip(claims.holders) {
             // Its proof may stand for the blob, however few hold it.
@@ -229,7 +240,10 @@ impl Validator {
             } else if is_invalid || trusted_count >= thresholds.data_fragment_count() {
                 Ok(holders)
             } else if self.is_short_of_holders(claims.answer_count, holders.len()) {
-                if task.is_own && !holders.contains(&self.index) {
+                // Other holders may have settled their votes while this validator's fragment was unreadable.
+                let may_have_been_lost = !holders.contains(&self.index)
+                    || task.initial_damage_count != Some(damage_count);
+                if task.is_own && may_have_been_lost {
                     lost.push(self.check_lost_fragment(task, holders));
                     continue;
                 }

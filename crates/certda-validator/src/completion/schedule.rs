@@ -33,6 +33,8 @@ pub(super) struct Task {
     pub body: ProposalBody,
     pub is_renewal: bool,
     pub is_own: bool,
+    /// See [`Entry::initial_damage_count`].
+    pub initial_damage_count: Option<u64>,
     /// When `body` was the goal's latest proposal.
     selected_at: Instant,
     started_at: Instant,
@@ -47,7 +49,7 @@ pub(super) enum Outcome {
     Resolved,
     /// Fewer than `k` validators can hold the blob.
     ShortOfHolders,
-    /// Like `ShortOfHolders`, but `k` validators may have voted, and this one's fragment is lost.
+    /// Like `ShortOfHolders`, but `k` validators may have voted, and this one's fragment is or may have been lost.
     FragmentLost,
     /// The blob's holders deliver, but no quorum has voted for it or its proof yet.
     ShortOfVotes,
@@ -81,6 +83,8 @@ struct Entry {
     resolved_until: Option<Instant>,
     /// The initial `resolved_until` of this goal's first vote.
     first_voted_after: Option<Instant>,
+    /// The store's `damage_count` before this goal's first vote. `None` for a vote from before the start.
+    initial_damage_count: Option<u64>,
     phase: Phase,
     rank: u32,
     /// The proposal of the next task, and when it was selected. Later proposals do not replace it.
@@ -94,7 +98,7 @@ struct Entry {
     is_undecided: bool,
     /// The vote was recent when it became overdue, and waits only for its turn or for a quorum.
     is_backlog: bool,
-    /// Too few fragments are readable, and the own is not. It may be again, so the vote is kept, as given up.
+    /// Too few of the voters' fragments are readable. They may be again, so the vote is kept, as given up.
     is_unreadable: bool,
 }
 
@@ -122,6 +126,8 @@ pub(super) struct Schedule {
     own_index: ValidatorIndex,
     apps: BTreeMap<AppId, BTreeMap<Goal, Entry>>,
     scanned_at: Option<Instant>,
+    /// The store's `damage_count` before the last scan.
+    damage_count: Option<u64>,
     vote_windows: VoteWindows,
     /// The app that the last poll served last, among the open goals and the given-up ones.
     last_polled_apps: [Option<AppId>; 2],
@@ -134,6 +140,7 @@ impl Schedule {
             own_index,
             apps: BTreeMap::new(),
             scanned_at: None,
+            damage_count: None,
             vote_windows: VoteWindows::default(),
             last_polled_apps: [None; 2],
         }
@@ -145,6 +152,7 @@ impl Schedule {
         log: &Log,
         repeated_votes: &Mutex<BTreeMap<BlobId, Timestamp>>,
         wall_time: Timestamp,
+        damage_count: u64,
     ) {
         let (now, mut start) = (Instant::now(), Bound::Unbounded);
         let apps = log.lock_apps();
@@ -172,7 +180,7 @@ impl Schedule {
                 self.update_app(app_id, goals, now, find_repetition);
             }
         }
-        self.scanned_at = Some(now);
+        (self.scanned_at, self.damage_count) = (Some(now), Some(damage_count));
     }
 
     /// `recent` must be taken after the scan, so that it has every scanned vote.
@@ -201,6 +209,8 @@ impl Schedule {
             let is_unreadable = earlier.as_ref().is_some_and(|entry| entry.is_unreadable);
             let first_voted_after =
                 (earlier.as_ref()).map_or(self.scanned_at, |entry| entry.first_voted_after);
+            let initial_damage_count =
+                (earlier.as_ref()).map_or(self.damage_count, |entry| entry.initial_damage_count);
             let mut entry = earlier.filter(is_current).unwrap_or(Entry {
                 vote,
                 voted_at: vote.timestamp,
@@ -208,6 +218,7 @@ impl Schedule {
                 last_voted_at: now,
                 resolved_until: self.scanned_at,
                 first_voted_after,
+                initial_damage_count,
                 phase: Phase::Recent,
                 rank: 0,
                 selected: None,
@@ -404,6 +415,7 @@ impl Schedule {
             goal,
             is_renewal: entry.vote.is_renewal,
             is_own: entry.vote.is_own,
+            initial_damage_count: entry.initial_damage_count,
             selected_at,
             started_at: now,
             voted_at,

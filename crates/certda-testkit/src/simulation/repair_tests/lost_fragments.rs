@@ -93,6 +93,53 @@ async fn votes_outlast_read_errors_on_all_their_fragments() {
     finish_test(&world);
 }
 
+/// In each phase, only one of the three signers can read its fragment, and `k = 2`.
+async fn check_alternating_read_errors(has_restarts: bool) {
+    let world = start_custom_network(4, &[], None).await;
+    let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
+    // They fill the first block of each log.
+    post_blobs(&world, 50, None).await;
+    let draft = app.create_draft(None, true);
+    let blob_id = draft.header.blob_id;
+    app.propose_blob(&draft, &signers).await.unwrap();
+    let fail_reads = |index, range| {
+        (world.cluster.lock().get_node(index).disk).fail_file_reads("segment-", range);
+    };
+    for &readable in &signers {
+        for &index in signers.iter().filter(|index| **index != readable) {
+            fail_reads(index, 4096..u64::MAX);
+            let blob_ids = List(vec![blob_id]);
+            query_index(&world, index, Request::GetFragments { blob_ids }).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        fail_reads(readable, 0..0);
+        if has_restarts && readable != signers[0] {
+            let has_fragment = async || match list_holders(&world, blob_id).await {
+                holders if holders == [readable] => Ok(()),
+                holders => Err(format!("blob {blob_id} is on {holders:?}")),
+            };
+            wait_for_success(600, has_fragment).await;
+            sleep(Duration::from_secs(60)).await;
+            (world.cluster.lock().get_node(readable)).stop_for(Duration::ZERO);
+        }
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(list_holders(&world, blob_id).await, [readable]);
+    }
+    signers.iter().for_each(|index| fail_reads(*index, 0..0));
+    wait_for_all_holders(&world, blob_id, 700).await;
+    finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn votes_outlast_alternating_read_errors() {
+    check_alternating_read_errors(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn votes_outlast_alternating_read_errors_and_restarts() {
+    check_alternating_read_errors(true).await;
+}
+
 /// Only the top of a run of ancestors is given up, and a header's vote is the only one for its blob.
 #[tokio::test(start_paused = true)]
 async fn no_ancestor_blob_is_denied_during_read_errors() {
