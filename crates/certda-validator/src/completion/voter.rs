@@ -118,7 +118,7 @@ impl Validator {
             self.admit_reopening(completer, &subject).await?;
         }
         if let Some(header) = subject.state_header().filter(|_| !is_ancestor) {
-            self.wait_for_ancestors(&account, header).await;
+            self.wait_for_ancestors(&account, &body, header).await?;
         }
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
@@ -170,11 +170,11 @@ impl Validator {
             // Concurrent completions have used the quota. The completer's retry is polled for.
             return Err(Refusal::Overloaded);
         }
+        let mut is_new_vote = false;
         let position = self.record_decision(&account, None, |state, records| {
             // `status` does not show a concurrent copy of this request, which must not be charged again.
             let is_recent = self.store.get_recent_fragment(blob_id).is_some();
             (self.completion.vote_windows.lock()).record_unknown_window(blob_id);
-            let mut is_new_vote = false;
             if !is_ancestor {
                 let now = self.environment.now();
                 let refusal = check_vote_window(parameters, timestamp, now).err();
@@ -238,7 +238,10 @@ impl Validator {
             records.insert(0, promise.record);
             Ok(())
         })?;
-        account.has_new_predecessor.notify_waiters();
+        // The app's quota does not limit repeated completions.
+        if is_new_vote {
+            account.has_new_predecessor.notify_waiters();
+        }
         if is_late_upload {
             self.log.sync(position).await?;
             return Err(Refusal::OutsideVoteWindow {
@@ -254,7 +257,12 @@ impl Validator {
     }
 
     /// The completions of one chain arrive together, and take different times to check.
-    async fn wait_for_ancestors(&self, account: &AppAccount, header: &StateHeader) {
+    async fn wait_for_ancestors(
+        &self,
+        account: &AppAccount,
+        body: &ProposalBody,
+        header: &StateHeader,
+    ) -> Result<(), Refusal> {
         let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
         let is_missing = || {
             let apps = self.log.lock_apps();
@@ -263,10 +271,15 @@ impl Validator {
             header.sequence > state.next_sequence()
                 && state.check_ancestors(header, parameters, now).is_err()
         };
+        if !is_missing() {
+            return Ok(());
+        }
+        // Each vote for the app wakes this task, which then locks all apps.
+        self.verify_body(body.clone()).await?;
         loop {
             let has_new_predecessor = account.has_new_predecessor.notified();
             if !is_missing() || timeout_at(deadline, has_new_predecessor).await.is_err() {
-                return;
+                return Ok(());
             }
         }
     }

@@ -79,3 +79,29 @@ async fn a_liar_cannot_prove_the_rival_of_an_ancestor() {
     }
     finish_test(&world);
 }
+
+/// A completion that waits for its predecessor takes the lock of all apps at each vote of its app.
+#[tokio::test(start_paused = true)]
+async fn a_forged_completion_does_not_wait_for_its_predecessor() {
+    let world = start_custom_network(4, &[(3, ValidatorBehavior::Honest)], None).await;
+    let (app, liar) = (create_app(&world), connect_liar(&world));
+    let draft = app.create_chain(None, 2, 1.0).remove(1);
+    let signed_at = world.read_true_time() - Duration::from_secs(3);
+    let mut body = app.sign_header(&draft, signed_at, None);
+    if let ProposalBody::State(state) = &mut body {
+        state.signed_header.header.state_root = StateRoot::ZERO;
+    }
+    let request = create_completion(&app, &body, &draft, TARGET);
+    let started_at = Instant::now();
+    let response = liar.call(TARGET, &request).await;
+    let duration = started_at.elapsed();
+    assert!(
+        matches!(
+            response,
+            Err(CallError::Refused(Refusal::InvalidAppSignature { .. }))
+        ),
+        "{response:?}"
+    );
+    assert!(duration < Duration::from_millis(500), "{duration:?}");
+    finish_test(&world);
+}
