@@ -9,5 +9,7 @@ Only the highest ancestor is attempted, so only its blob became undecided when i
 **Fix.** A validator denies no blob of an unresolved ancestor. Once the highest of a run is undecided, all below it are too, so a peer with a replaced disk does not deny them either.
 
 **Cost.** The blob of an abandoned fork reads as unavailable until its sequence is certified or settled.
+A liar's lock can name another app's blob, whose denial a validator that adopted it after a loss then withholds for as long (`an_adopted_ancestor_withholds_*`).
+That stays: a blob id does not show its app, and a liar can withhold the same denial through its list of undecided blobs.
 
 **Tests.** `no_ancestor_blob_is_denied_during_read_errors`, `ancestors_below_one_that_is_given_up_are_undecided`.

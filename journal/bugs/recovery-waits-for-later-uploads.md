@@ -20,4 +20,7 @@ All other votes count as 40 s older than they are, as before: headers, completio
 
 **Cost.** One request type, and a map entry for each unresolved blob. An app that backdates its uploads still causes the earlier wait.
 
+After damage, a validator waits for the votes from before the start of its comparison, and not for those from during its first round.
+In `an_upload_during_the_comparison_after_damage_does_not_delay_ready`, those delay `ready` until 72 s after the upload.
+
 **Tests.** `uploads_that_are_signed_after_a_wipe_do_not_delay_ready`, `a_later_timestamp_does_not_hide_a_late_signer_from_a_wiped_validator`.

@@ -26,6 +26,9 @@ Both still took their rounds one at a time: 21 s and 50 s for 64 states at a rou
 - The completer polls for a batch's blobs together, and retrieves up to 4 MiB of them at once. A larger blob is still completed alone, which bounds the memory.
 - A voter waits up to 1 s for the vote on the predecessor, since uploads finish out of order. No batch starts after 10 s, so that other apps get their turn.
 
+Two windows of 100 ancestors took 10 to 48 s in the simulation, at a round trip of 0.4 s beside two silent validators of seven: on 3 or 5 holders, with or without an outage of 60 s
+and a retention. None was lost. `hundreds_of_overdue_ancestors_*` keeps the slowest case.
+
 ## Test
 
 `a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_network`. Before the fix, 15 of 64 states were certified by then.

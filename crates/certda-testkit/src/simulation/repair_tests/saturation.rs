@@ -121,3 +121,31 @@ async fn a_final_header_survives_a_signature_with_a_future_timestamp() {
     })
     .await;
 }
+
+/// Only a liar can report such a lock, and a validator cannot tell the owner of a blob that it lacks.
+#[tokio::test(start_paused = true)]
+async fn an_adopted_ancestor_withholds_the_denial_of_a_foreign_blob_only_until_its_sequence_is_certified()
+ {
+    let world = start_custom_network(7, &[(LIAR.0, ValidatorBehavior::Silent)], None).await;
+    let (app, validators) = (create_app(&world), world.scenario.list_honest());
+    let blob_id = create_app(&world).create_draft(None, true).header.blob_id;
+    let mut rival = app.create_draft(None, true);
+    rival.header.blob_id = blob_id;
+    let proposal = sign_proposal(&app, &rival, world.read_true_time());
+    report_locks(&app, vec![proposal], LIAR);
+    replace_disks(&world, &[TARGET.0]).await;
+    let locks = &list_app_states(&world, app.grant.app_id).await[0].locks;
+    assert!(locks.find_lock(&rival.header).is_some_and(Lock::is_binding));
+    let chain = app.create_chain(None, 3, 1.0);
+    let head = (app.propose_chain(&chain, None, &validators[1..]).await).pop();
+    (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
+    sleep(Duration::from_secs(2)).await;
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::CatchingUp);
+    let result = create_reader(&world).get_blob(blob_id).await;
+    assert!(matches!(result, Err(ReadError::NotFound)), "{result:?}");
+    sleep(Duration::from_secs(15)).await;
+    let answer = read_fragment_answer(&world, blob_id).await;
+    assert_eq!(answer, FragmentAnswer::NotFound);
+    finish_test(&world);
+}

@@ -167,3 +167,40 @@ async fn a_window_of_states_on_k_validators_is_completed_in_15_s_on_a_distant_ne
     let duration = measure_window_completion(3, Duration::ZERO, None).await;
     assert!(duration <= Duration::from_secs(15), "it took {duration:?}");
 }
+
+/// The quorum needs validators 3 and 4, which have seen neither the headers nor the blobs.
+#[tokio::test(start_paused = true)]
+async fn hundreds_of_overdue_ancestors_are_completed_beside_silent_validators() {
+    for retention in [None, RETENTION] {
+        let silent = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+        let parameters = Parameters {
+            retention,
+            ..Parameters::default()
+        };
+        let world = start_network_with_parameters(7, &silent, parameters).await;
+        let (app, validators) = (create_app(&world), world.scenario.list_honest());
+        let chain = app.create_chain(None, 200, 1.0);
+        set_peer_latency(&world, Duration::from_millis(200));
+        for window in chain.chunks(100) {
+            let mut top = None;
+            for drafts in window.chunks(20) {
+                top = (app.propose_chain(drafts, None, &validators[..3]).await).pop();
+            }
+            (app.submit_certificate(&top.unwrap().unwrap(), &validators)).await;
+        }
+        let outage = Duration::from_secs(60);
+        world.block_links(&[0, 1, 2, 3], &[4], outage);
+        sleep(outage).await;
+        wait_for_success(120, async || check_convergence(&world).await).await;
+        let request = Request::GetStates {
+            app_id: app.grant.app_id,
+            from: 0,
+            count: 200,
+        };
+        let Some(Response::States(answer)) = query_target(&world, request).await else {
+            panic!("expected states");
+        };
+        assert_eq!(answer.certificates.0.len(), 200);
+        finish_test(&world);
+    }
+}

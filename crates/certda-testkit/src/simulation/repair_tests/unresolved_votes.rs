@@ -123,14 +123,20 @@ pub(super) async fn flip_fragment_bit(world: &World, index: ValidatorIndex, blob
     };
     let encoded = certda_core::encode(&fragment);
     let disk = world.cluster.lock().get_node(index).disk.clone();
+    let mut has_flipped = false;
     for name in certda_store::Disk::list_files(&disk).unwrap() {
         let mut bytes = disk.get_file_content(&name).unwrap_or_default();
         let mut windows = bytes.windows(encoded.len());
         if let Some(offset) = windows.position(|window| window == encoded) {
             bytes[offset + encoded.len() - 1] ^= 1;
             disk.set_file_content(&name, bytes);
+            has_flipped = true;
         }
     }
+    assert!(
+        has_flipped,
+        "no file of validator {index} contains the fragment of blob {blob_id}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -147,6 +153,26 @@ async fn after_damage_an_undecided_blob_delays_ready() {
         check_denials(&world, blob_id, false).await;
     }
     wait_until_ready(&world).await;
+    finish_test(&world);
+}
+
+/// A partition prolongs the first round of the comparison. The upload is undecided only after 60 s.
+#[tokio::test(start_paused = true)]
+async fn an_upload_during_the_comparison_after_damage_does_not_delay_ready() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    post_blobs(&world, 1, None).await;
+    let certified_id = world.ledger.lock().list_certifiable()[0].subject.blob_id();
+    let peers = Vec::from_iter(1..usize::from(VALIDATOR_COUNT));
+    world.block_links(&[TARGET.to_usize()], &peers, Duration::from_secs(20));
+    damage_fragment(&world, certified_id).await;
+    sleep(Duration::from_secs(15)).await;
+    post_undecided_blob(&world).await;
+    assert!(!is_ready(&world));
+    let uploaded_at = Instant::now();
+    wait_until_ready(&world).await;
+    let duration = uploaded_at.elapsed();
+    assert!(duration < Duration::from_secs(30), "{duration:?}");
+    assert_found(&world, certified_id).await;
     finish_test(&world);
 }
 
