@@ -84,6 +84,7 @@ impl Validator {
             Err(_) => (self.get_corrected_time().unwrap_or(timestamp.min(now)))
                 .max(self.store.get_horizon()),
         };
+        (self.verify_recent_fragment(account, &subject, timestamp, fragment.is_some())).await?;
         let promise = self
             .create_unchecked_promise(&subject, promised, fragment)
             .await?;
@@ -210,6 +211,41 @@ impl Validator {
             order
         };
         (connection.wait_in_queue(delay + PROPOSAL_QUEUE_TIMEOUT, admission)).await
+    }
+
+    /// A repeated write must not be acknowledged on a damaged fragment. A read that finds damage clears
+    /// the store's recent fragments, so the proposal's own is then stored, or requested.
+    async fn verify_recent_fragment(
+        &self,
+        account: &AppAccount,
+        subject: &Subject,
+        timestamp: Timestamp,
+        has_fragment: bool,
+    ) -> Result<(), Refusal> {
+        let blob_id = subject.stored_blob_id();
+        let recent = self.store.get_recent_fragment(blob_id);
+        let Some(stored) = recent.filter(|stored| stored.header.app_id == account.app_id) else {
+            return Ok(());
+        };
+        // The state that follows the upload of its blob is part of the same write.
+        if subject.state_header().is_some()
+            && !has_fragment
+            && timestamp <= stored.stored_timestamp + self.network.parameters().vote_window
+        {
+            return Ok(());
+        }
+        let read = self.run_on_fragment(blob_id, move |store| {
+            Ok(store.read_fragment(blob_id)?.is_some())
+        });
+        match read.await {
+            Ok(true) if !has_fragment => {
+                let codec = self.network.codec();
+                account.charge_loaded_fragment(codec.compute_fragment_length(stored.header.size));
+                Ok(())
+            }
+            Err(refusal) if self.store.get_recent_fragment(blob_id).is_some() => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     /// The app has paid for its own stored blob, so only a new copy counts against its quota.

@@ -29,7 +29,7 @@ pub(super) struct ScriptedApp {
     pub world: Arc<World>,
     pub process: Arc<Process>,
     pub grant: AppGrant,
-    client: Client,
+    pub client: Client,
     pub key: Ed25519SecretKey,
 }
 

@@ -1,6 +1,8 @@
 //! Certified blobs beside uploads that apps abandon and a liar claims. `n = 7`, so `k = 3`.
 
 use super::*;
+use certda_core::Refusal;
+use certda_net::CallError;
 
 const LIAR: (u16, ValidatorBehavior) = (6, ValidatorBehavior::FalseInventories);
 const UPLOAD_INTERVAL: Duration = Duration::from_millis(50);
@@ -100,8 +102,16 @@ async fn an_app_with_many_overdue_votes_is_refused_until_they_are_given_up() {
         (app.key.clone(), app.grant.clone()),
     );
     let (draft, validators) = (app.create_draft(None, true), world.scenario.list_honest());
-    assert_eq!(app.propose_blob(&draft, &to_indexes(&[0])).await, None);
-    assert_eq!(get_status(&world).unwrap().vote_count, initial_count);
+    let body = app.sign_blob(&draft, world.read_true_time());
+    let response = app.send_proposal(body, &draft, TARGET).await;
+    assert!(
+        matches!(
+            response,
+            Some(Err(CallError::Refused(Refusal::TooManyUnresolved { .. })))
+        ),
+        "{response:?}"
+    );
+    assert_eq!(list_holders(&world, draft.header.blob_id).await, []);
     sleep(Duration::from_secs(70)).await;
     app.propose_blob(&draft, &validators).await.unwrap();
     finish_test(&world);

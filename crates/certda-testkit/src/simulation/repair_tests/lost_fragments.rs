@@ -2,6 +2,8 @@
 
 use super::unresolved_votes::{damage_fragment, flip_fragment_bit};
 use super::*;
+use certda_core::{Proposal, Refusal};
+use certda_net::CallError;
 
 async fn is_ready_after_damage(liar: ValidatorBehavior, holders: &[u16]) -> bool {
     let world = start_custom_network(7, &[(6, liar)], None).await;
@@ -193,4 +195,51 @@ async fn a_repeated_post_restores_a_block_with_undetected_damage() {
         block
     );
     finish_test(&world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upload_replaces_recent_fragments_with_undetected_damage() {
+    let world = start_custom_network(4, &[], None).await;
+    let (_process, writer) = create_writer(&world);
+    let blob = bytes::Bytes::from(Vec::from_iter(0..100));
+    let certificate = writer.post_blob(blob.clone()).await.unwrap();
+    let blob_id = certificate.subject.blob_id();
+    // They fill the fragments' block, which the next commit would otherwise write again.
+    post_blobs(&world, 50, None).await;
+    let validators = world.scenario.list_honest();
+    for &index in &validators {
+        flip_fragment_bit(&world, index, blob_id).await;
+    }
+    writer.post_blob(blob.clone()).await.unwrap();
+    writer.flush().await;
+    assert_eq!(list_holders(&world, blob_id).await, validators);
+    assert_eq!(create_reader(&world).get_blob(blob_id).await.unwrap(), blob);
+    finish_test(&world);
+}
+
+/// A repeated post sends such a proposal if the validators refuse its reads, as during a flood.
+#[tokio::test(start_paused = true)]
+async fn a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one() {
+    for is_state in [true, false] {
+        let world = start_custom_network(4, &[], None).await;
+        let app = create_app(&world);
+        let draft = app.create_draft(None, true);
+        let (blob_id, validators) = (draft.header.blob_id, world.scenario.list_honest());
+        let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+        app.submit_certificate(&certificate, &validators).await;
+        if is_state {
+            sleep(2 * PARAMETERS.vote_window).await;
+        }
+        flip_fragment_bit(&world, TARGET, blob_id).await;
+        let body = match is_state {
+            true => app.sign_header(&draft, world.read_true_time(), None),
+            false => app.sign_blob(&draft, world.read_true_time()),
+        };
+        let fragment = None;
+        let request = Request::Propose(Proposal { body, fragment });
+        let response = app.client.transport.call(TARGET, &request).await;
+        let expected = CallError::Refused(Refusal::MissingFragment { blob_id });
+        assert_eq!(response, Err(expected));
+        finish_test(&world);
+    }
 }

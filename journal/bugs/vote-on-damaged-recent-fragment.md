@@ -1,0 +1,16 @@
+# A repeated write was certified on damaged fragments
+
+**Found by** reading the fix for [repeated posts](repeat-misses-undetected-damage.md), and by an independent test of storage faults on four validator processes. A blob's fragments were overwritten on three of them.
+A new post of the same bytes got a certificate, and every read then failed.
+
+**Cause.** A vote for one of the last 8,192 to 16,384 fragments came from a cache, which has no age limit. The validator read nothing, and discarded the fragment in the proposal.
+A repeated post takes that path too if its reads are refused, as during a flood.
+
+**Fix.** For an app's proposal, the validator first reads the cached fragment. Damage clears the cache, so the proposal's fragment is stored, or requested.
+The exception is the usual second step of a write: a state without a fragment, within one vote window of its blob's upload.
+
+**Not chosen.** An age limit alone, which misses a prompt repeat. Storing each upload again, which doubles the storage of every retry.
+
+**Cost.** One disk read for each retry or repeat of a stored blob. Without a fragment in the proposal, the app's quota pays for it.
+
+**Tests.** `a_repeated_upload_replaces_recent_fragments_with_undetected_damage`, `a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one`.
