@@ -13,4 +13,13 @@ The replay and `verify-export` count missed blocks from there.
 shows where the gap ended, and the whole range counts. Accepting it instead would pass a replay that has missed blocks.
 `known_issue_a_delayed_search_for_the_initial_gap_counts_only_missed_blocks` shows it, with a manifest that is edited to what such a kill leaves.
 
+**A second attempt.** The manifest got the search's result only a second after the request, so every kill in that second lost it. It is now written when the last search ends,
+before that app's first block: `a_replay_that_is_killed_at_its_first_block_has_recorded_the_initial_gap`. The rest remains. Whether block 1 expired before or after the start,
+the manifest and every later answer are the same. Rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Take the start time again after a delayed search | The count is exact for that time, but a replay that missed blocks exits with 0 |
+| Count only the range's last block, which is known to be missed | Too low whenever more were missed |
+
 **Test.** `from_oldest_does_not_count_the_initial_gap_after_it_has_grown`.

@@ -15,4 +15,4 @@
 
 **Tests.** `a_replay_before_its_first_manifest_does_not_hide_a_failed_one`, `a_replay_of_another_app_does_not_hide_a_killed_one`, `only_a_replay_of_the_same_apps_completes_one_that_found_no_quorum`,
 `an_export_fails_after_a_replay_that_was_killed_before_a_quorum_answered`, `an_export_of_another_app_does_not_hide_the_lost_first_part_of_an_archive`.
-The follower's case is from reading the code, and has no test of its own.
+The follower's case is `an_export_fails_after_its_follower_was_killed_in_an_outage`.

@@ -1,42 +1,67 @@
 //! Finds where an app's expired states end, from certificates alone.
 
-use super::Auditor;
 use super::chain::compute_range_length;
-use crate::reader::{StateRange, retry_read};
-use certda_core::{AppId, Certificate, Timestamp};
-use std::ops::Range;
+use super::{Auditor, ReplayError};
+use crate::ReadError;
+use crate::reader::{Attempt, StateRange, retry_read};
+use certda_core::{AppId, Timestamp};
+use std::ops::{ControlFlow, Range};
 
 impl Auditor {
-    /// The first of `sequences` that is not known to have expired at `time`, or their end. A state
-    /// that cannot be read counts as not expired.
+    /// The first of `sequences` that is not known to have expired at `time`, or their end. The error
+    /// names the first state that could not be read; those before it had expired.
     pub async fn skip_expired_states(
         &self,
         app_id: AppId,
         sequences: Range<u64>,
         time: Timestamp,
-    ) -> u64 {
-        let client = self.reader.client();
-        let parameters = client.network.parameters();
-        let is_expired = |state: &Certificate| parameters.is_expired(state.timestamp, time);
-        let (mut from, mut max_count) = (sequences.start, 1_u16);
-        while from < sequences.end {
-            let count = compute_range_length(from, sequences.end).min(max_count);
-            let read = |attempt| self.reader.read_states(app_id, from, count, attempt);
-            match retry_read(client.timeout, read).await {
-                Ok(StateRange::Certified(states)) => {
-                    if let Some(index) = states.iter().position(|state| !is_expired(state)) {
-                        return from + index as u64;
-                    }
-                    from += states.len() as u64;
-                    max_count = max_count.saturating_mul(8);
-                }
-                Ok(StateRange::Expired {
-                    last_sequence,
-                    certificate,
-                }) if is_expired(&certificate) => from = last_sequence.saturating_add(1),
-                _ => return from,
+    ) -> Result<u64, ReplayError> {
+        let (mut sequence, mut max_count) = (sequences.start, 1_u16);
+        while sequence < sequences.end {
+            let count = compute_range_length(sequence, sequences.end).min(max_count);
+            let read = |attempt| self.skip_expired_range(app_id, sequence, count, time, attempt);
+            match retry_read(self.reader.client().timeout, read).await {
+                Ok(ControlFlow::Continue(next_sequence)) => sequence = next_sequence,
+                Ok(ControlFlow::Break(end_sequence)) => return Ok(end_sequence),
+                Err(cause) => return Err(ReplayError::Read { sequence, cause }),
             }
+            max_count = max_count.saturating_mul(8);
         }
-        sequences.end
+        Ok(sequences.end)
+    }
+
+    /// Breaks with the first state that is not known to have expired, or continues after the range.
+    async fn skip_expired_range(
+        &self,
+        app_id: AppId,
+        from: u64,
+        count: u16,
+        time: Timestamp,
+        attempt: Attempt,
+    ) -> Result<ControlFlow<u64, u64>, ReadError> {
+        let reader = &self.reader;
+        let parameters = reader.client().network.parameters();
+        let is_expired = |timestamp: &Timestamp| parameters.is_expired(*timestamp, time);
+        let states = match reader.read_states(app_id, from, count, attempt).await? {
+            StateRange::Certified(states) => states,
+            StateRange::Expired {
+                last_sequence,
+                certificate,
+            } if is_expired(&certificate.timestamp) => {
+                return Ok(ControlFlow::Continue(last_sequence.saturating_add(1)));
+            }
+            StateRange::Expired { .. } => return Ok(ControlFlow::Break(from)),
+        };
+        let timestamps = states.iter().map(|state| state.timestamp);
+        let mut timestamps = Vec::from_iter(timestamps.take_while(is_expired));
+        if !timestamps.is_empty() {
+            (reader.raise_state_timestamps(app_id, from, &mut timestamps, attempt)).await?;
+        }
+        let expired_count = timestamps.into_iter().take_while(is_expired).count();
+        let end_sequence = from + expired_count as u64;
+        Ok(match expired_count < states.len() {
+            true => ControlFlow::Break(end_sequence),
+            false => ControlFlow::Continue(end_sequence),
+        })
     }
 }

@@ -33,7 +33,7 @@ impl Reader {
     }
 
     /// Like `get_blob`, but never `NotFound`: the certificate's timestamp and the validators'
-    /// clocks decide between `Expired` and `Unavailable`.
+    /// clocks decide between `Expired` and `Unavailable`. A state's latest certificate counts.
     pub async fn get_certified_blob(
         &self,
         certificate: &Verified<Certificate>,
@@ -66,7 +66,7 @@ impl Reader {
         partial: &PartialFragments,
         attempt: Attempt,
     ) -> Result<Bytes, ReadError> {
-        let (blob_id, timestamp) = (certificate.subject.blob_id(), certificate.timestamp);
+        let (blob_id, mut timestamp) = (certificate.subject.blob_id(), certificate.timestamp);
         let result = match certificate.subject {
             Subject::InvalidEncoding { .. } => {
                 Err(self.read_proof(certificate, partial, attempt).await)
@@ -81,9 +81,18 @@ impl Reader {
             result => return result,
         };
         let parameters = self.client.network.parameters();
-        Err(match self.read_expiry_time(attempt).await {
-            Some(now) if parameters.is_expired(timestamp, now) => ReadError::Expired { timestamp },
-            _ => ReadError::Unavailable { cause },
+        let now = self.read_expiry_time(attempt).await;
+        let is_expired = |timestamp| now.is_some_and(|now| parameters.is_expired(timestamp, now));
+        if let Subject::State(header) = &certificate.subject
+            && is_expired(timestamp)
+        {
+            let timestamps = std::slice::from_mut(&mut timestamp);
+            (self.raise_state_timestamps(header.app_id, header.sequence, timestamps, attempt))
+                .await?;
+        }
+        Err(match is_expired(timestamp) {
+            true => ReadError::Expired { timestamp },
+            false => ReadError::Unavailable { cause },
         })
     }
 

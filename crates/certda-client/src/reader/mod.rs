@@ -26,6 +26,7 @@ mod fragment_check;
 mod head;
 mod poll;
 mod ranking;
+mod renewals;
 mod retry;
 mod state;
 mod state_wait;

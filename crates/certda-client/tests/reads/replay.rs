@@ -542,6 +542,44 @@ async fn a_stored_expired_state_does_not_hide_a_retained_successor() {
     }
 }
 
+/// Five states whose first certificates have expired. Validator 0 answers first, and withholds
+/// the renewal of state 2.
+async fn create_withheld_renewal() -> (Arc<ScriptedNetwork>, AppId) {
+    let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+    let app_id = network.add_app().app_id();
+    let states = [(); 5].map(|()| network.append_block(app_id, 10).0);
+    sleep(RETENTION * 2).await;
+    let renewal = network.certify_subject(states[2].subject);
+    network.update_validators(1..4, |validator| validator.store_certificate(&renewal));
+    let round_trip = Duration::from_millis(300);
+    network.set_behavior(1..4, Behavior::Distant { round_trip });
+    (network, app_id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_certificate_does_not_extend_the_initial_gap_over_a_renewed_state() {
+    let (network, app_id) = create_withheld_renewal().await;
+    let reader = network.create_reader();
+    let time = reader.get_validator_time().await.unwrap();
+    let auditor = Auditor::new(reader, 1);
+    let end_sequence = auditor.skip_expired_states(app_id, 0..5, time).await;
+    assert_eq!(end_sequence.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_certificate_does_not_make_a_renewed_block_expired() {
+    let (network, app_id) = create_withheld_renewal().await;
+    network.update_all(|validator| validator.fragments.clear());
+    assert_eq!(
+        describe_replay(&network, app_id, select_range(1, None)).await,
+        "expired:1-1 unavailable:2"
+    );
+    assert_matches!(
+        network.create_reader().get_block(app_id, 2).await,
+        Err(ReadError::Unavailable { .. })
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn waits_for_a_state_end_on_distant_validators() {
     for round_trip in [300, 1500].map(Duration::from_millis) {

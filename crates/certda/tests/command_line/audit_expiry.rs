@@ -2,10 +2,15 @@
 
 use crate::audit::{post_blocks, run_lines};
 use crate::audit_export::{convert_manifest_to_version_2, read_manifest};
-use crate::harness::{Workspace, assert_exit_code, wait_until};
+use crate::forced_recovery::call_validator;
+use crate::harness::{Workspace, assert_exit_code, format_root, wait_until};
+use certda_client::read_network_file;
+use certda_core::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
 use std::process::Child;
+use std::time::Duration;
 
 const MANIFEST_NAME: &str = "files/manifest.json";
 /// Long enough that a replay reads the blocks that were just posted, on a busy machine too.
@@ -249,4 +254,86 @@ fn from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks() {
         let summary = workspace.run_json("audit replay --all --from oldest --output-dir export");
         assert_eq!(summary["block_count"], 1);
     }
+}
+
+/// Posts sequence 0, and certifies sequence 1 with an earlier timestamp. Returns a time at which
+/// only sequence 1 has expired.
+fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    workspace.write_blob("first", 1000);
+    let root = format_root(0);
+    workspace.run_json(&format!(
+        "post first --state-root {root} --certificate state"
+    ));
+    let artifact = Artifact::from_bytes(&workspace.read_file("state"), network.id());
+    let Ok(Artifact::Certificate(first)) = artifact else {
+        panic!("expected a certificate, found {artifact:?}");
+    };
+    let (app_id, previous) = (first.subject.app_id(), first.subject.state_header());
+    let blob = (network.codec().encode_blob(app_id, "second".into())).unwrap();
+    let header = StateHeader::new_successor(app_id, previous, blob.blob_id(), StateRoot::ZERO);
+    let timestamp = first.timestamp - Duration::from_millis(2);
+    let submit_certificate = |validator, certificate: &Certificate| {
+        let create_request = |_: &_, _: &_| Request::from_certificate(certificate.clone());
+        call_validator(workspace, validator, create_request).unwrap();
+    };
+    let mut votes = VoteAggregator::new(network.clone(), Subject::State(header), timestamp);
+    for validator in network.thresholds().validator_indexes() {
+        submit_certificate(validator, &first);
+        let response = call_validator(workspace, validator, |_, key| {
+            let proposal = StateProposal::sign(key, network.id(), header, timestamp, None);
+            Request::Propose(Proposal {
+                body: ProposalBody::State(proposal),
+                fragment: Some(blob.get_fragment(validator)),
+            })
+        });
+        let Ok(Response::Vote(vote)) = response else {
+            panic!("expected a vote, found {response:?}");
+        };
+        votes.add_vote(validator, &vote);
+    }
+    let second = votes.build_certificate().unwrap();
+    for validator in network.thresholds().validator_indexes() {
+        submit_certificate(validator, &second);
+    }
+    timestamp + network.parameters().retention.unwrap() + Duration::from_millis(1)
+}
+
+/// The validators keep only the certificate of sequence 1, which had expired at the first run.
+#[test]
+fn from_oldest_accepts_no_retained_block_before_an_expired_one() {
+    let workspace = Workspace::with_localnet("--apps 1 --retention 20s --vote-window 10s");
+    let initial_time = post_backdated_successor(&workspace);
+    let export = "audit replay --all --output-dir export";
+    workspace.run_json(&format!("{export} --from 2"));
+    // The next run searches as if it were a first run at `initial_time`.
+    let mut manifest = read_manifest(&workspace);
+    let request = &mut manifest["position"]["requests"][workspace.get_app_id()];
+    request["initial_time_ms"] = json!(initial_time.0);
+    request["initial_state_count"] = json!(2);
+    workspace.write_file("export/manifest.json", manifest.to_string());
+    workspace.run_json(&format!("{export} --from 2"));
+
+    wait_until_expired(&workspace, 0);
+    let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
+    wait_until(|| list_ranges()[0]["last_sequence"] == 1);
+    let lines = run_lines(&workspace, &format!("{export} --from oldest"), 4);
+    assert_eq!(lines[0]["missed_count"], 2);
+}
+
+#[test]
+fn a_replay_that_is_killed_at_its_first_block_has_recorded_the_initial_gap() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    wait_until_expired(&workspace, 0);
+    wait_until_expired(&workspace, 1);
+    post_blocks(&workspace, 2..3);
+    let follow = "audit replay --all --follow --from oldest --output-dir export";
+    let mut follower = workspace.build_command(follow).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("kind=block")));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    let request = &read_manifest(&workspace)["position"]["requests"][workspace.get_app_id()];
+    assert_eq!(request["initial_gap_end_sequence"], 2);
 }

@@ -1,7 +1,8 @@
 //! `audit replay --follow` outlasts an outage, and does not pass during one.
 
-use crate::audit::post_blocks;
-use crate::harness::Workspace;
+use crate::audit::{post_blocks, run_lines};
+use crate::audit_export::read_manifest;
+use crate::harness::{Workspace, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
@@ -26,4 +27,34 @@ fn a_follower_starts_in_an_outage_and_exits_with_3_in_the_next() {
     let expected = json!([{"app_id": workspace.get_app_id(), "sequence": 1}]);
     assert_eq!(lines.last().unwrap()["unverified_states"], expected);
     assert_eq!(follower.wait().unwrap().code(), Some(3));
+}
+
+/// The export has every block of the follower's start, so only the wait leaves it unverified.
+#[test]
+fn an_export_fails_after_its_follower_was_killed_in_an_outage() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    let app_id = workspace.get_app_id();
+    post_blocks(&workspace, 0..1);
+    let export = "audit replay --all --output-dir export";
+    let mut command = workspace.build_command(&format!("{export} --follow --timeout 3s"));
+    let mut follower = command.spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let wait_for_unknown_ends = |expected: Value| {
+        wait_until(|| {
+            let manifest = read_manifest(&workspace);
+            manifest["apps"][&app_id]["next_sequence"] == 1
+                && manifest["position"]["unknown_end_apps"] == expected
+        });
+    };
+    wait_for_unknown_ends(json!([]));
+    workspace.run_json("localnet pause --dir net 0 1");
+    assert!(lines.any(|line| line.unwrap().contains("kind=unavailable")));
+    wait_for_unknown_ends(json!([app_id]));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    run_lines(&workspace, "audit verify-export export", 3);
+
+    workspace.run_json("localnet resume --dir net 0 1");
+    workspace.run_json(export);
+    workspace.run_json("audit verify-export export");
 }

@@ -365,6 +365,12 @@ impl Export {
         self.commit_changes(self.is_seal_due()).await
     }
 
+    /// Returns when everything is durable.
+    pub async fn write_checkpoint(&mut self) -> Result<()> {
+        self.start_checkpoint().await?;
+        self.wait_for_checkpoint().await
+    }
+
     /// Seals the open part, and returns when everything is durable.
     pub async fn close(&mut self) -> Result<()> {
         self.commit_changes(self.open_part.is_some()).await?;

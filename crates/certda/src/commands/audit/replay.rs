@@ -29,12 +29,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 /// Hides the round trips at the start of each app. With `--follow` all apps run at once.
 const MAX_CONCURRENT_APPS: usize = 16;
 /// Each search asks every validator.
 const MAX_CONCURRENT_GAP_SEARCHES: usize = 64;
+const GAP_SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the work that a crash loses.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The summary lists this many findings; each one is also logged.
@@ -61,11 +62,19 @@ struct ReplaySummary {
 /// What happens next in any of the running replays.
 enum Event {
     Item(AppId, Box<Result<ReplayItem, ReplayError>>),
-    /// With the gap's exclusive end, and the range to replay.
-    InitialGapFound(AppId, u64, Box<ReplayOptions>),
+    /// With the gap's exclusive end.
+    GapSearchFinished(AppId, Box<(GapSearch, Result<u64, ReplayError>)>),
     SliceFinished(AppId),
     StatesCounted(AppId, u64),
     AppsListed(Vec<SelectedApp>),
+}
+
+/// The search for the end of an app's initial gap.
+#[derive(Clone, Copy)]
+struct GapSearch {
+    max_end_sequence: u64,
+    /// The range to replay afterwards.
+    options: ReplayOptions,
 }
 
 struct Replay {
@@ -80,6 +89,7 @@ struct Replay {
     state_counts: FuturesUnordered<BoxFuture<'static, Event>>,
     queue: AppQueue,
     running_slice_count: usize,
+    running_search_count: usize,
     gap_search_permits: Arc<Semaphore>,
     apps: BTreeMap<AppId, AppCoverage>,
     progress_bar: ProgressBar,
@@ -111,6 +121,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         state_counts: FuturesUnordered::new(),
         queue: AppQueue::default(),
         running_slice_count: 0,
+        running_search_count: 0,
         gap_search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_GAP_SEARCHES)),
         apps: BTreeMap::new(),
         progress_bar: create_progress_bar(0)?,
@@ -258,7 +269,11 @@ impl Replay {
             && request.initial_gap_end_sequence < max_gap_end_sequence
             && (self.export.is_some() || self.arguments.from == Some(Start::Oldest))
         {
-            self.start_gap_search(app_id, request, max_gap_end_sequence, options);
+            let search = GapSearch {
+                max_end_sequence: max_gap_end_sequence,
+                options,
+            };
+            self.start_gap_search(app_id, request, search, Duration::ZERO);
         } else {
             self.queue_app(app_id, request, options);
         }
@@ -270,30 +285,70 @@ impl Replay {
         &mut self,
         app_id: AppId,
         request: AppRequest,
-        max_end_sequence: u64,
-        options: ReplayOptions,
+        search: GapSearch,
+        delay: Duration,
     ) {
         let (auditor, permits) = (self.auditor.clone(), self.gap_search_permits.clone());
         let search = async move {
+            sleep(delay).await;
             let _permit = permits.acquire().await;
-            let sequences = request.initial_gap_end_sequence..max_end_sequence;
+            let sequences = request.initial_gap_end_sequence..search.max_end_sequence;
             let time = Timestamp(request.initial_time_ms);
-            let end_sequence = auditor.skip_expired_states(app_id, sequences, time).await;
-            Event::InitialGapFound(app_id, end_sequence, Box::new(options))
+            let result = auditor.skip_expired_states(app_id, sequences, time).await;
+            Event::GapSearchFinished(app_id, Box::new((search, result)))
         };
         let (task, event) = search.remote_handle();
         tokio::spawn(task);
         self.events.push(event.into_stream().boxed());
+        self.running_search_count += 1;
     }
 
-    fn handle_initial_gap(&mut self, app_id: AppId, end_sequence: u64, options: ReplayOptions) {
+    async fn handle_gap_search(
+        &mut self,
+        app_id: AppId,
+        search: GapSearch,
+        result: Result<u64, ReplayError>,
+    ) -> Result<()> {
+        self.running_search_count -= 1;
         let Some(app) = self.apps.get_mut(&app_id) else {
-            return;
+            return Ok(());
         };
-        app.request.initial_gap_end_sequence = end_sequence;
-        let request = app.request;
+        if let Ok(sequence) | Err(ReplayError::Read { sequence, .. }) = result {
+            app.request.initial_gap_end_sequence = sequence;
+        }
+        let end_sequence = app.request.initial_gap_end_sequence;
+        if result.is_ok() && end_sequence < search.max_end_sequence {
+            // No other certificate, such as a liar's or a successor's, may extend the gap.
+            app.request.initial_state_count = end_sequence;
+        }
+        let (request, was_unavailable) = (app.request, std::mem::take(&mut app.is_unavailable));
         (self.export.iter_mut()).for_each(|export| export.record_request(app_id, request));
-        if self.arguments.from == Some(Start::Oldest) && request.starts_after_initial_gap() {
+        let is_from_oldest = self.arguments.from == Some(Start::Oldest);
+        let is_end_required = is_from_oldest
+            && app.is_before_first_block
+            && self.arguments.to.is_none_or(|to| end_sequence <= to);
+        if let Some(error) = result.err().filter(|_| is_end_required) {
+            if !self.arguments.follow {
+                self.handle_error(app_id, error);
+                return Ok(());
+            }
+            app.is_unavailable = true;
+            tracing::warn!(%app_id, "{error}; retrying");
+            self.start_gap_search(app_id, request, search, GAP_SEARCH_RETRY_INTERVAL);
+            if !was_unavailable {
+                let item = ReplayItem::UnavailableSequence(Some(end_sequence));
+                self.handle_item(app_id, &item).await?;
+            }
+            return Ok(());
+        }
+        // A later run may be unable to repeat the searches.
+        if self.running_search_count == 0 {
+            self.record_unknown_ends();
+            if let Some(export) = &mut self.export {
+                export.write_checkpoint().await?;
+            }
+        }
+        if is_from_oldest && request.starts_after_initial_gap() {
             self.first_error
                 .get_or_insert(ExitReason::Usage.to_error(format!(
                     "the export of app {app_id} starts at sequence {}, and earlier blocks are not \
@@ -301,7 +356,8 @@ impl Replay {
                     request.first_sequence
                 )));
         }
-        self.queue_app(app_id, request, options);
+        self.queue_app(app_id, request, search.options);
+        Ok(())
     }
 
     fn queue_app(&mut self, app_id: AppId, request: AppRequest, options: ReplayOptions) {
@@ -453,8 +509,9 @@ impl Replay {
                         app.locked_end_sequence = app.locked_end_sequence.min(state_count);
                     }
                 }
-                Some(Event::InitialGapFound(app_id, end_sequence, options)) => {
-                    self.handle_initial_gap(app_id, end_sequence, *options);
+                Some(Event::GapSearchFinished(app_id, outcome)) => {
+                    let (search, result) = *outcome;
+                    self.handle_gap_search(app_id, search, result).await?;
                 }
                 Some(Event::SliceFinished(app_id)) => {
                     self.running_slice_count -= 1;
