@@ -15,4 +15,8 @@ a start at 0. The export's own first sequence now counts: `from_oldest_is_refuse
 
 **A regression.** That fix first refused every such export. The next independent test showed that `43a83c5` also starts late with `--from oldest`, whose own command then no longer resumed.
 The first run now asks the validators whether the earlier states have expired. If not, it still continues the export, and then exits with 2:
-`from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks`. If a kill or an outage cuts that search short, a run without `--from` repeats it.
+`from_oldest_resumes_a_version_2_export_that_starts_after_expired_blocks`.
+
+**An interrupted search.** Another independent test killed that first run within a second, and `--from oldest` was then refused for ever. The repeated search kept the first run's time,
+for which the validators had deleted the evidence. An unfinished search before an export's start is now repeated at the present time, and only a finished one refuses the option:
+`from_oldest_resumes_a_version_2_export_whose_first_search_was_interrupted`.

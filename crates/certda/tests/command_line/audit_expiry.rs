@@ -337,3 +337,29 @@ fn a_replay_that_is_killed_at_its_first_block_has_recorded_the_initial_gap() {
     let request = &read_manifest(&workspace)["position"]["requests"][workspace.get_app_id()];
     assert_eq!(request["initial_gap_end_sequence"], 2);
 }
+
+#[test]
+fn from_oldest_resumes_a_version_2_export_whose_first_search_was_interrupted() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..2);
+    wait_until_expired(&workspace, 0);
+    wait_until_expired(&workspace, 1);
+    post_blocks(&workspace, 2..3);
+    workspace.run_json("audit replay --all --from 2 --output-dir export");
+    convert_manifest_to_version_2(&workspace);
+    let replay = "audit replay --all --from oldest --output-dir export";
+    workspace.run_json(replay);
+    // A replay that is killed during its search leaves 0 in this field.
+    let mut manifest = read_manifest(&workspace);
+    let request = &mut manifest["position"]["requests"][workspace.get_app_id()];
+    assert_eq!(request["initial_gap_end_sequence"], 2);
+    request["initial_gap_end_sequence"] = json!(0);
+    workspace.write_file("export/manifest.json", manifest.to_string());
+    wait_until_expired(&workspace, 2);
+    let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
+    wait_until(|| list_ranges()[0]["last_sequence"] == 2);
+    for sequence in 3..5 {
+        post_blocks(&workspace, sequence..sequence + 1);
+        assert_eq!(workspace.run_json(replay)["block_count"], 1);
+    }
+}

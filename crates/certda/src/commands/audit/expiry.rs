@@ -39,6 +39,11 @@ impl AppRequest {
         self.initial_gap_end_sequence < self.first_sequence
     }
 
+    /// A search that finds a retained state lowers `initial_state_count` to its sequence.
+    pub fn is_gap_search_finished(&self) -> bool {
+        self.initial_gap_end_sequence >= self.initial_state_count
+    }
+
     /// The end of the known initial gap, or 0 if that leaves no block up to `to`.
     pub fn get_accepted_end_sequence(&self, to: Option<u64>) -> u64 {
         let end_sequence = Some(self.initial_gap_end_sequence);

@@ -186,9 +186,10 @@ impl Export {
     fn omits_retained_block(&self, app_id: AppId, app: &AppExport) -> bool {
         match self.network.parameters().retention {
             None => app.first_sequence > 0,
-            // Without a request, as in versions 1 and 2, the search for the initial gap decides.
-            Some(_) => (self.position.requests.get(&app_id))
-                .is_some_and(AppRequest::starts_after_initial_gap),
+            // Without a finished search, as in versions 1 and 2, this run's search decides.
+            Some(_) => (self.position.requests.get(&app_id)).is_some_and(|request| {
+                request.is_gap_search_finished() && request.starts_after_initial_gap()
+            }),
         }
     }
 

@@ -73,6 +73,7 @@ enum Event {
 #[derive(Clone, Copy)]
 struct GapSearch {
     max_end_sequence: u64,
+    time: Timestamp,
     /// The range to replay afterwards.
     options: ReplayOptions,
 }
@@ -198,7 +199,7 @@ impl Replay {
                 };
                 let request = (self.export.as_ref())
                     .map_or(request, |export| export.resume_request(app_id, request));
-                self.add_app(app, request);
+                self.add_app(app, request, start_time);
             }
         }
         if let Some(export) = self.export.as_mut().filter(|_| self.arguments.all) {
@@ -207,7 +208,12 @@ impl Replay {
         self.record_unknown_ends();
     }
 
-    fn add_app(&mut self, app: SelectedApp, mut request: AppRequest) {
+    fn add_app(
+        &mut self,
+        app: SelectedApp,
+        mut request: AppRequest,
+        start_time: Option<Timestamp>,
+    ) {
         let SelectedApp {
             app_id,
             state_count,
@@ -269,7 +275,14 @@ impl Replay {
             && request.initial_gap_end_sequence < max_gap_end_sequence
             && (self.export.is_some() || self.arguments.from == Some(Start::Oldest))
         {
+            // Only the states before an export's start remain, if an earlier release began it. That
+            // release recorded no time, and validators may have deleted the evidence for an earlier one.
+            let exported_app = (self.export.as_ref()).and_then(|export| export.get_app(app_id));
+            let is_before_export = exported_app.is_some_and(|app| app.next_sequence > 0)
+                && max_gap_end_sequence <= request.first_sequence;
+            let time = start_time.filter(|_| is_before_export);
             let search = GapSearch {
+                time: time.unwrap_or(Timestamp(request.initial_time_ms)),
                 max_end_sequence: max_gap_end_sequence,
                 options,
             };
@@ -293,8 +306,9 @@ impl Replay {
             sleep(delay).await;
             let _permit = permits.acquire().await;
             let sequences = request.initial_gap_end_sequence..search.max_end_sequence;
-            let time = Timestamp(request.initial_time_ms);
-            let result = auditor.skip_expired_states(app_id, sequences, time).await;
+            let result = auditor
+                .skip_expired_states(app_id, sequences, search.time)
+                .await;
             Event::GapSearchFinished(app_id, Box::new((search, result)))
         };
         let (task, event) = search.remote_handle();
