@@ -31,8 +31,11 @@ const BLOOM_BITS_PER_KEY: f32 = 10.0;
 const MAX_UNMERGED_BATCH_COUNT: usize = 200;
 /// Covers a table's metadata and the new version file.
 const BATCH_OVERHEAD_BYTES: u64 = 256 << 10;
-/// Each failed merge leaves its partial tables behind until the next open.
-const MAX_MERGE_RETRY_COUNT: u32 = 5;
+/// After that, a failed merge of the batches fails the next batch, and is repeated with it.
+const MAX_BATCH_MERGE_RETRY_COUNT: u32 = 5;
+
+/// The id of the current manifest, its checksum, and the type of that checksum.
+type ManifestPointer = (u64, u128, u8);
 
 pub(super) struct LsmIndex {
     shared: Arc<SharedTree>,
@@ -46,13 +49,16 @@ struct SharedTree {
     path: PathBuf,
     sequence: SequenceNumberCounter,
     busy_levels: Mutex<[bool; LEVEL_COUNT]>,
-    /// Why a background merge failed. The next batch reports it.
+    /// The corruption that a background merge found. The next batch reports it.
     merge_error: Mutex<Option<io::Error>>,
 }
 
 /// The consecutive failures of one kind of merge, such as in an outage of the disk's reads.
+/// Each leaves its partial tables behind until the next open, so the delay doubles.
 #[derive(Default)]
 struct MergeBackoff {
+    /// Without it, only corruption is an error.
+    max_retry_count: Option<u32>,
     failure_count: u32,
     /// Batches until the next attempt.
     remaining_batch_count: u32,
@@ -105,7 +111,10 @@ impl LsmIndex {
         Ok(Self {
             shared,
             table_check: Mutex::default(),
-            batch_merge_backoff: Mutex::default(),
+            batch_merge_backoff: Mutex::new(MergeBackoff {
+                max_retry_count: Some(MAX_BATCH_MERGE_RETRY_COUNT),
+                ..MergeBackoff::default()
+            }),
             compactor: Some((sender, thread)),
         })
     }
@@ -135,18 +144,18 @@ impl SharedTree {
         while let Some(Merge { source, target }) = self.claim_merge(choose)? {
             let to_level = |level| u8::try_from(level).unwrap_or(u8::MAX);
             let strategy = Arc::new(PullDown(to_level(source), to_level(target)));
-            let result = self.tree.compact(strategy, self.sequence.get());
+            let result = self.change_version(|| self.tree.compact(strategy, self.sequence.get()));
             let mut busy_levels = self.busy_levels.lock();
             (busy_levels[source], busy_levels[target]) = (false, false);
             match result.map_err(convert_error(&self.path)) {
                 Err(error) if is_disk_full(&error) => break,
                 Err(error)
                     if !is_corrupt_index(&error)
-                        && backoff.failure_count < MAX_MERGE_RETRY_COUNT =>
+                        && backoff.max_retry_count != Some(backoff.failure_count) =>
                 {
                     tracing::warn!(%error, "a merge of the index failed, and will be repeated");
                     backoff.failure_count += 1;
-                    backoff.remaining_batch_count = 1 << backoff.failure_count;
+                    backoff.remaining_batch_count = 2_u32.saturating_pow(backoff.failure_count);
                     break;
                 }
                 result => result?,
@@ -183,7 +192,7 @@ impl SharedTree {
         Ok(measure_space(&self.path)?.free_bytes >= bytes + BATCH_OVERHEAD_BYTES)
     }
 
-    /// Returns whether the batch failed before it wrote a manifest, as when its tables cannot be read
+    /// Returns whether the batch or its merge failed before it wrote a manifest, as when its tables cannot be read
     /// back. Nothing refers to them then, so they are removed and the batch can be repeated.
     fn discard_failed_batch(&self) -> io::Result<bool> {
         let busy_levels = self.busy_levels.lock();
@@ -212,7 +221,48 @@ impl SharedTree {
                 None => ingestion.write_tombstone(&key[..])?,
             }
         }
-        ingestion.finish()
+        self.change_version(|| ingestion.finish())
+    }
+
+    /// Runs `change`, which writes the next manifest. The library can fail after its pointer names
+    /// that manifest, and its next change would truncate it.
+    fn change_version(
+        &self,
+        change: impl FnOnce() -> lsm_tree::Result<()>,
+    ) -> lsm_tree::Result<()> {
+        self.restore_manifest_pointer()?;
+        change().inspect_err(|_| {
+            // For a change that is running on the other thread. A later one tries again.
+            let _ = self.restore_manifest_pointer();
+        })
+    }
+
+    /// Makes the pointer name the manifest of the version in memory, if a failed change left a later one.
+    fn restore_manifest_pointer(&self) -> io::Result<()> {
+        // Every change takes a sequence number, and writes its manifest, under this lock.
+        let (version_id, _version_lock) = loop {
+            let sequence = self.sequence.get();
+            let version_id = self.tree.current_version().id();
+            let version_lock = self.tree.get_version_history_lock();
+            if self.sequence.get() == sequence {
+                break (version_id, version_lock);
+            }
+        };
+        if !fs::exists(self.path.join(format!("v{}", version_id + 1)))? {
+            return Ok(());
+        }
+        let pointer_path = self.path.join(MANIFEST_POINTER_FILE);
+        let (named_id, _, checksum_type): ManifestPointer =
+            borsh::from_slice(&fs::read(&pointer_path)?)?;
+        if named_id != version_id {
+            let checksum = xxh3_128(&fs::read(self.path.join(format!("v{version_id}")))?);
+            let new_path = pointer_path.with_extension("new");
+            let mut file = fs::File::create(&new_path)?;
+            borsh::to_writer(&mut file, &(version_id, checksum, checksum_type))?;
+            file.sync_all()?;
+            fs::rename(new_path, pointer_path)?;
+        }
+        fs::File::open(&self.path)?.sync_all()
     }
 }
 
@@ -239,7 +289,12 @@ impl KeyValueIndex for LsmIndex {
     fn write_batch(&self, changes: &Changes) -> io::Result<()> {
         let shared = &self.shared;
         shared.merge_error.lock().take().map_or(Ok(()), Err)?;
-        shared.run_merges(choose_batch_merge, &mut self.batch_merge_backoff.lock())?;
+        let discard_tables = |error| match shared.discard_failed_batch() {
+            Ok(true) if !is_disk_full(&error) => make_transient(error),
+            _ => error,
+        };
+        (shared.run_merges(choose_batch_merge, &mut self.batch_merge_backoff.lock()))
+            .map_err(discard_tables)?;
         let batch_bytes: usize = changes
             .iter()
             .map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len))
@@ -252,10 +307,7 @@ impl KeyValueIndex for LsmIndex {
         shared
             .ingest_changes(changes)
             .map_err(convert_error(&shared.path))
-            .map_err(|error| match shared.discard_failed_batch() {
-                Ok(true) if !is_disk_full(&error) => make_transient(error),
-                _ => error,
-            })?;
+            .map_err(discard_tables)?;
         if let Some((sender, _)) = &self.compactor {
             // A full channel already holds a request.
             let _ = sender.try_send(());
@@ -282,7 +334,7 @@ fn check_manifest(path: &Path) -> io::Result<()> {
     let Some(pointer) = allow_missing(fs::read(path.join(MANIFEST_POINTER_FILE)))? else {
         return Ok(());
     };
-    let (version_id, checksum, _checksum_type): (u64, u128, u8) = borsh::from_slice(&pointer)?;
+    let (version_id, checksum, _checksum_type): ManifestPointer = borsh::from_slice(&pointer)?;
     if xxh3_128(&fs::read(path.join(format!("v{version_id}")))?) != checksum {
         return Err(io::Error::other(format!(
             "manifest v{version_id} fails its checksum"

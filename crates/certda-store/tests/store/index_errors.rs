@@ -4,6 +4,7 @@ use crate::fixture::*;
 use certda_store::{KeyValueIndex, Store, StoreError, open_directory};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{fs, io, path::Path, sync::Arc, time::Duration};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The reads fail from each lookup on of a call that expires two segments and closes a third.
 #[test]
@@ -127,8 +128,7 @@ fn a_checkpoint_whose_table_fails_is_repeated_and_leaves_no_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the sixth failure of a merge stops writes")]
-fn known_issue_writes_resume_after_six_failures_of_a_merge() {
+fn writes_resume_after_six_failures_of_a_merge() {
     let (fixture, path) = Fixture::in_directory(create_network_with_retention(4, None));
     let chain = create_chain(&fixture.network, 1, 101, 100);
     let (last_block, earlier_blocks) = chain.split_last().unwrap();
@@ -149,9 +149,78 @@ fn known_issue_writes_resume_after_six_failures_of_a_merge() {
     let result = write_block(last_block);
     drop(store);
     commit_records(&fixture.open_intact(), &last_block.to_records());
-    assert_eq!(
-        result,
-        Ok(()),
-        "known issue: the sixth failure of a merge stops writes"
-    );
+    assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn a_merge_that_keeps_failing_leaves_no_further_table() {
+    let directory = tempfile::tempdir().unwrap();
+    let (index, written_count) = write_during_outage(directory.path(), 200);
+    let tables_path = directory.path().join("index/tables");
+    let count_tables = || fs::read_dir(&tables_path).unwrap().count();
+    let table_count = count_tables();
+    let (table_path, moved_path) = (tables_path.join("0"), directory.path().join("table"));
+    fs::rename(&table_path, &moved_path).unwrap();
+    fs::create_dir(&table_path).unwrap();
+    for attempt_index in 0..20 {
+        // Stands for the output of a merge that fails after its first read.
+        fs::write(tables_path.join(format!("{}", 1000 + attempt_index)), [0]).unwrap();
+        let error = write_batch(&*index, 200).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+    }
+    assert_eq!(count_tables(), table_count);
+    fs::remove_dir(&table_path).unwrap();
+    fs::rename(&moved_path, &table_path).unwrap();
+    write_batch(&*index, 200).unwrap();
+    let entries = index.scan_range(&[0], &[255], 255).unwrap();
+    assert_eq!(entries.len(), written_count + 1);
+}
+
+/// Only the merges of whole levels, which run in the background, read the large table.
+#[test]
+fn batches_are_written_while_a_background_merge_keeps_failing() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    let index = disk.open_index().unwrap();
+    let write_value = |key: u16, length: usize| {
+        let hash_offset = |offset: usize| xxh3_64_with_seed(&offset.to_le_bytes(), key.into());
+        let value = Vec::from_iter((0..length).map(|offset| hash_offset(offset).to_le_bytes()[0]));
+        let entries = [(0, vec![0]), (key, value)];
+        let changes = entries.map(|(key, value)| (key.to_be_bytes().to_vec(), Some(value)));
+        index.write_batch(&changes.into())
+    };
+    (1..5).for_each(|key| write_value(key, 25_000).unwrap());
+    write_value(5, 1000).unwrap();
+    let table_path = directory.path().join("index/tables/4");
+    assert!(fs::metadata(&table_path).unwrap().len() > 100_000);
+    let moved_path = directory.path().join("table");
+    fs::rename(&table_path, &moved_path).unwrap();
+    fs::create_dir(&table_path).unwrap();
+    // The keys repeat, so that no further level is added.
+    (0..300).for_each(|batch_index| write_value(5 + batch_index % 24, 1000).unwrap());
+    fs::remove_dir(&table_path).unwrap();
+    fs::rename(&moved_path, &table_path).unwrap();
+    assert_eq!(index.scan_range(&[0], &[255], 1000).unwrap().len(), 29);
+}
+
+/// A batch failed after `current` had come to name its manifest. Its repetition truncates that
+/// manifest and fails too, and the process is killed.
+#[test]
+fn a_repeated_batch_does_not_overwrite_the_current_manifest() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    let index = disk.open_index().unwrap();
+    write_batch(&*index, 1).unwrap();
+    let pointer_path = directory.path().join("index/current");
+    let mut pointer = fs::read(&pointer_path).unwrap();
+    pointer[0] += 1;
+    let manifest_path = directory.path().join(format!("index/v{}", pointer[0]));
+    fs::write(pointer_path, pointer).unwrap();
+    fs::create_dir(&manifest_path).unwrap();
+    write_batch(&*index, 2).unwrap_err();
+    drop(index);
+    fs::remove_dir(&manifest_path).unwrap();
+    fs::write(manifest_path, []).unwrap();
+    let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
+    assert_eq!(entries.unwrap(), [0, 1].map(|key| (vec![key], vec![key])));
 }
