@@ -369,3 +369,38 @@ async fn without_spare_disk_space_large_proofs_are_downloaded_in_turn() {
     let durations = download_large_proofs(Some(85 << 20)).await;
     assert_eq!(durations, [100, 200, 300]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_fills_the_disk_is_repeated_at_a_later_proposal() {
+    const FRAGMENT_BYTES: usize = 3 << 20;
+    let fixture = Fixture::start(Parameters::default()).await;
+    let (app, codec) = (fixture.connect_app(1).await, fixture.network.codec());
+    let data = (0..4).map(|index| vec![index * index + 1; FRAGMENT_BYTES].into());
+    let size = 2 * FRAGMENT_BYTES as u64;
+    let fragments = (codec.commit_fragments(app.key.app_id(), size, data.collect())).unwrap();
+    post_fragments(&fixture, &app, &fragments).await;
+    let proof_blob_id = serve_proof(&fixture, &fragments[..2]);
+    fixture.host.proof.lock().delay = Duration::from_secs(5);
+    let has_scratch_file = || {
+        let names = fixture.disk.list_files().unwrap();
+        names.iter().any(|name| name.starts_with("scratch-"))
+    };
+    let session = fixture.connect_peer(1).await;
+    let create_request = || create_proposal(&fixture, &fragments, proof_blob_id);
+    let response = send_request(&session, create_request()).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(has_scratch_file());
+    fixture.disk.set_capacity(Some(1));
+    let expected = Response::Refused(Refusal::DiskFull);
+    assert_eq!(response.await.unwrap(), expected);
+    sleep(Duration::from_secs(2)).await;
+    assert!(!has_scratch_file());
+
+    fixture.disk.set_capacity(None);
+    sleep(Duration::from_secs(10)).await;
+    let timestamp = fixture.host.now();
+    let response = call(&session, create_request()).await;
+    assert!(matches!(response, Response::Vote { .. }), "{response:?}");
+    assert_eq!(read_promise(&fixture, proof_blob_id), Some(timestamp));
+    assert!(read_promise(&fixture, codec.compute_blob_id(&fragments[0].header)).is_some());
+}
