@@ -279,7 +279,8 @@ struct HolderCheck<'a, F> {
     auditor: &'a Auditor,
     response_timeout: Duration,
     report: AvailabilityReport,
-    /// A blob's certificate and that of its state are close in time, so on the same or adjacent pages.
+    /// The counted blobs of the previous page. A blob's certificate and that of its state are close
+    /// in time, so on the same or adjacent pages.
     previous_blob_ids: BTreeSet<BlobId>,
     listed_states: ListedStates,
     lateness: Lateness,
@@ -314,12 +315,19 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
     }
 
     async fn check_certificates(&mut self, mut certificates: Vec<Verified<Certificate>>) {
-        let mut page_blob_ids = BTreeSet::new();
+        let mut latest_timestamps = BTreeMap::new();
+        for certificate in &certificates {
+            let latest = latest_timestamps.entry(certificate.subject.stored_blob_id());
+            let latest = latest.or_insert(certificate.timestamp);
+            *latest = certificate.timestamp.max(*latest);
+        }
+        (self.previous_blob_ids).retain(|blob_id| latest_timestamps.remove(blob_id).is_some());
+        // A blob's earlier certificates may expire during the check.
         certificates.retain(|certificate| {
             let blob_id = certificate.subject.stored_blob_id();
-            page_blob_ids.insert(blob_id) && !self.previous_blob_ids.contains(&blob_id)
+            latest_timestamps.get(&blob_id) == Some(&certificate.timestamp)
+                && latest_timestamps.remove(&blob_id).is_some()
         });
-        self.previous_blob_ids = page_blob_ids;
         for batch in certificates.chunks(BLOBS_PER_REQUEST) {
             let subjects = batch.iter().map(|certificate| certificate.subject);
             let blob_ids: Vec<_> = subjects.map(|subject| subject.stored_blob_id()).collect();
@@ -374,6 +382,7 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
         if reader.is_expired(certificate.timestamp) {
             return;
         }
+        (self.previous_blob_ids).insert(certificate.subject.stored_blob_id());
         if observations.contains(&Observation::InvalidEncoding) {
             report.invalid_encoding_count += 1;
             return;

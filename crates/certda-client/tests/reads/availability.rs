@@ -256,3 +256,23 @@ async fn census_waits_for_an_acknowledged_blob_whose_certificate_is_not_submitte
     });
     assert_eq!((report.blob_count, report.is_listing_complete), (1, true));
 }
+
+/// The silent validator delays the answers beyond the expiry of all certificates but the last.
+#[tokio::test(start_paused = true)]
+async fn census_checks_a_repeated_blob_whose_earlier_certificates_expire_meanwhile() {
+    for earlier_count in [1, 600] {
+        let network = ScriptedNetwork::with_retention(4, Some(RETENTION));
+        let app_id = network.add_app().app_id();
+        let (blob_id, _) = network.store_blob(app_id, 10);
+        for _ in 0..earlier_count {
+            network.append_state(app_id, blob_id);
+        }
+        sleep(RETENTION - Duration::from_millis(800)).await;
+        network.append_state(app_id, blob_id);
+        network.update_validators(1..3, |validator| validator.fragments.clear());
+        network.set_behavior(0..1, Behavior::Silent);
+        let report = check_availability(&network, None).await;
+        let counts = (report.blob_count, report.unavailable_count);
+        assert_eq!(counts, (1, 1), "{earlier_count}");
+    }
+}
