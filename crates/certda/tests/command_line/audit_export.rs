@@ -270,6 +270,8 @@ fn verification_reveals_tampering_offline() {
     manifest["apps"][&app_id]["next_sequence"] = json!(7);
     workspace.write_file("export/manifest.json", manifest.to_string());
     workspace.assert_failure("audit verify-export export", 5, "lists another end");
+    workspace.write_file("export/manifest.json", b"{\xfb}");
+    workspace.assert_failure("audit verify-export export", 5, "manifest.json");
 }
 
 /// An extracted part is an export of version 1.

@@ -7,6 +7,7 @@ use certda_core::{AppId, Network, NetworkId, StateHeader};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::str::Utf8Error;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 /// Lists the files that an export had in format version 1, once it continues in parts.
@@ -105,7 +106,11 @@ impl Manifest {
     }
 
     pub fn read(path: &Path, network: &Network) -> Result<Self> {
-        Self::from_json(read_text(path)?.as_bytes(), network)
+        let text = read_text(path).map_err(|error| match error.is::<Utf8Error>() {
+            true => ExitReason::Invalid.to_error(format!("{error:#}")),
+            false => error,
+        })?;
+        Self::from_json(text.as_bytes(), network)
             .map_err(|error| ExitReason::Invalid.to_error(format!("{}: {error}", path.display())))
     }
 
