@@ -25,8 +25,8 @@ use tokio::signal::unix::{SignalKind, signal};
 const BLOCK_BYTES: u64 = 512 << 10;
 /// Validators and apps, largest first. The first is the nominal load.
 const SCALES: [(usize, usize); 5] = [(100, 300), (61, 150), (25, 100), (10, 30), (7, 10)];
-/// The nominal load's 30,000 votes a second need a machine of about 30 cores.
-const VOTES_PER_CORE_SECOND: usize = 1000;
+/// The nominal load's 30,000 votes a second saturate 32 cores (docs/performance-one-machine.md).
+const VOTES_PER_CORE_SECOND: usize = 600;
 const MEMORY_BYTES_PER_VALIDATOR: u64 = 96 << 20;
 const MEMORY_BYTES_PER_APP: u64 = 16 << 20;
 /// The fragments, the app's log, and margin.
