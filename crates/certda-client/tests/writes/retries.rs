@@ -381,3 +381,23 @@ async fn a_lost_log_of_1000_states_is_searched_within_the_timeout_on_a_distant_n
         assert_sequence_required(result, sequence, 1001);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an equal block is dropped after a failback")]
+async fn known_issue_a_failback_to_a_post_in_flight_drops_an_equal_block() {
+    let (cluster, primary_log) = (Cluster::new(), MemoryLog::default());
+    let primary = start_writer_with_one_state(&cluster, &primary_log).await;
+    drop_post_in_flight(&primary, 1).await;
+    cluster.kill_writers();
+    let standby = cluster.open_writer(&MemoryLog::default());
+    let retry = standby.post_block(create_block(1), ROOT, Some(1));
+    assert_eq!(get_header(retry.await).sequence, 1);
+    standby.flush().await;
+    cluster.kill_writers();
+    let result = post_block(&cluster.open_writer(&primary_log), 1).await;
+    let is_refused = matches!(result, Err(WriteError::SequenceRequired { .. }));
+    assert!(
+        is_refused || get_header(result).sequence == 2,
+        "known issue: an equal block is dropped after a failback"
+    );
+}
