@@ -8,7 +8,7 @@ their quota got 16 to 61% of it.
 | Cause | Fix |
 |---|---|
 | A write above 1 s and 1.5 times the shortest one cut the limit to the writes in flight, which is 1 at the end of a batch. With three round trips, ordinary variation did that | The threshold is 1 s for each round trip |
-| Every round trip above 2.5 s was slow, whatever the distance | That bound is gone. One of 2 s applies to the writes that start before any has been certified |
+| Every round trip above 2.5 s was slow, whatever the distance | That bound [applies only to bytes](saturated-uplink-stalls-writes.md). One of 2 s applies to the writes that start before any has been certified |
 | A dropped or failed write set the base latency | Only certified writes do |
 | Calls timed out in the order of their sequences, so the next one was always awaiting its retry. The chain advanced at exactly the offered rate, a timeout behind | A call that fails before its start takes the later sequences with it, and their retries arrive together |
 

@@ -1,10 +1,10 @@
 # On a saturated uplink, all of a gateway's writes stall repeatedly
 
-Open. Found by an independent test of the writer's fixes. Probably a regression of [removing the latency bound](backlog-never-drains.md).
+Found by an independent test of the writer's fixes. A regression of [removing the latency bound](backlog-never-drains.md).
 
 **Symptom.** 30 apps each keep 64 blocks of 64 KiB in flight over 2 MB/s. No write succeeds for 20 to 30 s, repeatedly. Nothing is lost. With 2 blocks in flight there is no stall.
 
-**Likely cause.** A write that is first in flight takes the other apps' queue as its base latency. The target rises with the queue, and all writers' limits grow together.
+**Cause.** A write that is first in flight takes the other apps' queue as its base latency. The target rises with the queue, and all writers' limits grow together.
 
 **Attempts.** Real processes of a debug build on a busy machine, one run of 240 s each. The figures are of the last 120 s.
 
@@ -17,6 +17,24 @@ Open. Found by an independent test of the writer's fixes. Probably a regression 
 | The same, only above 2.5 s | 84% | 4 | No effect on the stalls |
 | The same, only after a write above 250 ms | 88% | 3 | It also stalled for 50 s near the start |
 
-**Not tried.** One concurrency limit for all writers of a gateway.
+**Fix.** The bound of 2.5 s is back, for bytes instead of writes. A slower round trip lowers a writer's limit on running uploads to 64 KiB, and each faster write adds its size.
+A shared uplink's queue consists of bytes, so that bounds it, and a distant app with small blocks keeps its pipeline.
 
-**Test.** `known_issue_apps_on_a_saturated_uplink_make_steady_progress`.
+Scripted validators in virtual time, 30 apps, a link for about 160 blocks in 10 s:
+
+| Writer | Blocks in each 10 s, after the first 40 s | Why it was not kept |
+|---|---|---|
+| Before | 0 to 323 | |
+| A target of at most 4.5 s | 0 to 332 | The stalls remain |
+| A target of at most 2.5 s, as before the regression | 60 to 210 | It serializes every distant app again |
+| The byte limit | 60 to 210 | Kept |
+| It also starts at 256 KiB | 60 to 210, from the first interval on. 100 apps wait 20 s | A new writer needs several writes to fill its window, and five tests of full windows fail |
+| With that start, it grows additively above 1 s | 90 to 236 | A second rule for little gain |
+
+**Cost.** While round trips exceed 2.5 s, blocks of 64 KiB or more are written one at a time, as before the regression. After such a write, the limit doubles within each write.
+
+**Open.** Writers that have seen no slow write send their whole windows, as in the releases. If many do so together, nothing is certified until the link has carried those.
+Equal apps also finish in phase, so single intervals fall below the 100 blocks of the older test, as they do with the target from before the regression.
+One limit for all writers of a gateway was not tried.
+
+**Tests.** `after_their_start_apps_on_a_saturated_uplink_certify_blocks_in_every_interval` fails without the fix. The two `known_issue_apps_on_a_saturated_uplink_*` show what is open.

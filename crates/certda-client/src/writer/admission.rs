@@ -1,5 +1,5 @@
-//! When a write may start: within the app's quota, and within a concurrency limit that follows the
-//! latency. A write that cannot start in time is refused before anything is signed or sent.
+//! When a write may start: within the app's quota, and within limits on concurrency and bytes that
+//! follow the latency. A write that cannot start in time is refused before anything is signed or sent.
 //!
 //! See journal/writer-window.md.
 
@@ -31,6 +31,10 @@ const INITIAL_TARGET_LATENCY: Duration = Duration::from_secs(2);
 /// A running write above the target is late after this long. It then stops new uploads, without
 /// waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
+/// A longer mean round trip lowers the byte limit to `MIN_BYTE_LIMIT`, and any other write adds its bytes.
+/// The concurrency limit does not bound a queue that many writers share: each takes it for its base latency.
+const MAX_UPLOAD_LATENCY: Duration = Duration::from_millis(2500);
+const MIN_BYTE_LIMIT: u64 = 64 << 10;
 
 /// The write's sequence, and its index in the order of arrival.
 type ReservationKey = (Option<u64>, u64);
@@ -53,6 +57,8 @@ struct AdmissionState {
     /// In the order of their starts.
     running: VecDeque<RunningWrite>,
     concurrency_limit: usize,
+    /// No upload starts while the running ones have this many bytes.
+    byte_limit: u64,
     /// The shortest round trip of a certified write, since the last that had no other one ahead of it.
     base_latency: Option<Duration>,
     /// The round trip of the last certified write.
@@ -65,6 +71,7 @@ struct AdmissionState {
 struct RunningWrite {
     started_at: Instant,
     round_trip_count: u32,
+    upload_bytes: u64,
 }
 
 impl RunningWrite {
@@ -137,7 +144,10 @@ impl AdmissionState {
         let is_late = |write: &RunningWrite| {
             write.started_at.elapsed() > MIN_LATE_DURATION && self.is_above_target(write)
         };
-        self.running.len() >= self.concurrency_limit || self.running.get(1).is_some_and(is_late)
+        let running_bytes: u64 = self.running.iter().map(|write| write.upload_bytes).sum();
+        self.running.len() >= self.concurrency_limit
+            || running_bytes >= self.byte_limit
+            || self.running.get(1).is_some_and(is_late)
     }
 
     fn create_error(&self) -> WriteError {
@@ -167,6 +177,7 @@ impl Admission {
             last_latency: Duration::ZERO,
             sustained_latency: Duration::ZERO,
             concurrency_limit: MAX_CONCURRENCY,
+            byte_limit: u64::MAX,
         });
         Arc::new(Self {
             state,
@@ -215,11 +226,12 @@ impl Admission {
         })
     }
 
-    fn create_permit(self: &Arc<Self>, round_trip_count: u32) -> Permit {
+    fn create_permit(self: &Arc<Self>, round_trip_count: u32, upload_bytes: u64) -> Permit {
         let mut state = self.state.lock();
         let write = RunningWrite {
             started_at: Instant::now(),
             round_trip_count,
+            upload_bytes,
         };
         state.running.push_back(write);
         Permit {
@@ -254,7 +266,7 @@ impl Reservation {
             state.charge_write(0)
         };
         sleep_unless_zero(delay).await;
-        Ok(admission.create_permit(round_trip_count))
+        Ok(admission.create_permit(round_trip_count, 0))
     }
 
     /// Requires twice the duration of recent blocks. A call that has hardly waited passes below
@@ -292,7 +304,7 @@ impl Reservation {
             } else if delay.is_zero() {
                 self.check_remaining_time()?;
                 admission.state.lock().charge_write(upload_bytes);
-                return Ok(admission.create_permit(round_trip_count));
+                return Ok(admission.create_permit(round_trip_count, upload_bytes));
             } else {
                 tokio::time::sleep(delay).await;
             }
@@ -337,6 +349,10 @@ impl Drop for Permit {
         state.concurrency_limit = match is_slow && is_above_target {
             true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
+        };
+        state.byte_limit = match latency > MAX_UPLOAD_LATENCY {
+            true => MIN_BYTE_LIMIT,
+            false => state.byte_limit.saturating_add(self.write.upload_bytes),
         };
         self.admission.permit_released.notify_one();
     }

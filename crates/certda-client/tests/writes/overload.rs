@@ -351,7 +351,7 @@ async fn retries_after_timeouts_upload_each_block_once() {
 }
 
 /// The certified blocks in each 10 s, of 30 apps with 64 blocks in flight each. The link carries about 150.
-async fn measure_shared_uplink_goodput() -> Vec<u32> {
+async fn measure_shared_uplink_goodput(interval_count: usize) -> Vec<u32> {
     let (busy_until, block_count) = (Arc::new(Mutex::new(Instant::now())), Mutex::new(0));
     let run_app = async |_| {
         let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
@@ -381,15 +381,39 @@ async fn measure_shared_uplink_goodput() -> Vec<u32> {
     };
     tokio::select! {
         biased;
-        block_counts = stream::iter(0..12).then(sample_count).collect() => block_counts,
+        block_counts = stream::iter(0..interval_count).then(sample_count).collect() => block_counts,
         _ = join_all((0..30).map(run_app)) => unreachable!("the apps post without end"),
     }
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_their_start_apps_on_a_saturated_uplink_certify_blocks_in_every_interval() {
+    let block_counts = measure_shared_uplink_goodput(16).await;
+    assert!(
+        block_counts[4..].iter().sum::<u32>() >= 12 * 135,
+        "{block_counts:?}"
+    );
+    assert!(
+        block_counts[4..].iter().all(|count| *count >= 30),
+        "{block_counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the first windows fill a saturated uplink")]
+async fn known_issue_apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
+    let block_counts = measure_shared_uplink_goodput(5).await;
+    assert!(block_counts.iter().sum::<u32>() >= 300, "{block_counts:?}");
+    assert!(
+        block_counts.iter().all(|count| *count >= 30),
+        "known issue: the first windows fill a saturated uplink: {block_counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: writes stall on a saturated uplink")]
 async fn known_issue_apps_on_a_saturated_uplink_make_steady_progress() {
-    let block_counts = measure_shared_uplink_goodput().await;
+    let block_counts = measure_shared_uplink_goodput(12).await;
     assert!(
         block_counts[4..].iter().sum::<u32>() >= 800,
         "{block_counts:?}"
