@@ -23,8 +23,8 @@ pub(super) const NO_INTENTS: u64 = u64::MAX;
 pub(super) struct Promises {
     head: Option<Verified<Certificate>>,
     intents: Intents,
-    /// A validator of an earlier release is among the quorum, so intents may be missing.
-    is_incomplete: bool,
+    /// The validators of an earlier release among the quorum. With any, intents may be missing.
+    earlier_release_count: usize,
 }
 
 /// `certificate`, if it is valid for a state of `app_id` at `min_sequence` or above.
@@ -98,7 +98,7 @@ pub(super) async fn collect_promises(
             ..Promises::default()
         };
         for response in responses {
-            promises.is_incomplete |= response.is_none();
+            promises.earlier_release_count += usize::from(response.is_none());
             if let Some(Response::RoundPromise(promise)) = response {
                 promises.merge_promise(&network, app_id, *promise);
             }
@@ -131,7 +131,9 @@ impl Chain {
         while self.get_current_round().is_none() {
             // Only without an earlier writer's word do the log and the view decide on replacements.
             let inherited_end = (self.intents.round)
-                .filter(|highest| Some(*highest) != self.round && !promises.is_incomplete)
+                .filter(|highest| {
+                    Some(*highest) != self.round && promises.earlier_release_count == 0
+                })
                 .map(|highest| highest.replacement_end)
                 .filter(|end| *end != NO_INTENTS)
                 .map(
@@ -192,6 +194,14 @@ impl Chain {
         self.intents.retain_chain(head_header.as_ref());
         if (self.intents.accepted.iter()).any(|intent| !self.has_entry(&intent.header)) {
             self.context.unreturned.lock().mark_returns_unknown();
+        }
+        // This quorum may lack a cancellation. No lock is visible, so denials can replace the intents.
+        if promises.earlier_release_count > self.context.thresholds().max_faulty()
+            && self.locks.is_empty()
+            && self.window.is_empty()
+            && let Some(last) = self.intents.accepted.drain(..).next_back()
+        {
+            min_replacement_end = min_replacement_end.max(last.header.sequence.saturating_add(1));
         }
         self.replacement_end =
             min_replacement_end.max(inherited_end.unwrap_or(self.replacement_end));

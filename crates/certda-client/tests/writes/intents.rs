@@ -535,3 +535,76 @@ async fn an_intent_that_needs_denials_is_replaced_if_its_blob_has_fewer_than_k_h
     assert_eq!(get_header(post.await).blob_id, cluster.compute_blob_id(3));
     cluster.assert_no_fork_attempt();
 }
+
+/// Validators 4 to 6 run an earlier release, and only validator 0 has the intent for block 1, or its lock.
+/// Returns the sequence of a later writer's block, after `synchronize` has reported 1 as free.
+async fn post_after_synchronization_beside_earlier_validators(is_signed: bool) -> u64 {
+    let cluster = Cluster::new();
+    cluster.map_validators(4..7, |validator| validator.has_intents = false);
+    if is_signed {
+        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+        cluster.map_validators(1..4, |validator| {
+            validator.app_state.intents.accepted.clear()
+        });
+    } else {
+        crash_during_intent(&cluster).await;
+    }
+    assert!(
+        cluster
+            .get_validator(0)
+            .app_state
+            .intents
+            .get_at_sequence(1)
+            .is_some()
+    );
+    cluster.set_fault(0..2, Fault::Unreachable);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.kill_writers();
+    cluster.clear_faults();
+    cluster.set_fault(2..4, Fault::Unreachable);
+    let sequence = post_after_failover(&cluster).await;
+    cluster.assert_no_fork_attempt();
+    sequence
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_earlier_validators_an_intent_takes_no_sequence_reported_as_free() {
+    assert_eq!(
+        post_after_synchronization_beside_earlier_validators(false).await,
+        1
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: synchronize cancels no unseen lock")]
+async fn known_issue_an_unseen_lock_beside_earlier_validators_takes_a_free_sequence() {
+    let sequence = post_after_synchronization_beside_earlier_validators(true).await;
+    assert_eq!(
+        sequence, 1,
+        "known issue: synchronize cancels no unseen lock"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: synchronize cancels no unseen lock")]
+async fn known_issue_an_unseen_lock_from_one_round_trip_takes_a_free_sequence() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = writer.with_single_round_trip(true);
+    writer.post_blob(create_block(1)).await.unwrap();
+    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
+    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
+    cluster.set_fault(0..1, Fault::Unreachable);
+    let writer = cluster.open_writer(&MemoryLog::default());
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    cluster.kill_writers();
+    cluster.clear_faults();
+    let sequence = post_after_failover(&cluster).await;
+    cluster.assert_no_fork_attempt();
+    assert_eq!(
+        sequence, 1,
+        "known issue: synchronize cancels no unseen lock"
+    );
+}
