@@ -87,3 +87,31 @@ async fn a_backlog_of_slow_completions_stays_within_the_limit_of_overdue_votes()
     );
     finish_test(&world);
 }
+
+/// Only `TARGET` has the uploads. Validator 3 stays down, and may be their second holder.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: refused beside a quorum")]
+async fn known_issue_uploads_from_an_outage_do_not_delay_writes_after_a_quorum_returns() {
+    let world = start_network_with_parameters(4, &[], Parameters::default()).await;
+    let (app, outage) = (create_app(&world), Duration::from_secs(30));
+    let returns_at = Instant::now() + outage;
+    for (index, downtime) in [(1, outage), (2, outage), (3, 100 * outage)] {
+        (world.cluster.lock().get_node(ValidatorIndex(index))).stop_for(downtime);
+    }
+    for _ in 0..200 {
+        (app.propose_blob(&create_unique_draft(&app), &[TARGET])).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    tokio::time::sleep_until(returns_at).await;
+    let (draft, quorum) = (create_unique_draft(&app), to_indexes(&[0, 1, 2]));
+    let post_blob = async || {
+        let certificate = app.propose_blob(&draft, &quorum).await;
+        certificate.ok_or_else(|| "the upload is refused".to_owned())
+    };
+    let duration = wait_for_success(90, post_blob).await;
+    finish_test(&world);
+    assert!(
+        duration <= Duration::from_secs(10),
+        "known issue: refused beside a quorum for {duration:?}"
+    );
+}
