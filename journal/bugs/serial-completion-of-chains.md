@@ -28,6 +28,7 @@ Both still took their rounds one at a time: 21 s and 50 s for 64 states at a rou
 
 Two windows of 100 ancestors took 10 to 48 s in the simulation, at a round trip of 0.4 s beside two silent validators of seven: on 3 or 5 holders, with or without an outage of 60 s
 and a retention. None was lost. `hundreds_of_overdue_ancestors_*` keeps the slowest case.
+Short runs of ancestors share no batch: of 240 states with every second or fifth certificate submitted, the rest took 100 to 120 s. None was lost, with a retention of 300 s either.
 
 ## Test
 
