@@ -27,7 +27,7 @@ pub use parameters::{ParameterArguments, QuotaArguments};
 
 use crate::exit::ExitReason;
 use crate::log_queue::LogWriter;
-use crate::logging::initialize_logging;
+use crate::logging::{LogFormat, initialize_logging};
 use crate::options::GlobalOptions;
 use crate::output::{replace_control_characters, write_standard_output};
 use anyhow::Result;
@@ -119,12 +119,19 @@ pub fn run_main(options: &GlobalOptions, command: impl FnOnce() -> Result<()>) -
     let Err(error) = command() else {
         return 0;
     };
-    let message = format!("error: {}", format_error_chain(&error));
-    for line in message.lines() {
+    report_error(&format_error_chain(&error), options.log_format);
+    ExitReason::from_error(&error) as u8
+}
+
+/// Prints `message` as text if `CERTDA_LOG` would hide its event.
+fn report_error(message: &str, log_format: LogFormat) {
+    if matches!(log_format, LogFormat::Json) && tracing::enabled!(tracing::Level::ERROR) {
+        return tracing::error!("{message}");
+    }
+    for line in format!("error: {message}").lines() {
         // The exit code still reports the error if standard error is closed.
         let _ = LogWriter.write_all(format!("{}\n", replace_control_characters(line)).as_bytes());
     }
-    ExitReason::from_error(&error) as u8
 }
 
 /// Joins the causes with colons, without those that the previous error's message already quotes.

@@ -45,3 +45,15 @@ fn empty_variables_count_as_unset() {
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(message.contains("needs --network FILE"), "{message}");
 }
+
+#[test]
+fn a_fatal_error_follows_the_log_format() {
+    let workspace = Workspace::new();
+    let mut command = workspace.build_command("status");
+    let output = command.env("CERTDA_LOG_FORMAT", "json").output().unwrap();
+    assert_exit_code(&output, 1);
+    let event: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert_eq!(event["level"], "ERROR");
+    let expected_message = "net/network.toml: No such file or directory (os error 2)";
+    assert_eq!(event["message"], expected_message);
+}
