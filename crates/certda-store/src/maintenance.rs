@@ -1,11 +1,11 @@
 //! The work kept off the write path: checkpoints, segment rollover, preallocation and expiry.
 
-use crate::disk::{BLOCK_BYTES, DiskFile, to_usize};
+use crate::disk::{BLOCK_BYTES, DiskFile, DiskSpace, to_usize};
 use crate::error::{allow_missing, is_disk_full, is_transient};
 use crate::index::{Index, overlay::PAGE_LENGTH};
 use crate::log::segment::{
     ActiveSegment, SEGMENT_HEADER_BYTES, SegmentInfo, format_segment_name, measure_segment,
-    remove_segment, replace_with_tombstone, round_up_to_block,
+    remove_segment, replace_with_tombstone, round_up_to_block, truncate_zero_tail,
 };
 use crate::log::{SegmentId, writer::LogAmount};
 use crate::{Store, StoreError};
@@ -29,6 +29,9 @@ const CHECKED_SEGMENT_COUNT: usize = 2;
 /// Space is allocated for this many calls at the current write rate, so an idle store takes none.
 const PREALLOCATED_CALL_COUNT: u64 = 4;
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
+/// During a rollover, commits cannot use the preallocation of the other segment, and take the headroom
+/// instead. So a segment preallocates at most the reciprocal of this of the headroom.
+const PREALLOCATION_HEADROOM_DIVISOR: u64 = 4;
 /// Appends stop while this much, or a sixteenth of a small disk, is left for the index.
 const MAX_HEADROOM_BYTES: u64 = 1 << 30;
 /// Less free space than this counts as a full disk, so that the state does not flap.
@@ -59,6 +62,8 @@ pub(crate) struct Maintenance {
     /// Files to shrink and to remove once a checkpoint covers them.
     closed_segments: Vec<SegmentId>,
     dropped_segments: Vec<SegmentId>,
+    /// The segments that `open` replayed, and the lengths that they can shrink to without a checkpoint.
+    replayed_segments: Vec<(SegmentId, u64)>,
 }
 
 impl Maintenance {
@@ -79,6 +84,12 @@ impl Maintenance {
                 .map(|(segment_id, _)| *segment_id)
                 .collect(),
             dropped_segments: Vec::new(),
+            replayed_segments: (index.segments.range(index.loaded_segment_id..))
+                .map(|(segment_id, segment)| {
+                    let length = segment.min_file_length.max(segment.length.into());
+                    (*segment_id, length)
+                })
+                .collect(),
         }
     }
 
@@ -97,6 +108,15 @@ impl Maintenance {
             });
         }
     }
+}
+
+fn compute_headroom_bytes(space: DiskSpace) -> u64 {
+    (space.total_bytes / 16).min(MAX_HEADROOM_BYTES)
+}
+
+/// Applies the limit for a disk of this size to `preallocation_bytes`.
+fn limit_preallocation(preallocation_bytes: u64, space: DiskSpace) -> u64 {
+    preallocation_bytes.min(compute_headroom_bytes(space) / PREALLOCATION_HEADROOM_DIVISOR)
 }
 
 impl Store {
@@ -320,7 +340,7 @@ impl Store {
         self.update_index(|index| index.drop_segments(&mut state.dropped_segments))?;
         let result = self.write_index_batch(state);
         let is_covered = |segment_id: &SegmentId| *segment_id < state.checkpointed_segment_id;
-        // With no space for a checkpoint, only expiry can free some.
+        // With no space for a checkpoint, only expiry and unused preallocation can free some.
         if result.as_ref().is_err_and(is_disk_full) {
             // A tombstone could hide the only sign of a loss.
             self.mark.lock().save_lock_loss(&*self.disk)?;
@@ -331,8 +351,13 @@ impl Store {
             for segment_id in dropped.filter(|segment_id| is_rebuilt || is_covered(segment_id)) {
                 replace_with_tombstone(&*self.disk, segment_id)?;
             }
+            while let Some((segment_id, min_length)) = state.replayed_segments.last() {
+                truncate_zero_tail(&*self.disk, *segment_id, *min_length)?;
+                state.replayed_segments.pop();
+            }
         }
         result?;
+        state.replayed_segments.clear();
         for segment_id in state.dropped_segments.extract_if(.., |id| is_covered(id)) {
             remove_segment(&*self.disk, segment_id)?;
         }
@@ -395,8 +420,10 @@ impl Store {
                 format_segment_name(last_id)
             ))
         })?;
-        let spare_bytes = state.preallocation_bytes.min(self.measure_spare_bytes()?);
-        let file_length = round_up_to_block(spare_bytes.max(1));
+        let space = self.disk.get_space()?;
+        let preallocation_bytes = limit_preallocation(state.preallocation_bytes, space)
+            .min(self.compute_spare_bytes(space));
+        let file_length = round_up_to_block(preallocation_bytes.max(1));
         let segment = ActiveSegment::create(&*self.disk, self.owner, segment_id, file_length)?;
         let file = self.disk.open_file(&format_segment_name(segment_id))?;
         let info = SegmentInfo::new(segment.salt, file.get_length()?);
@@ -432,16 +459,16 @@ impl Store {
     }
 
     /// The free bytes beyond the headroom, and beyond what a merge of the whole index takes.
-    fn measure_spare_bytes(&self) -> io::Result<u64> {
-        let space = self.disk.get_space()?;
+    fn compute_spare_bytes(&self, space: DiskSpace) -> u64 {
         let index_bytes = self.peek_index(|index| index.tables.base.get_size_bytes());
-        let headroom_bytes = (space.total_bytes / 16).min(MAX_HEADROOM_BYTES) + index_bytes;
-        Ok(space.free_bytes.saturating_sub(headroom_bytes))
+        (space.free_bytes).saturating_sub(compute_headroom_bytes(space) + index_bytes)
     }
 
     /// Extends the active segment ahead of the commits, and sets how much may be appended.
     fn provide_space(&self, state: &Maintenance) -> io::Result<()> {
         let open = state.segment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
+        // Read before the measurements, so that a commit after them counts against the grant.
+        let committed = self.log.get_committed();
         let (length, stored_bytes) = self.read_index(|index| {
             let length = index
                 .segments
@@ -459,12 +486,12 @@ impl Store {
         })?;
         self.published.lock().0.stored_bytes = stored_bytes;
         let allocated_bytes = open.file.get_length()?.saturating_sub(length);
-        let spare_bytes = self.measure_spare_bytes()?;
-        if allocated_bytes < state.preallocation_bytes / 2
-            && state.preallocation_bytes < spare_bytes
-        {
+        let space = self.disk.get_space()?;
+        let spare_bytes = self.compute_spare_bytes(space);
+        let preallocation_bytes = limit_preallocation(state.preallocation_bytes, space);
+        if allocated_bytes < preallocation_bytes / 2 && preallocation_bytes < spare_bytes {
             open.file
-                .allocate_space(round_up_to_block(length + state.preallocation_bytes))?;
+                .allocate_space(round_up_to_block(length + preallocation_bytes))?;
         }
         let append_bytes = spare_bytes
             .saturating_add(allocated_bytes)
@@ -476,7 +503,7 @@ impl Store {
         if append_bytes < MIN_APPEND_SPACE_BYTES || is_still_full {
             self.log.refuse_appends(StoreError::DiskFull);
         } else {
-            self.log.grant_space(append_bytes);
+            self.log.grant_space(committed, append_bytes);
         }
         Ok(())
     }

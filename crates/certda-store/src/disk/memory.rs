@@ -34,6 +34,7 @@ pub(super) struct DiskState {
     /// A prefix of file names, and the bytes of those files that cannot be read.
     pub unreadable_range: Option<(String, Range<u64>)>,
     pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
+    pub space_hook: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// Releases the lock first, so that the hook can write to the disk.
@@ -211,8 +212,12 @@ impl Disk for MemoryDisk {
     fn get_space(&self) -> io::Result<DiskSpace> {
         let state = self.state.lock();
         let total_bytes = state.capacity_bytes.unwrap_or(u64::MAX);
+        let free_bytes = total_bytes.saturating_sub(state.count_used_bytes());
+        let hook = state.space_hook.clone();
+        drop(state);
+        hook.inspect(|hook| hook());
         Ok(DiskSpace {
-            free_bytes: total_bytes.saturating_sub(state.count_used_bytes()),
+            free_bytes,
             total_bytes,
         })
     }

@@ -140,6 +140,11 @@ impl MemoryDisk {
         self.state.lock().lookup_hook = Some(std::sync::Arc::new(hook));
     }
 
+    /// Calls `hook` after each measurement of the free space, before its result is returned.
+    pub fn set_space_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        self.state.lock().space_hook = Some(std::sync::Arc::new(hook));
+    }
+
     pub fn get_file_content(&self, name: &str) -> Option<Vec<u8>> {
         let content = &self.state.lock().content;
         Some(content.files.get(content.inodes.get(name)?)?.bytes.clone())

@@ -15,6 +15,7 @@ pub(crate) const SEGMENT_HEADER_BYTES: u32 = 128;
 /// A closed segment of exactly this length is a tombstone that has not been renamed yet.
 pub(crate) const EXPIRED_FILE_BYTES: u64 = 13;
 const MAX_DAMAGED_RANGE_COUNT: usize = 4096;
+const TAIL_READ_BYTES: usize = 1 << 20;
 
 pub(crate) fn format_segment_name(segment_id: SegmentId) -> String {
     format!("segment-{segment_id:010}.log")
@@ -69,6 +70,29 @@ pub(crate) fn remove_segment(disk: &dyn Disk, segment_id: SegmentId) -> io::Resu
         allow_missing(disk.remove_file(&format_tombstone_name(segment_id)))?;
     }
     Ok(())
+}
+
+/// Truncates a closed segment to the blocks that hold `min_length` bytes, if only zeros follow. Other bytes
+/// are from a torn or damaged record, which each replay must find again until a checkpoint covers it.
+pub(crate) fn truncate_zero_tail(
+    disk: &dyn Disk,
+    segment_id: SegmentId,
+    min_length: u64,
+) -> io::Result<()> {
+    let Some(file) = allow_missing(disk.open_file(&format_segment_name(segment_id)))? else {
+        return Ok(());
+    };
+    let file_length = file.get_length()?;
+    let tail = round_up_to_block(min_length.min(file_length))..file_length;
+    if tail.is_empty() {
+        return Ok(());
+    }
+    for offset in tail.clone().step_by(TAIL_READ_BYTES) {
+        if (file.read_range(offset, TAIL_READ_BYTES)?.iter()).any(|byte| *byte != 0) {
+            return Ok(());
+        }
+    }
+    file.set_length(tail.start)
 }
 
 /// 0 for a missing file.

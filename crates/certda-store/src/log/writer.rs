@@ -158,10 +158,10 @@ impl Log {
         }
     }
 
-    /// Allows `free_bytes` beyond what is committed.
-    pub fn grant_space(&self, free_bytes: u64) {
+    /// Allows `free_bytes` beyond `committed`.
+    pub fn grant_space(&self, committed: LogAmount, free_bytes: u64) {
         let mut buffer = self.buffer.lock();
-        buffer.space_limit_bytes = buffer.committed.bytes.saturating_add(free_bytes);
+        buffer.space_limit_bytes = committed.bytes.saturating_add(free_bytes);
         buffer.error.take_if(|error| *error == StoreError::DiskFull);
         if buffer.refused_bytes <= free_bytes {
             buffer.refused_bytes = 0;

@@ -16,6 +16,7 @@ mod lock_loss;
 mod migration;
 mod model;
 mod portable_disk;
+mod preallocation;
 mod relocation;
 mod relocation_model;
 mod replacement_forks;
