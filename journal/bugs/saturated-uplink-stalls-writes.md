@@ -31,6 +31,15 @@ Scripted validators in virtual time, 30 apps, a link for about 160 blocks in 10 
 | It also starts at 256 KiB | 60 to 210, from the first interval on. 100 apps wait 20 s | A new writer needs several writes to fill its window, and five tests of full windows fail |
 | With that start, it grows additively above 1 s | 90 to 236 | A second rule for little gain |
 
+Real processes of release builds behind a proxy of 2 MB/s, one run of 240 s each. The last two columns are of the last 120 s:
+
+| Apps, and blocks in flight | Writer | Without a block at the start | Blocks in each 10 s | Share of the link |
+|---|---|---|---|---|
+| 30, 64 | Before | 10 s | 0 to 397, four times 0 | 96% |
+| 30, 64 | After | 10 s, and 7 blocks in the next 10 s | 77 to 243 | 94% |
+| 100, 16 | Before | 90 s | 0 to 340, twice 0 | 75% |
+| 100, 16 | After | 70 s | 8 to 202 | 93% |
+
 **Cost.** While round trips exceed 2.5 s, blocks of 64 KiB or more are written one at a time, as before the regression. After such a write, the limit doubles within each write.
 
 **Open.** Writers that have seen no slow write send their whole windows, as in the releases. If many do so together, nothing is certified until the link has carried those.
