@@ -162,14 +162,15 @@ pub async fn get_payload(
 pub fn parse_commitment(text: &str, prefix: &[u8]) -> Result<Vec<u8>, ApiError> {
     let commitment = parse_hex(text)
         .map_err(|error| Reason::InvalidRequest.with_message(format!("commitment: {error}")))?;
+    // In the standard mode, `prefix` equals the type byte of a keccak commitment.
+    if matches!(commitment.as_slice(), [0, digest @ ..] if digest.len() == 32) {
+        return Err(Reason::InvalidRequest.with_message(KECCAK_REFUSAL));
+    }
     let certificate_bytes = commitment.strip_prefix(prefix).ok_or_else(|| {
-        Reason::InvalidRequest.with_message(match commitment.as_slice() {
-            [0, digest @ ..] if digest.len() == 32 => KECCAK_REFUSAL.to_owned(),
-            _ => format!(
-                "expected a commitment that starts with 0x{}",
-                hex::encode(prefix)
-            ),
-        })
+        Reason::InvalidRequest.with_message(format!(
+            "expected a commitment that starts with 0x{}",
+            hex::encode(prefix)
+        ))
     })?;
     Ok(certificate_bytes.to_vec())
 }

@@ -243,3 +243,11 @@ async fn known_issue_a_foreign_commitment_stalls_a_node_without_a_network_id() {
         "known issue: a foreign commitment stalls a node without --network-id"
     );
 }
+
+#[tokio::test]
+async fn a_keccak_commitment_gets_no_verdict_in_the_standard_mode() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway("").await;
+    let path = format!("/get/0x00{STATE_ROOT}?commitment_mode=standard");
+    expect_error(gateway.get(&path), 400, "invalid_request").await;
+}
