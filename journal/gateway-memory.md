@@ -88,4 +88,4 @@ A body occupies the write budget for as long as the writer holds it:
 - for a blob, until its state is posted, at most 3 s, or 0.25 s while the budget is half full;
 - for a state without a quorum, until the gateway has finished it. A blocked sequence [frees it](bugs/blocked-apps-keep-write-memory.md) when others need it.
 
-After a start, each app's write-ahead log counts with its size, up to one app's share, until the app is synchronized.
+After a start, the pending blocks in each app's write-ahead log count, up to one app's share, until the app is synchronized.

@@ -24,8 +24,9 @@ use tokio::task::JoinSet;
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// Opening a directory that another process has locked takes the writer's whole lock timeout.
 const MAX_CONCURRENT_OPENS: usize = 16;
-/// Each synchronization queries every validator, so hundreds at once would fill the queues.
-const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 16;
+/// A synchronization takes about ten round trips, with a few requests to each validator at a time.
+/// A validator stops reading a connection at 1,024 unanswered requests.
+const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 128;
 
 /// An app, and its requests for a synchronization.
 type OpenedApp = (HeldApp, mpsc::Receiver<()>);

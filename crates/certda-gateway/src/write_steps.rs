@@ -93,14 +93,17 @@ impl GatewayContext {
         })?
     }
 
-    /// The files of a log never shrink, and hold many blocks, so a large one may need no large budget.
+    /// The files of a log are preallocated and never shrink, so their size counts only during the read.
     async fn reserve_unread_log(&self, app: &HeldApp, log_bytes: u64) -> Vec<Reservation> {
         let (budget, mut sizes) = (&self.write_budget, vec![log_bytes]);
-        if log_bytes > MAX_SMALL_BODY_BYTES {
-            let _reservation = budget.reserve_log_read(log_bytes).await;
-            // After an error, the writer's next call reads the log again, and reports it.
-            sizes = app.writer.read_pending_sizes().await.unwrap_or(sizes);
-        }
+        let read_reservations = match log_bytes > MAX_SMALL_BODY_BYTES {
+            true => vec![budget.reserve_log_read(log_bytes).await],
+            // A small log does not wait for the reads of large ones.
+            false => budget.reserve_pending_blocks(&app.share, &sizes).await,
+        };
+        // After an error, the writer's next call reads the log again, and reports it.
+        sizes = app.writer.read_pending_sizes().await.unwrap_or(sizes);
+        drop(read_reservations);
         budget.reserve_pending_blocks(&app.share, &sizes).await
     }
 

@@ -35,14 +35,13 @@ impl Chain {
     /// Leaves a certified blob that is not in the log to `retrieve_unlogged_blobs`. A damaged record
     /// ends the writer's round.
     pub async fn reload_blobs(&mut self, deadline: Instant) -> Result<(), WriteError> {
-        if self
-            .window
-            .iter()
-            .all(|entry| entry.unloaded_size.is_none())
-        {
+        let entries = self.window.iter();
+        let headers =
+            Vec::from_iter(entries.filter_map(|entry| entry.unloaded_size.and(Some(entry.header))));
+        if headers.is_empty() {
             return Ok(());
         }
-        let blocks = timeout_at(deadline, self.log.read_blocks()).await;
+        let blocks = timeout_at(deadline, self.log.read_blocks(headers)).await;
         let mut blocks = blocks.map_err(|_| WriteError::Timeout { stage: LOG_STAGE })??;
         for index in 0..self.window.len() {
             let entry = &self.window[index];

@@ -143,11 +143,10 @@ async fn a_state_post_reserves_the_size_of_its_blob() {
     (gateway.wait_for_metric("buffered_write_bytes", 512 << 10)).await;
     drop(gateway);
 
-    // A new process does not know the size, and also reserves a file of the write-ahead log.
-    let expected_bytes = MAX_BLOB_BYTES + (576 << 10);
+    // A new process does not know the size.
     let gateway = network.start_gateway(options).await;
     let post = begin_state_post(&gateway);
-    (gateway.wait_for_metric("buffered_write_bytes", expected_bytes)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
     network.run_localnet("resume 2-3");
     assert_eq!(post.await.unwrap().unwrap().status(), 200);
 }

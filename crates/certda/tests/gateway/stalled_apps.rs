@@ -238,3 +238,65 @@ async fn the_retrieved_blobs_of_logged_state_posts_occupy_the_write_budget() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn small_logs_occupy_the_write_budget_only_with_their_pending_blocks() {
+    const BLOCK_BYTES: usize = 64 << 10;
+    let network = TestNetwork::start();
+    let idle_writer = Writer::open(network.create_client(), &network.get_path("apps/app-0")).await;
+    let idle_writer = idle_writer.unwrap();
+    let post = idle_writer.post_block("block".into(), StateRoot([1; 32]), Some(0));
+    post.await.unwrap();
+    idle_writer.flush().await;
+    drop(idle_writer);
+    leave_pending_blocks(&network, &network.get_path("apps/app-1"), 0..1, BLOCK_BYTES).await;
+    network.run_localnet("kill");
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    (gateway.wait_for_metric("buffered_write_bytes", BLOCK_BYTES)).await;
+
+    network.run_localnet("start");
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+    for name in ["app", "other_app"] {
+        expect_json(gateway.get(&format!("/v1/apps/{{{name}}}/states/0?wait=60s"))).await;
+    }
+}
+
+/// Records the apps whose states are queried, and delivers no request.
+#[derive(Default)]
+struct UnresponsiveTransport(Mutex<BTreeSet<AppId>>);
+
+impl Transport for UnresponsiveTransport {
+    fn add_credential(&self, _: Credential) {}
+
+    fn call(
+        &self,
+        _: ValidatorIndex,
+        request: &Request,
+    ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::GetStates { app_id, .. } = request {
+            self.0.lock().insert(*app_id);
+        }
+        Box::pin(std::future::pending())
+    }
+
+    fn notify(&self, _: ValidatorIndex, _: &Request) {}
+
+    fn received_bytes(&self) -> u64 {
+        0
+    }
+}
+
+/// A synchronization takes about ten round trips, so 300 apps on a distant network must need few batches.
+#[tokio::test]
+async fn a_start_synchronizes_128_apps_concurrently() {
+    let network = TestNetwork::start();
+    network.run_localnet("up --apps 128");
+    let transport = Arc::new(UnresponsiveTransport::default());
+    let mut client = network.create_client();
+    client.transport = transport.clone();
+    client.timeout = std::time::Duration::from_secs(600);
+    let mut config = GatewayConfig::default();
+    config.apps.parent_directory = Some(network.get_path("apps"));
+    spawn_gateway(client, config).await;
+    wait_until("128 queried apps", async || transport.0.lock().len() == 128).await;
+}

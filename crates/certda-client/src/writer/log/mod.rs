@@ -127,12 +127,16 @@ impl WriteAheadLog {
         let (network_id, app_id) = (self.context.client.network.id(), self.context.app_id);
         let mut slots = self.lock_slots().await?;
         let job = move || slots.read_state(network_id, app_id);
-        let result = self.run_log_job(job).await;
+        let result = self.run_log_job(JobClass::Commit, job).await;
         result.map_err(|cause| WriteError::Log { cause })
     }
 
-    /// The blocks of all intact records.
-    pub async fn read_blocks(&self) -> Result<BTreeMap<StateHeader, Bytes>, WriteError> {
+    /// The blocks of `headers` that intact records have. No caller accounts for the memory of the
+    /// log's other blocks, so only a `JobClass::Read` job holds them, of which few run at once.
+    pub async fn read_blocks(
+        &self,
+        headers: Vec<StateHeader>,
+    ) -> Result<BTreeMap<StateHeader, Bytes>, WriteError> {
         let mut slots = self.lock_slots().await?;
         let job = move || {
             let (mut records, _) = slots.read_records(LogSlot::First)?;
@@ -141,10 +145,11 @@ impl WriteAheadLog {
                 .into_iter()
                 .flat_map(|(record, _)| record.state.entries);
             Ok(entries
+                .filter(|entry| headers.contains(&entry.header))
                 .filter_map(|entry| Some((entry.header, entry.block?)))
                 .collect())
         };
-        let result = self.run_log_job(job).await;
+        let result = self.run_log_job(JobClass::Read, job).await;
         result.map_err(|cause| WriteError::Log { cause })
     }
 
@@ -190,7 +195,8 @@ impl WriteAheadLog {
             storage_identity: slots.storage_identity,
             state,
         };
-        let result = self.run_log_job(move || slots.write_record(record)).await;
+        let job = move || slots.write_record(record);
+        let result = self.run_log_job(JobClass::Commit, job).await;
         result.map_err(|cause| WriteError::LogWrite { cause })
     }
 
@@ -203,11 +209,12 @@ impl WriteAheadLog {
 
     async fn run_log_job<T: Send + 'static>(
         &self,
+        class: JobClass,
         job: impl FnOnce() -> LogResult<T> + Send + 'static,
     ) -> Result<T, String> {
         let job = move || job().map_err(|error| error.to_string());
         let environment = &self.context.client.environment;
-        environment.run_job(JobClass::Commit, job).await
+        environment.run_job(class, job).await
     }
 }
 
