@@ -89,8 +89,18 @@ fn has_key_file(directory: &Path) -> bool {
     result.unwrap_or_else(|error| error.kind() != ErrorKind::NotADirectory)
 }
 
+/// Opening a named pipe would block the scan of all apps. The caller's read reports a missing file.
+pub fn refuse_special_file(path: &Path) -> Result<(), FileError> {
+    match path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        true => Err(FileError::new(path, "expected a regular file")),
+        false => Ok(()),
+    }
+}
+
 fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
-    let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
+    let key_path = directory.join(APP_KEY_FILE);
+    refuse_special_file(&key_path)?;
+    let seed = read_key_file(&key_path, KeyRole::App)?;
     let metadata = (directory.metadata()).map_err(|error| FileError::new(directory, error))?;
     Ok(DirectoryIdentity {
         app_id: Ed25519SecretKey::from_seed(seed).app_id(),
@@ -100,6 +110,9 @@ fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
 }
 
 fn read_token(path: &Path) -> AppToken {
+    if let Err(error) = refuse_special_file(path) {
+        return AppToken::Unusable(error);
+    }
     let read_file = |file| io::read_to_string(io::Read::take(file, MAX_TOKEN_FILE_BYTES));
     let is_no_token =
         |text: &str| (text.trim_start_matches('\u{feff}').trim()).eq_ignore_ascii_case(NO_TOKEN);

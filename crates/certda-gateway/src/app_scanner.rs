@@ -2,14 +2,16 @@
 //! warning and is tried again at every scan; it does not affect the others.
 
 use crate::access::AppToken;
-use crate::app_directories::{AppDirectory, AppSources, DirectoryIdentity, Listing};
+use crate::app_directories::{
+    AppDirectory, AppSources, DirectoryIdentity, Listing, refuse_special_file,
+};
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
 use crate::takeover_budget::AppTakeoverBudget;
 use crate::token_guard::TokenGuard;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{FileError, LOG_FILES, WriteError, Writer};
+use certda_client::{APP_GRANT_FILE, FileError, LOG_FILES, WriteError, Writer};
 use certda_core::AppId;
 use certda_net::JobClass;
 use futures::StreamExt;
@@ -231,6 +233,10 @@ async fn open_app(
     }
     let open = async {
         let identity = directory.identity.clone()?;
+        let environment = &context.client.environment;
+        let grant_path = path.join(APP_GRANT_FILE);
+        let check_grant = move || refuse_special_file(&grant_path);
+        environment.run_job(JobClass::Commit, check_grant).await?;
         let writer = Writer::open(context.client.clone(), path).await?;
         // The listed token is that of the listed key.
         if writer.app_id() != identity.app_id {
@@ -239,7 +245,6 @@ async fn open_app(
         let log_paths = LOG_FILES.map(|name| path.join(name));
         let get_size = |path: PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
         let find_max_size = move || log_paths.map(get_size).into_iter().fold(0, u64::max);
-        let environment = &context.client.environment;
         let log_bytes = environment.run_job(JobClass::Commit, find_max_size).await;
         let (synchronization_requests, requests) = mpsc::channel(1);
         let share = context.write_budget.create_app_share();

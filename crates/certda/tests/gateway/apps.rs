@@ -290,3 +290,45 @@ async fn the_default_alt_da_app_does_not_change_while_its_directory_is_moved_out
     let commitment = expect_bytes(gateway.put("/put", "payload")).await;
     assert!(hex::encode(commitment).contains(&first));
 }
+
+#[tokio::test]
+async fn named_pipes_in_other_app_directories_delay_no_token_change() {
+    let network = TestNetwork::start();
+    network.run_localnet("up --apps 4");
+    let [first, _] = read_app_ids(&network);
+    let token_path = network.get_path("apps/app-0/gateway.token");
+    write(&token_path, TOKENS[0]).unwrap();
+    // The grant is read only when an app is added.
+    let added_directory = network.get_path("added");
+    rename(network.get_path("apps/app-3"), &added_directory).unwrap();
+    let log_path = network.get_path("gateway.log");
+    let log = std::fs::File::create(&log_path).unwrap();
+    let command = network.create_gateway_command("--apps-dir apps");
+    let gateway = TestGateway::start_with_log(command, log.into()).await;
+
+    for path in [
+        "apps/app-1/gateway.token",
+        "apps/app-2/app.key",
+        "added/grant.toml",
+    ] {
+        let pipe_path = network.get_path("pipe");
+        let status = std::process::Command::new("mkfifo")
+            .arg(&pipe_path)
+            .status();
+        assert!(status.unwrap().success());
+        rename(pipe_path, network.get_path(path)).unwrap();
+    }
+    rename(added_directory, network.get_path("apps/app-3")).unwrap();
+    for path in ["app-1/gateway.token", "app-3/grant.toml"] {
+        let warning = format!("{path}: expected a regular file");
+        wait_until(&warning, async || {
+            std::fs::read_to_string(&log_path)
+                .unwrap()
+                .contains(&warning)
+        })
+        .await;
+    }
+    write(&token_path, TOKENS[1]).unwrap();
+    wait_for_status(|| put_blob(&gateway, &first).bearer_auth(TOKENS[1]), 200).await;
+    expect_status(put_blob(&gateway, &first).bearer_auth(TOKENS[0]), 401).await;
+}
