@@ -363,3 +363,18 @@ fn from_oldest_resumes_a_version_2_export_whose_first_search_was_interrupted() {
         assert_eq!(workspace.run_json(replay)["block_count"], 1);
     }
 }
+
+/// A replay that fetched these blocks, which are still stored, would list each of them.
+#[test]
+fn from_oldest_fetches_no_block_of_the_initial_gap() {
+    let workspace = Workspace::with_localnet(NETWORK_FLAGS);
+    post_blocks(&workspace, 0..3);
+    // The retention, and the lag of the replay's sample of the validators' clocks.
+    std::thread::sleep(Duration::from_secs(21));
+    let lines = run_lines(&workspace, "audit replay --all --from oldest --list", 0);
+    assert_eq!(lines.last().unwrap()["expired_count"], 3);
+    let app_id = workspace.get_app_id();
+    let expected =
+        json!({"kind": "expired", "app_id": app_id, "first_sequence": 0, "last_sequence": 2});
+    assert_eq!(lines[..lines.len() - 1], [expected]);
+}

@@ -247,11 +247,17 @@ impl Export {
     /// Makes an app's export, which has no state yet, start after the states of `item`.
     pub fn skip_item(&mut self, app_id: AppId, item: &ReplayItem) {
         if let Some((last_sequence, _)) = item.get_last_state() {
-            let app = self.apps.entry(app_id).or_default();
-            app.first_sequence = last_sequence.saturating_add(1);
-            app.next_sequence = app.first_sequence;
+            self.skip_to_sequence(app_id, last_sequence.saturating_add(1));
         }
         self.set_last_header(app_id, item);
+    }
+
+    /// Makes an app's export, which has no state yet, start at `sequence`, after an unknown header.
+    pub fn skip_to_sequence(&mut self, app_id: AppId, sequence: u64) {
+        let app = self.apps.entry(app_id).or_default();
+        (app.first_sequence, app.next_sequence) = (sequence, sequence);
+        self.position.last_headers.remove(&app_id);
+        self.has_changed = true;
     }
 
     pub async fn add_item(&mut self, app_id: AppId, item: &ReplayItem) -> Result<()> {

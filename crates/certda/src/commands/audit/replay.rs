@@ -173,6 +173,15 @@ fn is_network_fault(error: &anyhow::Error) -> bool {
     )
 }
 
+fn describe_expired_range(app_id: AppId, first_sequence: u64, last_sequence: u64) -> Value {
+    json!({
+        "kind": "expired",
+        "app_id": app_id,
+        "first_sequence": first_sequence,
+        "last_sequence": last_sequence,
+    })
+}
+
 fn listen_for_signals() -> Result<BoxStream<'static, ()>> {
     let listen = |kind| {
         signal(kind).map(|mut signal| stream::poll_fn(move |context| signal.poll_recv(context)))
@@ -370,7 +379,24 @@ impl Replay {
                     request.first_sequence
                 )));
         }
-        self.queue_app(app_id, request, search.options);
+        let mut options = search.options;
+        if is_end_required && options.from < end_sequence {
+            self.skip_initial_gap(app_id, options.from, end_sequence)?;
+            (options.from, options.previous) = (end_sequence, None);
+        }
+        self.queue_app(app_id, request, options);
+        Ok(())
+    }
+
+    /// Fetches none of its blobs: beside a silent validator, each half-deleted one takes seconds.
+    fn skip_initial_gap(&mut self, app_id: AppId, from: u64, end_sequence: u64) -> Result<()> {
+        (self.apps.entry(app_id)).and_modify(|app| app.next_sequence = end_sequence);
+        (self.export.iter_mut()).for_each(|export| export.skip_to_sequence(app_id, end_sequence));
+        self.summary.expired_count += end_sequence - from;
+        self.progress_bar.inc(end_sequence - from);
+        if self.arguments.list || self.arguments.follow {
+            self.print_line(&describe_expired_range(app_id, from, end_sequence - 1))?;
+        }
         Ok(())
     }
 
@@ -597,14 +623,7 @@ impl Replay {
                 first_sequence,
                 last_sequence,
                 ..
-            } => {
-                json!({
-                    "kind": "expired",
-                    "app_id": app_id,
-                    "first_sequence": first_sequence,
-                    "last_sequence": last_sequence,
-                })
-            }
+            } => describe_expired_range(app_id, *first_sequence, *last_sequence),
             ReplayItem::PendingSequence(None) => {
                 (self.summary.pending_states).retain(|state| state.app_id != app_id);
                 return Ok(());
