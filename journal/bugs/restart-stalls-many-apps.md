@@ -8,7 +8,8 @@ after 28 to 40 s, against the promised 10 s. With 900 idle apps, every write wai
 1. A gateway synchronized 16 apps at a time, and rounds and intents had made a synchronization about ten round trips long.
 2. An unread log of up to 1 MiB reserved its file size, the preallocated 516 KiB, until its synchronization. Above 524 apps that filled the small write budget.
 
-**Fix.** 128 apps are synchronized at a time. A small log keeps its file size only during the read, and then the sizes of its pending blocks, as a large one does.
+**Fix.** 128 apps are synchronized at a time. Of those with more than 64 KiB pending, 16 are at first: each that takes up to 4 s raises that limit by one, and a slower one lowers it.
+A small log keeps its file size only during the read, and then the sizes of its pending blocks, as a large one does.
 A reload of pending blocks also reads the log's finished blocks, which no budget covers, and which the limit of 16 had bounded. It now runs on the 16 read
 threads, and returns only the pending blocks.
 
@@ -19,8 +20,17 @@ threads, and returns only the pending blocks.
 | 100 validators, 299 pending blocks: all heads are visible | 37 s | 13 s |
 | The same: a new write after 1 s | 6.2 s | 3.5 s |
 | The same: the gateway's peak resident memory | 65 MiB | 145 MiB |
+| 4 validators, 299 pending blocks of 500 kB: all heads are visible, polled every 2 s | 30 s | 11 s |
 
 No synchronization failed with 100 validators. They shared the gateway's cores, so that run does not show whether 10 s hold on separate hosts.
+
+**Failed attempt.** A fixed limit of 128. With 149 pending blocks of 500 kB and 400 kB/s to each validator, the uploads timed out together:
+
+| Limit | Finished after 50 s | All finished | Failed synchronizations | Another app's write |
+|---|---|---|---|---|
+| 16 | about 80 | 98 s | 0 | 8.7 s |
+| 128 | 0 | 97 s | 383 | 503 after 30 s |
+| By duration | about 80 | 98 s | 0 | 9.3 s |
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -29,5 +39,8 @@ No synchronization failed with 100 validators. They shared the gateway's cores, 
 
 **Cost.** The memory above, and a second read of a small log that has pending blocks. The time still grows with the app count, by about 1.5 s for each 128 at 150 ms.
 
-**Tests.** `a_start_synchronizes_128_apps_concurrently`, `small_logs_occupy_the_write_budget_only_with_their_pending_blocks`. No test measures the memory of concurrent reloads.
+**Limit.** The blobs of an app that lost its log have no known size beforehand, so they count as small.
+
+**Tests.** `a_start_synchronizes_128_apps_concurrently`, `small_logs_occupy_the_write_budget_only_with_their_pending_blocks`,
+`slow_uploads_run_16_at_a_time_even_after_fast_small_blocks`, `fast_uploads_raise_the_limit_and_slow_ones_lower_it`. No test measures the memory of concurrent reloads.
 `a_state_post_reserves_the_size_of_its_blob` expected the idle log's reservation beside the blob's, and now expects exactly the blob's.

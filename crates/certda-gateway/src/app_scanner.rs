@@ -8,6 +8,7 @@ use crate::app_directories::{
 use crate::context::GatewayContext;
 use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
 use crate::synchronization::serve_synchronizations;
+use crate::synchronization_limit::SynchronizationLimit;
 use crate::takeover_budget::AppTakeoverBudget;
 use crate::token_guard::TokenGuard;
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
@@ -20,15 +21,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// Opening a directory that another process has locked takes the writer's whole lock timeout.
 const MAX_CONCURRENT_OPENS: usize = 16;
-/// A synchronization takes about ten round trips, with a few requests to each validator at a time.
-/// A validator stops reading a connection at 1,024 unanswered requests.
-const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 128;
 
 /// An app, and its requests for a synchronization.
 type OpenedApp = (HeldApp, mpsc::Receiver<()>);
@@ -43,7 +41,7 @@ pub struct AppScanner {
     /// The first scan may add hundreds of apps, so only later additions are logged.
     is_first_scan: bool,
     synchronizations: JoinSet<()>,
-    synchronization_permits: Arc<Semaphore>,
+    synchronization_limit: Arc<SynchronizationLimit>,
 }
 
 impl AppScanner {
@@ -61,7 +59,7 @@ impl AppScanner {
             warnings: BTreeSet::new(),
             is_first_scan: true,
             synchronizations: JoinSet::new(),
-            synchronization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SYNCHRONIZATIONS)),
+            synchronization_limit: Arc::default(),
         };
         let (listing, listing_error) = scanner.list_directories().await;
         if let Some(error) = listing_error {
@@ -172,9 +170,9 @@ impl AppScanner {
         if !self.is_first_scan {
             tracing::info!(app_id = %identity.app_id, directory = %path.display(), "added the app");
         }
-        let (app, permits) = (Arc::new(app), self.synchronization_permits.clone());
+        let (app, limit) = (Arc::new(app), self.synchronization_limit.clone());
         let (context, weak_app) = (self.context.clone(), Arc::downgrade(&app));
-        (self.synchronizations).spawn(serve_synchronizations(context, weak_app, requests, permits));
+        (self.synchronizations).spawn(serve_synchronizations(context, weak_app, requests, limit));
         self.context.apps.insert_app(app);
         self.held_directories.insert(path, identity);
     }

@@ -28,6 +28,7 @@ mod sequence_order;
 mod server;
 mod status;
 mod synchronization;
+mod synchronization_limit;
 mod takeover_budget;
 mod token_guard;
 mod transfer_deadline;

@@ -1,12 +1,14 @@
 //! Finishes the states that a crash or a failed write left pending, without waiting for the app's
 //! next write. Their blobs occupy the write budget until then, unless other apps need it.
 
+use crate::budget::Reservation;
 use crate::context::GatewayContext;
 use crate::held_apps::HeldApp;
+use crate::synchronization_limit::SynchronizationLimit;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After an error that needs an operator.
@@ -18,7 +20,7 @@ pub async fn serve_synchronizations(
     context: Arc<GatewayContext>,
     app: Weak<HeldApp>,
     mut requests: mpsc::Receiver<()>,
-    permits: Arc<Semaphore>,
+    limit: Arc<SynchronizationLimit>,
 ) {
     while let Some(held_app) = app.upgrade() {
         // Before the permit, whose holders thus never wait for memory.
@@ -26,14 +28,20 @@ pub async fn serve_synchronizations(
             tokio::time::sleep(RETRY_DELAY).await;
             continue;
         }
+        // A failed write's body is only in the share, and a stalled app's reload only in the list.
+        let reserved_bytes = (held_app.pending_reservations.lock().iter())
+            .map(Reservation::get_size)
+            .fold(held_app.share.get_reserved_bytes(), u64::max);
         drop(held_app);
-        let permit = permits.acquire().await;
-        let Some(held_app) = app.upgrade() else {
+        let synchronization = limit.run_synchronization(reserved_bytes, async {
+            let held_app = app.upgrade()?;
+            let reservations = std::mem::take(&mut *held_app.pending_reservations.lock());
+            let result = held_app.writer.synchronize().await;
+            Some((held_app, reservations, result))
+        });
+        let Some((held_app, reservations, result)) = synchronization.await else {
             return;
         };
-        let reservations = std::mem::take(&mut *held_app.pending_reservations.lock());
-        let result = held_app.writer.synchronize().await;
-        drop(permit);
         match result {
             Ok(next_sequence) => {
                 held_app.order.advance_to(next_sequence);

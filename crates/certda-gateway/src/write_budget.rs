@@ -100,6 +100,10 @@ impl AppShare {
         }
     }
 
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.classes.small.get_reserved_bytes() + self.classes.large.get_reserved_bytes()
+    }
+
     pub fn admit_waiting_write(&self, kind: WriteKind) -> Result<SemaphorePermit<'_>, ApiError> {
         self.waiting_writes[kind as usize].try_acquire().map_err(|_| {
             Reason::Overloaded.with_message(format!(
