@@ -11,3 +11,7 @@ The next attempt truncated the manifest that the pointer named, and failed befor
 and then fails too. The next attempt repairs that, so only a crash in between is a lock loss.
 
 **Test.** `a_repeated_batch_does_not_overwrite_the_current_manifest`.
+
+**A second find.** An independent test showed that a read error after such a failure stopped writes until a restart: the leftover manifest looked like that of the later batch.
+Each batch now first removes it, once the pointer is synced: `the_manifest_of_an_earlier_failure_does_not_make_a_failed_table_final`.
+By reading, a background merge that writes its manifest just as a batch fails can still make that failure final.

@@ -214,6 +214,8 @@ impl SharedTree {
     }
 
     fn ingest_changes(&self, changes: &Changes) -> lsm_tree::Result<()> {
+        // An earlier failure's manifest would look like this batch's to `discard_failed_batch`.
+        self.restore_manifest_pointer(true)?;
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in changes {
             match value {
@@ -230,15 +232,16 @@ impl SharedTree {
         &self,
         change: impl FnOnce() -> lsm_tree::Result<()>,
     ) -> lsm_tree::Result<()> {
-        self.restore_manifest_pointer()?;
+        self.restore_manifest_pointer(false)?;
         change().inspect_err(|_| {
             // For a change that is running on the other thread. A later one tries again.
-            let _ = self.restore_manifest_pointer();
+            let _ = self.restore_manifest_pointer(false);
         })
     }
 
     /// Makes the pointer name the manifest of the version in memory, if a failed change left a later one.
-    fn restore_manifest_pointer(&self) -> io::Result<()> {
+    /// With `should_remove_manifest`, it then removes that one.
+    fn restore_manifest_pointer(&self, should_remove_manifest: bool) -> io::Result<()> {
         // Every change takes a sequence number, and writes its manifest, under this lock.
         let (version_id, _version_lock) = loop {
             let sequence = self.sequence.get();
@@ -248,7 +251,8 @@ impl SharedTree {
                 break (version_id, version_lock);
             }
         };
-        if !fs::exists(self.path.join(format!("v{}", version_id + 1)))? {
+        let failed_manifest_path = self.path.join(format!("v{}", version_id + 1));
+        if !fs::exists(&failed_manifest_path)? {
             return Ok(());
         }
         let pointer_path = self.path.join(MANIFEST_POINTER_FILE);
@@ -262,7 +266,11 @@ impl SharedTree {
             file.sync_all()?;
             fs::rename(new_path, pointer_path)?;
         }
-        fs::File::open(&self.path)?.sync_all()
+        fs::File::open(&self.path)?.sync_all()?;
+        match should_remove_manifest {
+            true => fs::remove_file(failed_manifest_path),
+            false => Ok(()),
+        }
     }
 }
 

@@ -224,3 +224,23 @@ fn a_repeated_batch_does_not_overwrite_the_current_manifest() {
     let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
     assert_eq!(entries.unwrap(), [0, 1].map(|key| (vec![key], vec![key])));
 }
+
+#[test]
+fn the_manifest_of_an_earlier_failure_does_not_make_a_failed_table_final() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    let index = disk.open_index().unwrap();
+    write_batch(&*index, 1).unwrap();
+    let version_id = fs::read(directory.path().join("index/current")).unwrap()[0];
+    let manifest_name = format!("index/v{}", version_id + 1);
+    for name in [&manifest_name, "index/tables/1"] {
+        fs::File::create_new(directory.path().join(name)).unwrap();
+    }
+    let error = write_batch(&*index, 2).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+    write_batch(&*index, 2).unwrap();
+    drop(index);
+    let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
+    let expected = [0, 1, 2].map(|key| (vec![key], vec![key]));
+    assert_eq!(entries.unwrap(), expected);
+}
