@@ -271,13 +271,20 @@ fn print_progress(message: &str) {
 #[test]
 fn scale_follows_the_scarcest_resource() {
     let large = Machine {
-        core_count: 32,
+        core_count: 50,
         memory_bytes: 64 << 30,
         disk_bytes: 80 << 30,
         descriptor_limit: 1024,
     };
     let select_scale = |machine: Machine| machine.select_scale(Duration::from_secs(12));
     assert_eq!(select_scale(large), (100, 300));
+    assert_eq!(
+        select_scale(Machine {
+            core_count: 32,
+            ..large
+        }),
+        (61, 150)
+    );
     assert_eq!(
         select_scale(Machine {
             core_count: 2,
