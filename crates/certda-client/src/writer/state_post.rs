@@ -21,8 +21,7 @@ use tokio::time::{Instant, timeout_at};
 /// Encodes or retrieves the blob when it is first polled, so a refused call costs neither.
 pub(super) type LazyBlob = Shared<BoxFuture<'static, Result<EncodedBlob, WriteError>>>;
 /// The call's sequence, which is final, and its certificate if the chain has it.
-type Outcome = (u64, Option<Verified<Certificate>>);
-pub(super) type Answer = Result<Outcome, WriteError>;
+pub(super) type Answer = Result<(u64, Option<Verified<Certificate>>), WriteError>;
 /// Identifies a call, and can be upgraded until its future ends.
 pub(super) type CallId = Weak<()>;
 
@@ -100,7 +99,7 @@ impl ChainHandle {
     }
 
     pub async fn synchronize_chain(&self, deadline: Instant) -> Result<u64, WriteError> {
-        let (_, (next_sequence, _)) = self.send_call(&Arc::new(()), None, None, deadline).await?;
+        let (next_sequence, _) = self.send_call(&Arc::new(()), None, None, deadline).await?;
         let pending_return = self.context.unreturned.lock().begin_report(next_sequence);
         self.log_returns(&pending_return, deadline).await?;
         self.context.unreturned.lock().finish_report(next_sequence);
@@ -131,8 +130,7 @@ impl ChainHandle {
         let (blob, source, state_root) = (content.blob.clone(), content.source, content.state_root);
         let is_dispersed = content.is_dispersed.clone();
         let answer = self.send_call(call_token, Some(content), sequence, deadline);
-        let is_sequenced = sequence.is_some();
-        let (call_index, (sequence, certificate)) = answer.await?;
+        let (sequence, certificate) = answer.await?;
         let has_block = matches!(source, BlobSource::New { .. });
         let certificate = match certificate {
             Some(certificate) => certificate,
@@ -161,7 +159,7 @@ impl ChainHandle {
         let unreturned = &self.context.unreturned;
         let pending_return = unreturned.lock().begin_return(sequence);
         self.log_returns(&pending_return, deadline).await?;
-        (unreturned.lock()).finish_return(sequence, is_sequenced.then_some(call_index));
+        unreturned.lock().finish_return(sequence);
         Ok(certificate)
     }
 
@@ -211,14 +209,13 @@ impl ChainHandle {
         Ok(chain.list_unloaded_sizes())
     }
 
-    /// Returns the call's index and outcome.
     async fn send_call(
         &self,
         call_token: &Arc<()>,
         content: Option<Content>,
         sequence: Option<u64>,
         deadline: Instant,
-    ) -> Result<(u64, Outcome), WriteError> {
+    ) -> Answer {
         if self.queue.state.borrow().unloading_token.strong_count() > 0 {
             let cause = "the app's pending blocks are waiting for memory".to_owned();
             return Err(WriteError::Overloaded { cause });
@@ -226,13 +223,12 @@ impl ChainHandle {
         // Dropped after `receiver`, so that the task finds the call closed when the guard wakes it.
         let _guard = CallerGuard(&self.queue);
         let (answer, receiver) = oneshot::channel();
-        let (mut index, mut was_task_running) = (0, false);
+        let mut was_task_running = false;
         self.queue.state.send_modify(|state| {
-            index = self.context.unreturned.lock().allocate_call_index();
             state.caller_count += 1;
             state.new_calls.push(Call {
                 id: Arc::downgrade(call_token),
-                index,
+                index: self.context.unreturned.lock().allocate_call_index(),
                 content,
                 sequence,
                 arrived_at: Instant::now(),
@@ -246,8 +242,7 @@ impl ChainHandle {
             (self.context.client.environment).spawn(self.clone().run_chain_task());
         }
         let stage = "the writer's task, which has ended";
-        let answer = receiver.await.unwrap_or(Err(WriteError::Timeout { stage }));
-        Ok((index, answer?))
+        receiver.await.unwrap_or(Err(WriteError::Timeout { stage }))
     }
 
     async fn run_chain_task(self) {

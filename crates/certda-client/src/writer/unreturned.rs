@@ -235,17 +235,11 @@ impl UnreturnedStates {
         PendingReturn::new(self.records.get_mut(&sequence).into_iter())
     }
 
-    /// A caller has the outcome of the post at `sequence`. A call that passed that sequence, at
-    /// `sequenced_call_index`, has also resolved each ambiguous earlier state with equal content
-    /// whose own call had ended before it.
-    pub fn finish_return(&mut self, sequence: u64, sequenced_call_index: Option<u64>) {
+    /// A caller has the outcome of the post at `sequence`. An earlier state with equal content keeps
+    /// its record, since its retry may still follow.
+    pub fn finish_return(&mut self, sequence: u64) {
         self.end_skipped_retries(sequence);
-        let content = self.records.remove(&sequence).map(|record| record.content);
-        self.records.retain(|other_sequence, record| {
-            let is_ambiguous = (record.status == ReturnStatus::Unknown || record.is_skipped)
-                && sequenced_call_index.is_some_and(|index| record.has_ended_before(index));
-            *other_sequence > sequence || !is_ambiguous || Some(record.content) != content
-        });
+        self.records.remove(&sequence);
     }
 
     /// The call has got a final error, so no retry follows.

@@ -101,6 +101,10 @@ async fn a_block_that_an_earlier_process_may_have_returned_needs_a_sequence() {
             );
             let post = writer.post_block(create_block(0), ROOT, Some(sequence));
             assert_eq!(get_header(post.await).sequence, sequence);
+            if sequence == 1 {
+                assert_sequence_required(post_block(&writer, 0).await, 0, 2);
+                assert_eq!(writer.synchronize().await.unwrap(), 2);
+            }
             let header = get_header(post_block(&writer, 0).await);
             assert_eq!(header.sequence, sequence + 1);
         }
@@ -400,4 +404,26 @@ async fn known_issue_a_failback_to_a_post_in_flight_drops_an_equal_block() {
         is_refused || get_header(result).sequence == 2,
         "known issue: an equal block is dropped after a failback"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_equal_new_state_does_not_resolve_a_skipped_retry() {
+    for is_restarted in [false, true] {
+        let (cluster, log) = (Cluster::new(), MemoryLog::default());
+        let mut writer = start_writer_with_one_state(&cluster, &log).await;
+        drop_post_in_flight(&writer, 1).await;
+        post_block(&writer, 2).await.unwrap();
+        if is_restarted {
+            writer.flush().await;
+            cluster.kill_writers();
+            writer = cluster.open_writer(&log);
+        }
+        assert_sequence_required(post_block(&writer, 1).await, 1, 3);
+        let new_post = writer.post_block(create_block(1), ROOT, Some(3));
+        assert_eq!(get_header(new_post.await).sequence, 3);
+        assert_sequence_required(post_block(&writer, 1).await, 1, 4);
+        let retry = writer.post_block(create_block(1), ROOT, Some(1));
+        assert_eq!(get_header(retry.await).sequence, 1);
+        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 4);
+    }
 }
