@@ -40,7 +40,11 @@ Real processes of release builds behind a proxy of 2 MB/s, one run of 240 s each
 | 100, 16 | Before | 90 s | 0 to 340, twice 0 | 75% |
 | 100, 16 | After | 70 s | 8 to 202 | 93% |
 
-**Cost.** While round trips exceed 2.5 s, blocks of 64 KiB or more are written one at a time, as before the regression. After such a write, the limit doubles within each write.
+**Correction.** An independent test of that fix posted 512 KiB a second in two calls at a round trip of 1.5 s. After one pause it fell behind for good: two blobs together took 2.7 s,
+which reset the limit each time. The bound is now 7.5 s for a whole write, which is the same for a block in one call, and a slower write lowers the limit only to the bytes still running.
+The real-process figures above are from before this correction. Test: `large_blobs_that_take_three_seconds_are_uploaded_concurrently`.
+
+**Cost.** While even a single write exceeds 7.5 s, blocks of 64 KiB or more are written one at a time. Writers in two calls or one round trip can queue up to three times as much as before the regression.
 
 **Open.** Writers that have seen no slow write send their whole windows, as in the releases. If many do so together, nothing is certified until the link has carried those.
 Equal apps also finish in phase, so single intervals fall below the 100 blocks of the older test, as they do with the target from before the regression.

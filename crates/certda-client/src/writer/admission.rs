@@ -31,9 +31,9 @@ const INITIAL_TARGET_LATENCY: Duration = Duration::from_secs(2);
 /// A running write above the target is late after this long. It then stops new uploads, without
 /// waiting for its own end to lower the limit.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
-/// A longer mean round trip lowers the byte limit to `MIN_BYTE_LIMIT`, and any other write adds its bytes.
+/// A longer write lowers the byte limit to the running uploads' bytes, and any other write adds its own.
 /// The concurrency limit does not bound a queue that many writers share: each takes it for its base latency.
-const MAX_UPLOAD_LATENCY: Duration = Duration::from_millis(2500);
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(7500);
 const MIN_BYTE_LIMIT: u64 = 64 << 10;
 
 /// The write's sequence, and its index in the order of arrival.
@@ -140,13 +140,16 @@ impl AdmissionState {
         write.compute_latency() > target_latency
     }
 
+    fn count_running_bytes(&self) -> u64 {
+        self.running.iter().map(|write| write.upload_bytes).sum()
+    }
+
     fn is_at_limit(&self) -> bool {
         let is_late = |write: &RunningWrite| {
             write.started_at.elapsed() > MIN_LATE_DURATION && self.is_above_target(write)
         };
-        let running_bytes: u64 = self.running.iter().map(|write| write.upload_bytes).sum();
         self.running.len() >= self.concurrency_limit
-            || running_bytes >= self.byte_limit
+            || self.count_running_bytes() >= self.byte_limit
             || self.running.get(1).is_some_and(is_late)
     }
 
@@ -350,8 +353,8 @@ impl Drop for Permit {
             true => state.concurrency_limit.min(state.running.len()).max(1),
             false => MAX_CONCURRENCY.min(state.concurrency_limit + 1),
         };
-        state.byte_limit = match latency > MAX_UPLOAD_LATENCY {
-            true => MIN_BYTE_LIMIT,
+        state.byte_limit = match self.write.started_at.elapsed() > MAX_WRITE_DURATION {
+            true => (state.byte_limit.min(state.count_running_bytes())).max(MIN_BYTE_LIMIT),
             false => state.byte_limit.saturating_add(self.write.upload_bytes),
         };
         self.admission.permit_released.notify_one();

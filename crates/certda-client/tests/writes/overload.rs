@@ -423,3 +423,23 @@ async fn known_issue_apps_on_a_saturated_uplink_make_steady_progress() {
         "known issue: writes stall on a saturated uplink: {block_counts:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_blobs_that_take_three_seconds_are_uploaded_concurrently() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    let round_trip = Duration::from_secs(3);
+    cluster.set_round_trip(round_trip);
+    let post_blob = |byte: u8| writer.post_blob(vec![byte; 128 << 10].into());
+    for byte in [3, 4] {
+        post_blob(byte).await.unwrap();
+    }
+    let started_at = Instant::now();
+    assert!(
+        join_all([1, 2].map(post_blob))
+            .await
+            .iter()
+            .all(Result::is_ok)
+    );
+    assert_eq!(started_at.elapsed(), round_trip);
+}
