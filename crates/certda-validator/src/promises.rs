@@ -94,16 +94,26 @@ impl Validator {
         blob_id: BlobId,
         load: impl Fn(&Store) -> Result<T, StoreError> + Copy + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.run_fragment_job(JobClass::Read, blob_id, load).await
+    }
+
+    /// Like [`Self::run_on_fragment`], on the threads of `class`.
+    pub(crate) async fn run_fragment_job<T: Send + 'static>(
+        &self,
+        class: JobClass,
+        blob_id: BlobId,
+        load: impl Fn(&Store) -> Result<T, StoreError> + Copy + Send + 'static,
+    ) -> Result<T, Refusal> {
         let load_if_small = move |store: &Store| match store.get_fragment_record_bytes(blob_id)? {
             Some(byte_count) if byte_count > FRAGMENT_LIST_BYTES => Ok(Err(byte_count)),
             _ => load(store).map(Ok),
         };
-        let byte_count = match self.run_on_store(JobClass::Read, load_if_small).await? {
+        let byte_count = match self.run_on_store(class, load_if_small).await? {
             Ok(output) => return Ok(output),
             Err(byte_count) => byte_count,
         };
         let _permit = self.admission.reserve_stored_fragment(byte_count).await;
-        self.run_on_store(JobClass::Read, load).await
+        self.run_on_store(class, load).await
     }
 
     /// The limit of an app's blobs. The stored blob of a proof may exceed it.

@@ -234,7 +234,8 @@ impl Validator {
         {
             return Ok(());
         }
-        let read = self.run_on_fragment(blob_id, move |store| {
+        // Readers can occupy all threads of `JobClass::Read`. Each app has one such job at a time.
+        let read = self.run_fragment_job(JobClass::Commit, blob_id, move |store| {
             Ok(store.read_fragment(blob_id)?.is_some())
         });
         match read.await {
