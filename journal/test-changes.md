@@ -177,4 +177,4 @@ A model that had written none of these changes read them, and those of the previ
 | `stale-ancestor` | It removes only the check of old votes, and keeps that of future ones | Stricter: a smaller mutation |
 | The fixtures of the SDK and the validator; `a_block_after_the_first_*` | New options with the earlier defaults; a shared set-up | As strict |
 | `a_window_of_states_from_before_an_outage_*` | A known issue, with the same limit, since its fix [lost states](bugs/late-vote-supports-descendant.md) | Not reviewed |
-| `an_app_with_many_overdue_votes_*` | It expects the refusal `TooManyUnresolved` and no holder, instead of an unchanged vote count. That count also rose for a permitted retry that was in flight when the uploader was killed | Not reviewed |
+| `an_app_with_many_overdue_votes_*` | It expects the refusal `TooManyUnresolved` and no holder, instead of an unchanged vote count. That count also rose for a permitted retry that was in flight when the uploader was killed. Its last draft is unique: one in 16 was the empty blob, and so a retry | Not reviewed |

@@ -1,5 +1,6 @@
 //! Certified blobs beside uploads that apps abandon and a liar claims. `n = 7`, so `k = 3`.
 
+use super::debt_checks::create_unique_draft;
 use super::*;
 use certda_core::Refusal;
 use certda_net::CallError;
@@ -101,7 +102,7 @@ async fn an_app_with_many_overdue_votes_is_refused_until_they_are_given_up() {
         world.add_host(),
         (app.key.clone(), app.grant.clone()),
     );
-    let (draft, validators) = (app.create_draft(None, true), world.scenario.list_honest());
+    let (draft, validators) = (create_unique_draft(&app), world.scenario.list_honest());
     let body = app.sign_blob(&draft, world.read_true_time());
     let response = app.send_proposal(body, &draft, TARGET).await;
     assert!(
