@@ -14,4 +14,5 @@ and then fails too. The next attempt repairs that, so only a crash in between is
 
 **A second find.** An independent test showed that a read error after such a failure stopped writes until a restart: the leftover manifest looked like that of the later batch.
 Each batch now first removes it, once the pointer is synced: `the_manifest_of_an_earlier_failure_does_not_make_a_failed_table_final`.
+That removal reads the pointer, and the same test then made this read fail. Its error is now transient too: `the_manifest_of_an_earlier_failure_does_not_make_an_unreadable_pointer_final`.
 By reading, a background merge that writes its manifest just as a batch fails can still make that failure final.

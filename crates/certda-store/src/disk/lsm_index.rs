@@ -213,9 +213,17 @@ impl SharedTree {
         Ok(true)
     }
 
+    /// An earlier failure's manifest would look like the next one's to `discard_failed_batch`.
+    /// Each step leaves the pointer at a whole manifest, so a failed call can be repeated.
+    fn remove_failed_manifest(&self) -> io::Result<()> {
+        let result = self.restore_manifest_pointer(true);
+        result.map_err(|error| match convert_error(&self.path)(error.into()) {
+            error if is_corrupt_index(&error) || is_disk_full(&error) => error,
+            error => make_transient(error),
+        })
+    }
+
     fn ingest_changes(&self, changes: &Changes) -> lsm_tree::Result<()> {
-        // An earlier failure's manifest would look like this batch's to `discard_failed_batch`.
-        self.restore_manifest_pointer(true)?;
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in changes {
             match value {
@@ -301,6 +309,7 @@ impl KeyValueIndex for LsmIndex {
             Ok(true) if !is_disk_full(&error) => make_transient(error),
             _ => error,
         };
+        shared.remove_failed_manifest()?;
         (shared.run_merges(choose_batch_merge, &mut self.batch_merge_backoff.lock()))
             .map_err(discard_tables)?;
         let batch_bytes: usize = changes
@@ -312,6 +321,7 @@ impl KeyValueIndex for LsmIndex {
         {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        shared.remove_failed_manifest()?;
         shared
             .ingest_changes(changes)
             .map_err(convert_error(&shared.path))

@@ -244,3 +244,26 @@ fn the_manifest_of_an_earlier_failure_does_not_make_a_failed_table_final() {
     let expected = [0, 1, 2].map(|key| (vec![key], vec![key]));
     assert_eq!(entries.unwrap(), expected);
 }
+
+#[test]
+fn the_manifest_of_an_earlier_failure_does_not_make_an_unreadable_pointer_final() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_directory(directory.path()).unwrap();
+    let index = disk.open_index().unwrap();
+    write_batch(&*index, 1).unwrap();
+    let pointer_path = directory.path().join("index/current");
+    let pointer = fs::read(&pointer_path).unwrap();
+    fs::File::create_new(directory.path().join(format!("index/v{}", pointer[0] + 1))).unwrap();
+    // The read of a directory fails.
+    fs::remove_file(&pointer_path).unwrap();
+    fs::create_dir(&pointer_path).unwrap();
+    let error = write_batch(&*index, 2).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+    fs::remove_dir(&pointer_path).unwrap();
+    fs::write(&pointer_path, pointer).unwrap();
+    write_batch(&*index, 2).unwrap();
+    drop(index);
+    let entries = disk.open_index().unwrap().scan_range(&[0], &[255], 255);
+    let expected = [0, 1, 2].map(|key| (vec![key], vec![key]));
+    assert_eq!(entries.unwrap(), expected);
+}
