@@ -44,3 +44,7 @@ No synchronization failed with 100 validators. They shared the gateway's cores, 
 **Tests.** `a_start_synchronizes_128_apps_concurrently`, `small_logs_occupy_the_write_budget_only_with_their_pending_blocks`,
 `slow_uploads_run_16_at_a_time_even_after_fast_small_blocks`, `fast_uploads_raise_the_limit_and_slow_ones_lower_it`. No test measures the memory of concurrent reloads.
 `a_state_post_reserves_the_size_of_its_blob` expected the idle log's reservation beside the blob's, and now expects exactly the blob's.
+
+**Open.** A further independent test showed that above a round trip of 0.44 s every synchronization takes over 4 s, so the limit for large blocks stays at 16. 300 blocks of 70 kB
+took 87 s at 500 ms, as before the fix; `43a83c5` took 30 s. The duration alone does not separate a long round trip from a slow uplink. A target relative to the shortest duration was not tried:
+on a slow uplink it would raise the limit too. `known_issue_pending_blocks_at_a_long_round_trip_are_finished_16_at_a_time` shows it. An app's retry finishes its block at once.

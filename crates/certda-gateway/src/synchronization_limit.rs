@@ -93,4 +93,16 @@ mod tests {
         // One batch of 128, and 11 of up to 16.
         assert_eq!(measure_seconds(&limit, LARGE_BYTES, 10).await, 120);
     }
+
+    /// Nine round trips of 0.55 s take 5 s, however many apps are synchronized at a time.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a long round trip counts as a slow upload")]
+    async fn known_issue_pending_blocks_at_a_long_round_trip_are_finished_16_at_a_time() {
+        let limit = SynchronizationLimit::default();
+        let seconds = measure_seconds(&limit, LARGE_BYTES, 5).await;
+        assert!(
+            seconds <= 30,
+            "known issue: a long round trip counts as a slow upload: {seconds} s"
+        );
+    }
 }
