@@ -218,7 +218,7 @@ impl SharedTree {
     fn remove_failed_manifest(&self) -> io::Result<()> {
         let result = self.restore_manifest_pointer(true);
         result.map_err(|error| match convert_error(&self.path)(error.into()) {
-            error if is_corrupt_index(&error) || is_disk_full(&error) => error,
+            error if is_disk_full(&error) => error,
             error => make_transient(error),
         })
     }
