@@ -12,7 +12,7 @@ The exception is the usual second step of a write: a state without a fragment, w
 **Not chosen.** An age limit alone, which misses a prompt repeat. Storing each upload again, which doubles the storage of every retry.
 
 **Regression.** The read first ran on the readers' threads. An independent test found that 12 replays on disks with reads of 10 ms then delayed empty blocks by up to 15 s.
-It now runs on the commit threads. No test in the repository covers that choice.
+It now runs on the commit threads. `a_repeated_upload_does_not_wait_for_the_read_threads` fails without that. A fragment above 1 MiB still waits for memory that readers share.
 
 **Cost.** One disk read for each retry or repeat of a stored blob. Without a fragment in the proposal, the app's quota pays for it.
 

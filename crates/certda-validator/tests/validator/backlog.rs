@@ -97,3 +97,17 @@ async fn large_uploads_wait_for_a_slow_commit_and_are_not_refused() {
         assert!(matches!(response, Response::Vote { .. }), "{response:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upload_does_not_wait_for_the_read_threads() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app(1).await;
+    fixture.host.hold_jobs(JobClass::Read);
+    for _ in 0..2 {
+        let fragment = app.encode_blob(100).get_fragment(VALIDATOR);
+        let vote = app.propose_fragment(fragment, fixture.host.now()).await;
+        let result = timeout(Duration::from_secs(1), vote).await;
+        let vote = result.expect("the vote must not wait for a read").unwrap();
+        assert!(matches!(vote, Response::Vote { .. }), "{vote:?}");
+    }
+}
