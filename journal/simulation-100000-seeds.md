@@ -19,3 +19,14 @@ The holder never gives up its own lock, so Y has two votes of three. The design 
 bytes again, no longer works once Y is locked.
 
 A holder could vote for Y once it has verified q denials later than its lock's timestamp. That changes a safety rule, so it needs the model check first. It is not built.
+
+## The run for 0.2.0
+
+Seeds 0 to 51,999 ran on `d410f05`, and 52,000 to 99,999 on `f4536b3`. Both have the final wire protocol and formats. Two failed; neither loses data or gives a wrong answer.
+
+| Seed | Check | Cause | Test |
+|---|---|---|---|
+| 37849, on `d410f05` | `P4_no_progress` | More than f validators locked an app's window. Partitions outlasted the retention of 14 s, and the app's log was restored to an earlier copy | `known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires` |
+| 56665, on `f4536b3` | `healing_not_ready` | A flipped bit in the log of a validator with unresolved votes, beside a silent one | `known_issue_a_silent_validator_keeps_a_damaged_one_from_ready` |
+
+Both causes were read from the seeds' logs. Seed 37849 passes on `f4536b3`; whether by a fix or by other timing was not examined.
