@@ -25,8 +25,8 @@ use tokio::signal::unix::{SignalKind, signal};
 const BLOCK_BYTES: u64 = 512 << 10;
 /// Validators and apps, largest first. The first is the nominal load.
 const SCALES: [(usize, usize); 5] = [(100, 300), (61, 150), (25, 100), (10, 30), (7, 10)];
-/// The nominal load's 30,000 votes a second saturate 32 cores (docs/performance-one-machine.md).
-const VOTES_PER_CORE_SECOND: usize = 600;
+/// The nominal load's 30,000 votes a second need a machine of about 30 cores.
+const VOTES_PER_CORE_SECOND: usize = 1000;
 const MEMORY_BYTES_PER_VALIDATOR: u64 = 96 << 20;
 const MEMORY_BYTES_PER_APP: u64 = 16 << 20;
 /// The fragments, the app's log, and margin.
@@ -271,20 +271,13 @@ fn print_progress(message: &str) {
 #[test]
 fn scale_follows_the_scarcest_resource() {
     let large = Machine {
-        core_count: 50,
+        core_count: 32,
         memory_bytes: 64 << 30,
         disk_bytes: 80 << 30,
         descriptor_limit: 1024,
     };
     let select_scale = |machine: Machine| machine.select_scale(Duration::from_secs(12));
     assert_eq!(select_scale(large), (100, 300));
-    assert_eq!(
-        select_scale(Machine {
-            core_count: 32,
-            ..large
-        }),
-        (61, 150)
-    );
     assert_eq!(
         select_scale(Machine {
             core_count: 2,
