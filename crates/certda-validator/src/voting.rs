@@ -84,7 +84,8 @@ impl Validator {
             Err(_) => (self.get_corrected_time().unwrap_or(timestamp.min(now)))
                 .max(self.store.get_horizon()),
         };
-        (self.verify_recent_fragment(account, &subject, timestamp, fragment.is_some())).await?;
+        let attached_size = fragment.as_ref().map(|own| own.header.size);
+        (self.verify_recent_fragment(account, &subject, timestamp, attached_size)).await?;
         let promise = self
             .create_unchecked_promise(&subject, promised, fragment)
             .await?;
@@ -220,13 +221,15 @@ impl Validator {
         account: &AppAccount,
         subject: &Subject,
         timestamp: Timestamp,
-        has_fragment: bool,
+        attached_size: Option<u64>,
     ) -> Result<(), Refusal> {
         let blob_id = subject.stored_blob_id();
         let recent = self.store.get_recent_fragment(blob_id);
         let Some(stored) = recent.filter(|stored| stored.header.app_id == account.app_id) else {
             return Ok(());
         };
+        // The attached fragment is unverified, and its admission has charged only the size in its header.
+        let has_fragment = attached_size >= Some(stored.header.size);
         // The state that follows the upload of its blob is part of the same write.
         if subject.state_header().is_some()
             && !has_fragment

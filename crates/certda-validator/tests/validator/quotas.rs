@@ -284,3 +284,20 @@ async fn a_published_grant_is_forwarded_until_each_peer_has_it() {
     let serial_numbers = Vec::from_iter(peer_grants.lock().values().cloned());
     assert_eq!(serial_numbers, [vec![1, 2], vec![2]]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let app = fixture.connect_app_with_quota(1, 0, QUOTA).await;
+    assert!(is_vote(&post_blob(&fixture, &app, 4 * BLOB_BYTES).await));
+    // The debt ends, and the burst is available again.
+    sleep(Duration::from_secs(100)).await;
+    let blob_id = app.encode_blob(4 * BLOB_BYTES).blob_id();
+    let proposal = BlobProposal::sign(&app.key, fixture.network.id(), blob_id, fixture.host.now());
+    let request = Request::Propose(Proposal {
+        body: ProposalBody::Blob(proposal),
+        fragment: Some(app.encode_blob(0).get_fragment(VALIDATOR)),
+    });
+    assert!(is_vote(&call(&app.session, request.clone()).await));
+    assert!(is_over_quota(&call(&app.session, request).await));
+}
