@@ -443,3 +443,26 @@ async fn large_blobs_that_take_three_seconds_are_uploaded_concurrently() {
     );
     assert_eq!(started_at.elapsed(), round_trip);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: large blocks are written one at a time")]
+async fn known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_at_a_time() {
+    const BLOCK_COUNT: u8 = 90;
+    let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
+    let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+    let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
+    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    writer.synchronize().await.unwrap();
+    cluster.set_round_trip(Duration::from_millis(2600));
+    let post_later = async |index: u8| {
+        sleep(Duration::from_secs(index.into())).await;
+        (writer.post_block(vec![index; 128 << 10].into(), ROOT, None)).await
+    };
+    let results = join_all((0..BLOCK_COUNT).map(post_later)).await;
+    assert!(results[0].is_ok());
+    let certified_count = results.iter().flatten().count();
+    assert!(
+        certified_count == usize::from(BLOCK_COUNT),
+        "known issue: large blocks are written one at a time: {certified_count} were certified"
+    );
+}
