@@ -176,5 +176,7 @@ A model that had written none of these changes read them, and those of the previ
 | `no-lock`, `settlement-in-vote-window`, `completion-past-overdue-limit`, `no-wait-for-peers` | They follow the code | The same mutations. The last two were run, and are caught |
 | `stale-ancestor` | It removes only the check of old votes, and keeps that of future ones | Stricter: a smaller mutation |
 | The fixtures of the SDK and the validator; `a_block_after_the_first_*` | New options with the earlier defaults; a shared set-up | As strict |
-| `a_window_of_states_from_before_an_outage_*` | A known issue, with the same limit, since its fix [lost states](bugs/late-vote-supports-descendant.md) | Not reviewed |
-| `an_app_with_many_overdue_votes_*` | It expects the refusal `TooManyUnresolved` and no holder, instead of an unchanged vote count. That count also rose for a permitted retry that was in flight when the uploader was killed. Its last draft is unique: one in 16 was the empty blob, and so a retry | Not reviewed |
+| `a_window_of_states_from_before_an_outage_*` | A known issue, with the same limit, since its fix [lost states](bugs/late-vote-supports-descendant.md) | Weaker: it never reaches its case with a retention. A plain test now checks that both cases end |
+| `an_app_with_many_overdue_votes_*` | It expects the refusal `TooManyUnresolved` and no holder, instead of an unchanged vote count. That count also rose for a permitted retry that was in flight when the uploader was killed. Its last draft is unique: one in 16 was the empty blob, and so a retry | As strict |
+| `a_state_post_reserves_the_size_of_its_blob` | It no longer expects the reservation of an idle log, which was [a bug](bugs/restart-stalls-many-apps.md) | As strict |
+| `a_block_that_an_earlier_process_may_have_returned_*` | After an equal new state, it expects `SequenceRequired` until `synchronize()`, since the earlier rule [doubled blocks](bugs/equal-post-resolves-skipped-retry.md) | As exact, with one expectation reversed |

@@ -17,7 +17,7 @@ Found by an independent test of the writer's fixes. A regression of [removing th
 | The same, only above 2.5 s | 84% | 4 | No effect on the stalls |
 | The same, only after a write above 250 ms | 88% | 3 | It also stalled for 50 s near the start |
 
-**Fix.** The bound of 2.5 s is back, for bytes instead of writes. A slower round trip lowers a writer's limit on running uploads to 64 KiB, and each faster write adds its size.
+**First fix.** The bound of 2.5 s is back, for bytes instead of writes. A slower round trip lowers a writer's limit on running uploads to 64 KiB, and each faster write adds its size.
 A shared uplink's queue consists of bytes, so that bounds it, and a distant app with small blocks keeps its pipeline.
 
 Scripted validators in virtual time, 30 apps, a link for about 160 blocks in 10 s:

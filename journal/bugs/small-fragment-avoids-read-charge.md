@@ -8,4 +8,4 @@ Found by an independent test of [the read before a repeated vote](vote-on-damage
 
 **Fix.** The read is charged unless the attached header's size is at least the stored blob's.
 
-**Test.** `a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one`, which got a second vote without the fix.
+**Test.** `a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one`, which gets no refusal without the fix.

@@ -14,6 +14,7 @@ The exception is the usual second step of a write: a state without a fragment, w
 **Regression.** The read first ran on the readers' threads. An independent test found that 12 replays on disks with reads of 10 ms then delayed empty blocks by up to 15 s.
 It now runs on the commit threads. `a_repeated_upload_does_not_wait_for_the_read_threads` fails without that. A fragment above 1 MiB still waits for memory that readers share.
 
-**Cost.** One disk read for each retry or repeat of a stored blob. Without a fragment in the proposal, the app's quota pays for it.
+**Cost.** One disk read for each retry or repeat of a stored blob. Without a fragment of that size in the proposal, the app's quota pays for it.
+In an independent test, 299 apps each repeated an empty block a second. On a disk of 125 operations a second 85% of all writes failed, and none before this fix; at 500 none failed.
 
 **Tests.** `a_repeated_upload_replaces_recent_fragments_with_undetected_damage`, `a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 /// Selects the threads that run a blocking job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobClass {
-    /// A write and sync that a vote or a proposal waits for.
+    /// Disk I/O that a vote or a proposal waits for.
     Commit,
     /// Computation that a caller waits for.
     Compute,

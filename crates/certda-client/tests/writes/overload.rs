@@ -462,7 +462,43 @@ async fn known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_
     assert!(results[0].is_ok());
     let certified_count = results.iter().flatten().count();
     assert!(
-        certified_count == usize::from(BLOCK_COUNT),
+        certified_count > usize::from(BLOCK_COUNT / 2),
         "known issue: large blocks are written one at a time: {certified_count} were certified"
+    );
+}
+
+/// The blocks take 61% of the link.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a backlog on a distant, busy link does not drain")]
+async fn known_issue_a_backlog_on_a_distant_and_busy_link_does_not_drain() {
+    let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
+    *cluster.uplink_busy_until.lock() = Some(Arc::new(Mutex::new(Instant::now())));
+    cluster.set_round_trip(Duration::from_secs(1));
+    let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+    let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
+    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    writer.synchronize().await.unwrap();
+    let measure_post = async |index: u8| {
+        sleep(Duration::from_secs(index.into())).await;
+        let (block, started_at) = (bytes::Bytes::from(vec![index; 640 << 10]), Instant::now());
+        while let Err(error) = (writer.post_block(block.clone(), ROOT, Some(index.into()))).await {
+            let is_gap = matches!(error, WriteError::SequenceGap { .. });
+            assert!(is_gap || error.is_retryable(), "{error}");
+            sleep(Duration::from_secs(1)).await;
+        }
+        started_at.elapsed()
+    };
+    let run_outage = async {
+        sleep(Duration::from_secs(15)).await;
+        cluster.set_fault(0..3, Fault::Unreachable);
+        sleep(Duration::from_secs(10)).await;
+        cluster.clear_faults();
+    };
+    let posts = join_all((0..120).map(measure_post));
+    let (latencies, ()) = futures::future::join(posts, run_outage).await;
+    assert!(latencies[10] < Duration::from_secs(5), "{latencies:?}");
+    assert!(
+        latencies[100] < Duration::from_secs(10),
+        "known issue: a backlog on a distant, busy link does not drain: {latencies:?}"
     );
 }

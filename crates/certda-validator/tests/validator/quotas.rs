@@ -298,6 +298,9 @@ async fn a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one()
         body: ProposalBody::Blob(proposal),
         fragment: Some(app.encode_blob(0).get_fragment(VALIDATOR)),
     });
-    assert!(is_vote(&call(&app.session, request.clone()).await));
+    // Twice the quota for 120 + 100 s, less the upload, is 11 fragments, and one more causes the debt.
+    for _ in 0..12 {
+        assert!(is_vote(&call(&app.session, request.clone()).await));
+    }
     assert!(is_over_quota(&call(&app.session, request).await));
 }

@@ -163,6 +163,14 @@ async fn known_issue_a_window_of_states_from_before_an_outage_is_completed_in_15
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_window_of_states_from_before_an_outage_is_completed_with_and_without_a_retention() {
+    for retention in [None, RETENTION] {
+        let duration = measure_window_completion(5, Duration::from_secs(60), retention).await;
+        assert!(duration <= Duration::from_secs(120), "it took {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_of_states_on_k_validators_is_completed_in_15_s_on_a_distant_network() {
     let duration = measure_window_completion(3, Duration::ZERO, None).await;
     assert!(duration <= Duration::from_secs(15), "it took {duration:?}");
