@@ -77,3 +77,15 @@ The check itself was wrong in four ways. The table leaves out the first three, a
 | 23 | A validator refused fragment reads as `overloaded`, probably because one connection had over 64 | 64 on each connection. Not yet run |
 
 Publication was first timed to the replay's start, which hid the late one. It is now timed to its end.
+
+### Whole runs
+
+| Build | Validators | Machine | Result |
+|---|--:|---|---|
+| `266bfe3` | 10 | 14 cores, half of their time stolen | 609,320 blocks; 125,538 late writes, 40 [late recoveries](bugs/slow-votes-starve-repair.md), 62 missing sampled fragments |
+| `e058941` | 10 | Saturated by other jobs at times | 567 late writes, and one recovery of 245 s |
+| `bad60b0`, parts 2 and 3 | 100 | Other jobs used half of the cores | 49,746 violations of progress, 63 late recoveries, 11 missing sampled fragments, and 7 others |
+| `d410f05` | 10 | 12 cores of its own | Passed |
+| `fece9b9` | 100 | Idle | [Three time limits missed](bugs/late-ready-at-100-validators.md) |
+
+None violated safety.
