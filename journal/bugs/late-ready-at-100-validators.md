@@ -7,7 +7,9 @@ Found by the whole promise check on `fece9b9`, on an idle machine. **Open; no fi
 | Seconds of the run | Faults | `ready` again |
 |---|---|---|
 | 735 to 1,044 | 22 validators crash; a partition; all crash (825 to 835); a partition into halves (895 to 925); 11 restored disks and 11 pauses. 11 are Byzantine | 86 validators within 2 s, at 1,044 |
-| 1,380 to 1,640 | All crash (to 1,395); a partition into halves (1,445 to 1,490). 11 are Byzantine, and 33 from 1,540 | 67 validators within 8 s, at 1,640 |
+| 1,285 to 1,640 | 11 crash; one machine is replaced; all crash (1,380 to 1,395); a partition into halves (1,445 to 1,490). 11 are Byzantine, and 33 from 1,540 | 67 validators within 8 s, at 1,640 |
+
+Of the 100, 66 are from the second crash of all (246 s). The others began earlier, and a crash of all interrupted them: 22 of 289 s, one of 294 s, and 11 of 340 to 350 s.
 
 **Likely cause.** The validators become `ready` together, so they probably wait for the same thing: the second round of the comparison, which needs the peers' earlier votes resolved.
 Three apps abandon uploads throughout. Beside a liar each such vote is given up only after 60 s of inconclusive polls, and a poll that is short of votes restarts that time.
