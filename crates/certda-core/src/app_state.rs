@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, Intent, Intents,
-    LOCK_WINDOW, Lock, LockKind, Locks, Parameters, Record, RoundPromise, StateHeader,
+    LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, RoundPromise, StateHeader,
     StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,7 +18,7 @@ pub struct AppState {
     pub locks: Locks,
     /// The first equivocation seen.
     pub equivocation: Option<EquivocationProof>,
-    /// The timestamp of the latest denial. Only headers that the app signed later get a vote.
+    /// From format versions 2 and 3. Until the first mark, only headers signed later get a vote.
     pub fence: Option<Timestamp>,
     /// Never sent. The store encodes it after the other fields.
     #[borsh(skip)]
@@ -78,6 +78,7 @@ impl AppState {
         RoundPromise {
             head: self.head.clone(),
             intents: self.intents.clone(),
+            locks: self.locks.clone(),
         }
     }
 
@@ -127,15 +128,20 @@ impl AppState {
         self.is_in_window(intent.header.sequence) && self.intents.is_new_intent(intent)
     }
 
-    /// The unverified round and intents that a peer's `reported` ones add. The caller has merged its head.
+    /// Whether [`Self::apply_record`] would store `mark`.
+    pub(crate) fn is_new_mark(&self, mark: &Mark) -> bool {
+        mark.next_sequence <= self.next_sequence() && self.intents.is_new_mark(mark)
+    }
+
+    /// The unverified round, mark and intents that a peer's `reported` ones add. The caller has merged
+    /// its head.
     pub fn list_intent_records(&self, reported: &Intents) -> Vec<Record> {
         let round = (reported.round).filter(|round| self.intents.round < Some(*round));
+        let mark = reported.mark.filter(|mark| self.is_new_mark(mark));
         let intents = (reported.accepted.iter()).filter(|intent| self.is_new_intent(intent));
-        let intents = intents.cloned().map(Record::Intent);
-        round
-            .map(Record::Round)
-            .into_iter()
-            .chain(intents)
+        (round.map(Record::Round).into_iter())
+            .chain(mark.map(Record::Mark))
+            .chain(intents.cloned().map(Record::Intent))
             .collect()
     }
 
@@ -220,8 +226,8 @@ impl AppState {
     pub fn find_equivocation(&self, proposal: &StateProposal) -> Option<EquivocationProof> {
         let rivals = self.locks.list_rivals(proposal.header());
         rivals
-            .filter(|_| self.equivocation.is_none() && proposal.denials.is_none())
-            .filter(|rival| rival.proposal.denials.is_none())
+            .filter(|_| self.equivocation.is_none() && !proposal.is_replacement())
+            .filter(|rival| !rival.proposal.is_replacement())
             .map(|rival| EquivocationProof {
                 first: rival.proposal.signed_header,
                 second: proposal.signed_header,
@@ -240,7 +246,13 @@ impl AppState {
             Record::Certificate(certificate) => self.apply_certificate(certificate),
             Record::Grant(grant) if self.is_new_grant(grant) => self.grant = Some(grant.clone()),
             Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
-            Record::Fence { timestamp, .. } => self.fence = self.fence.max(Some(*timestamp)),
+            Record::Fence { timestamp, .. } if self.intents.mark.is_none() => {
+                self.fence = self.fence.max(Some(*timestamp));
+            }
+            Record::Mark(mark) if self.is_new_mark(mark) => {
+                self.intents.apply_mark(mark);
+                self.fence = None;
+            }
             Record::AttestedHeader(attested)
                 if self.is_in_window(attested.proposal.header().sequence) =>
             {
@@ -292,8 +304,7 @@ impl AppState {
         if let Some(header) = certificate.subject.state_header()
             && self.head_header() == Some(header)
         {
-            // A head without an intent shows the next writer that an earlier one sent none.
-            self.intents.remove_below(header.sequence);
+            self.intents.remove_below(header.sequence.saturating_add(1));
             let attested = self.take_attested_ancestors(header.sequence, certificate.timestamp);
             let covered = self.locks.apply_head(header).into_iter();
             let votes = covered.filter(|lock| lock.is_binding());

@@ -101,7 +101,7 @@ impl Locks {
     pub fn may_have_discarded(&self, sequence: u64) -> bool {
         let locks = self.get_at_sequence(sequence);
         let mut predecessors = (locks.iter())
-            .filter(|lock| lock.kind == LockKind::Loss && lock.proposal.denials.is_none())
+            .filter(|lock| lock.kind == LockKind::Loss && !lock.proposal.is_replacement())
             .map(|lock| lock.header().previous_header_hash);
         is_saturated(locks)
             || (predecessors.next()).is_some_and(|first| predecessors.next() == Some(first))

@@ -4,7 +4,7 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
     BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion,
-    Denial, Fragment, Intent, Intents, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
+    Fragment, Intent, Intents, Mark, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
     Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -96,11 +96,6 @@ pub enum Request {
     GetProofFragments { proof_blob_id: BlobId, offset: u16 },
     /// `Vote`, or `Done` if a stored certificate makes the completion needless.
     Complete(Box<Completion>),
-    /// `Vote` for `denial`. Needs the app's authentication instead of a validator's.
-    Deny {
-        denial: Denial,
-        timestamp: Timestamp,
-    },
     /// `Usage`, for each of `app_ids`. Needs no authentication. Refused unless the validator is `ready`.
     GetUsage { app_ids: List<AppId> },
     /// `Vote`, at the timestamp of a state's `completion`, for the certified proof that its blob is
@@ -125,13 +120,22 @@ pub enum Request {
     /// `Promises`, with a timestamp if the validator must keep the blob, or has recently accepted a
     /// proof about it. Needs a validator's authentication.
     GetAdmission { blob_id: BlobId },
-    /// `RoundPromise`, for `round` or a higher one, once that is synced. Needs the app's authentication.
-    PromiseRound {
-        app_id: AppId,
-        round: Option<WriterRound>,
+    /// `RoundPromise`, once the round is synced. This and the next three requests need the app's
+    /// authentication, and get `StaleRound` after a higher round.
+    PromiseRound(WriterRound),
+    /// `Done` once the prepared intent and the fragment are synced.
+    Prepare {
+        intent: Box<Intent>,
+        /// May be omitted if the validator has it; otherwise it answers `MissingFragment`.
+        fragment: Option<Fragment>,
     },
-    /// `Done` once it is synced. Needs the app's authentication.
-    AcceptIntent(Box<Intent>),
+    /// `Done` once the confirmed intent is synced.
+    ConfirmIntent(Box<Intent>),
+    /// `Done` once both are synced. `head` precedes the mark's next sequence.
+    AcceptMark {
+        mark: Box<Mark>,
+        head: Option<Certificate>,
+    },
     /// `AppsWithIntents`. Otherwise like `CatchUp`.
     CatchUpWithIntents { after: Option<AppId> },
     /// `Done` if `headers` descend from the predecessor of a stored certificate. The sender may then
@@ -146,6 +150,16 @@ pub enum Request {
 }
 
 impl Request {
+    /// The field for the receiver's fragment, if there is one. It is the last one in the encoding.
+    pub fn get_fragment_mut(&mut self) -> Option<&mut Option<Fragment>> {
+        match self {
+            Self::Propose(Proposal { fragment, .. })
+            | Self::StoreBlob(Proposal { fragment, .. })
+            | Self::Prepare { fragment, .. } => Some(fragment),
+            _ => None,
+        }
+    }
+
     /// A submission without a hint.
     pub fn from_certificate(certificate: Certificate) -> Self {
         Self::SubmitCertificate {

@@ -1,7 +1,7 @@
 //! An app's requests for votes.
 
 use crate::{
-    AppGrant, AppId, BlobId, Denials, Ed25519SecretKey, Ed25519Signature, Fragment, Network,
+    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, Network,
     NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,7 +40,7 @@ impl SignedHeader {
         header: StateHeader,
         timestamp: Timestamp,
     ) -> Self {
-        StateProposal::sign(key, network_id, header, timestamp, None).signed_header
+        StateProposal::sign(key, network_id, header, timestamp, false).signed_header
     }
 
     pub fn verify(self, network_id: NetworkId) -> Result<Verified<Self>, Refusal> {
@@ -54,19 +54,40 @@ impl SignedHeader {
     }
 }
 
-/// A signed header, which may replace earlier ones that never had a certificate (S16).
+/// The votes that a replacement carried in format versions 2 and 3. Nothing depends on them.
+pub type StoredDenials = Certificate<(AppId, u64)>;
+
+/// Selects the domain of a header's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum ProposalKind {
+    Ordinary,
+    /// Only read.
+    ReplacementV3(Box<StoredDenials>),
+    /// An earlier writer may have signed a rival, which has no certificate (S16).
+    Replacement,
+}
+
+impl ProposalKind {
+    fn get_domain(&self) -> &'static str {
+        match self {
+            Self::Ordinary => PROPOSAL_DOMAIN,
+            Self::ReplacementV3(_) | Self::Replacement => REPLACEMENT_DOMAIN,
+        }
+    }
+}
+
+/// A signed header.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct StateProposal {
     pub signed_header: SignedHeader,
-    /// Set for a replacement. They are for the header's app and sequence, and older than its signature.
-    pub denials: Option<Box<Denials>>,
+    pub kind: ProposalKind,
 }
 
 impl From<SignedHeader> for StateProposal {
     fn from(signed_header: SignedHeader) -> Self {
         Self {
             signed_header,
-            denials: None,
+            kind: ProposalKind::Ordinary,
         }
     }
 }
@@ -77,17 +98,21 @@ impl StateProposal {
         network_id: NetworkId,
         header: StateHeader,
         timestamp: Timestamp,
-        denials: Option<Denials>,
+        is_replacement: bool,
     ) -> Self {
-        let domain = (denials.as_ref()).map_or(PROPOSAL_DOMAIN, |_| REPLACEMENT_DOMAIN);
-        let message = Subject::State(header).encode_message(domain, network_id, timestamp);
+        let kind = match is_replacement {
+            true => ProposalKind::Replacement,
+            false => ProposalKind::Ordinary,
+        };
+        let message =
+            Subject::State(header).encode_message(kind.get_domain(), network_id, timestamp);
         Self {
             signed_header: SignedHeader {
                 header,
                 timestamp,
                 signature: key.sign(&message),
             },
-            denials: denials.map(Box::new),
+            kind,
         }
     }
 
@@ -99,24 +124,12 @@ impl StateProposal {
         self.signed_header.timestamp
     }
 
-    /// A replacement costs a pairing.
+    pub fn is_replacement(&self) -> bool {
+        self.kind != ProposalKind::Ordinary
+    }
+
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, Refusal> {
-        let (header, signed_header) = (self.header(), &self.signed_header);
-        let Some(denials) = &self.denials else {
-            signed_header.check_signature(PROPOSAL_DOMAIN, network.id())?;
-            return Ok(Verified::new_unchecked(self));
-        };
-        signed_header.check_signature(REPLACEMENT_DOMAIN, network.id())?;
-        let refuse = |cause: String| Refusal::InvalidCertificate { cause };
-        if (denials.subject.app_id, denials.subject.sequence) != (header.app_id, header.sequence)
-            || denials.timestamp >= self.timestamp()
-        {
-            return Err(refuse(
-                "the denials are for another app or sequence, or not older than the header"
-                    .to_owned(),
-            ));
-        }
-        (Denials::clone(denials).verify(network)).map_err(|error| refuse(error.to_string()))?;
+        (self.signed_header).check_signature(self.kind.get_domain(), network.id())?;
         Ok(Verified::new_unchecked(self))
     }
 }
@@ -204,16 +217,6 @@ pub enum ProposalBody {
 impl ProposalBody {
     pub fn is_unsigned(&self) -> bool {
         matches!(self, Self::Blob(blob) if blob.authorization == Authorization::Unsigned)
-    }
-
-    /// Whether verifying it costs a pairing.
-    pub fn has_denials(&self) -> bool {
-        match self {
-            Self::State(state) => state.denials.is_some(),
-            Self::Blob(blob) => {
-                matches!(&blob.authorization, Authorization::State(state) if state.denials.is_some())
-            }
-        }
     }
 
     pub fn subject(&self) -> Subject {

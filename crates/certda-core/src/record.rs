@@ -2,11 +2,11 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
-    Fragment, Intent, Lock, SignedHeader, StateRenewal, Subject, Timestamp, WriterRound,
+    Fragment, Intent, Lock, Mark, SignedHeader, StateRenewal, Subject, Timestamp, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Everything in a record was verified before it was written.
+/// Everything in a record was verified before it was written, except the signature of an intent.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// This validator's fragment, to be kept for the retention period from `timestamp`.
@@ -27,7 +27,7 @@ pub enum Record {
     Lock(Lock),
     /// A vote for a blob, which stays unresolved until a certificate or a settlement follows.
     BlobVote(BlobProposal),
-    /// A denial at `timestamp`.
+    /// Of format versions 2 and 3. Only read.
     Fence {
         app_id: AppId,
         timestamp: Timestamp,
@@ -48,6 +48,8 @@ pub enum Record {
     Intent(Intent),
     /// Stays unresolved until a state certificate that is as late, or a settlement, follows.
     StateRenewal(StateRenewal),
+    /// Follows a head that reaches its next sequence.
+    Mark(Mark),
 }
 
 impl Record {
@@ -62,6 +64,7 @@ impl Record {
             Self::Lock(lock) => Some(lock.header().app_id),
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
             Self::Round(round) => Some(round.app_id),
+            Self::Mark(mark) => Some(mark.round.app_id),
             Self::Intent(intent) => Some(intent.header.app_id),
             Self::StateRenewal(renewal) => Some(renewal.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
@@ -75,7 +78,7 @@ impl Record {
         match self {
             Self::Certificate(certificate) => certificate.subject.state_header().is_some(),
             Self::LockV1(_) | Self::Lock(_) | Self::Grant(_) | Self::Equivocation(_) => true,
-            Self::Round(_) | Self::Intent(_) => true,
+            Self::Round(_) | Self::Intent(_) | Self::Mark(_) => true,
             _ => false,
         }
     }

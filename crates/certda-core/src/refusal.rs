@@ -53,7 +53,7 @@ pub enum Refusal {
     StorageFailed { cause: String },
     #[error("the validator is shutting down")]
     ShuttingDown,
-    #[error("the app requested a denial at {fence}, and signed this header no later")]
+    #[error("the app has withdrawn the headers that it signed up to {fence}")]
     Fenced { fence: Timestamp },
     #[error(
         "{count} earlier proposals of the app have no certificate; retry once they are resolved"

@@ -47,6 +47,18 @@ impl Thresholds {
         self.validator_count() - 2 * self.max_faulty()
     }
 
+    /// The values that a prepared intent's `fast_quorum` may have.
+    pub fn fast_quorum_range(self) -> std::ops::RangeInclusive<usize> {
+        self.quorum()..=self.validator_count()
+    }
+
+    /// If this many validators lack a prepared intent, fewer than `fast_quorum` can have answered it,
+    /// even if `f` of them lie.
+    pub fn drop_threshold(self, fast_quorum: usize) -> usize {
+        let fast_quorum = fast_quorum.clamp(self.quorum(), self.validator_count());
+        self.validator_count() - fast_quorum + self.max_faulty() + 1
+    }
+
     /// The peers that must answer a validator with no sign of loss before it votes.
     pub fn restart_peer_count(self) -> usize {
         2 * self.max_faulty()

@@ -1,5 +1,5 @@
-//! The voting rule: which header a validator may vote for, which sequence it may deny, and which
-//! intent it may accept.
+//! The voting rule: which header a validator may vote for, and which round, intent and mark it
+//! may accept.
 //!
 //! A header gets a vote if it follows the head, directly or through a chain of the validator's own
 //! recent votes, and no header of that chain has a rival lock (S3, S14). Voting locks the header.
@@ -8,7 +8,7 @@
 //! decides on another request.
 
 use crate::{
-    AppState, Denial, Intent, Lock, LockKind, Parameters, Record, Refusal, StateHeader,
+    AppState, Intent, Lock, LockKind, Mark, Parameters, Record, Refusal, StateHeader,
     StateProposal, Timestamp, Verified, WriterRound,
 };
 
@@ -68,16 +68,14 @@ impl AppState {
             return Err(Refusal::Fenced { fence });
         }
         self.check_ancestors(header, parameters, now)?;
-        // The denials show that the headers which others had locked have no certificate.
-        let is_blocking = |rival: &&Lock| rival.is_binding() || proposal.denials.is_none();
+        // A takeover has shown that the headers which others had locked have no certificate.
+        let is_blocking = |rival: &&Lock| rival.is_binding() || !proposal.is_replacement();
         if let Some(rival) = self.locks.list_rivals(header).find(is_blocking) {
             return Err(refuse_locked(rival));
         }
         // A quorum of such intents keeps the replacement certifiable, whatever the clocks are.
         let rival_intent = self.intents.find_rival(header);
-        if rival_intent.is_some_and(|rival| rival.denials.is_some())
-            && !self.locks.may_be_bound(header)
-        {
+        if rival_intent.is_some_and(Intent::is_replacement) && !self.locks.may_be_bound(header) {
             return Err(Refusal::Replaced);
         }
         let lock = Lock {
@@ -89,44 +87,38 @@ impl AppState {
         })
     }
 
-    /// Decides on a vote for `denial` at `timestamp`, which its app has requested.
-    pub fn handle_denial(
-        &self,
-        denial: Denial,
-        timestamp: Timestamp,
-        parameters: &Parameters,
-        now: Timestamp,
-    ) -> Result<Accepted, Refusal> {
-        check_vote_window(parameters, timestamp, now)?;
-        self.check_uncertified(denial.sequence)?;
-        let locks = self.locks.get_at_sequence(denial.sequence);
-        if let Some(lock) = locks.iter().find(|lock| lock.is_binding()) {
-            return Err(refuse_locked(lock));
+    fn check_round(&self, round: WriterRound) -> Result<(), Refusal> {
+        match (self.intents.round).filter(|promised| *promised > round) {
+            Some(promised) => Err(Refusal::StaleRound {
+                promised: Box::new(promised),
+            }),
+            None => Ok(()),
         }
-        // The fence covers every sequence, so it would block the completion of a lower one.
-        let next_sequence = self.next_sequence();
-        if denial.sequence > next_sequence {
-            return Err(Refusal::MissingPredecessor { next_sequence });
-        }
-        let app_id = denial.app_id;
+    }
+
+    /// Decides on a promise of the verified `round`.
+    pub fn handle_round(&self, round: WriterRound) -> Result<Accepted, Refusal> {
+        self.check_round(round)?;
         Ok(Accepted {
-            record: (self.fence < Some(timestamp)).then_some(Record::Fence { app_id, timestamp }),
+            record: (self.intents.round < Some(round)).then_some(Record::Round(round)),
         })
     }
 
-    /// Decides on a promise of the verified `round`. The answer names a higher one, if that is promised.
-    pub fn handle_round(&self, round: WriterRound) -> Accepted {
-        Accepted {
-            record: (self.intents.round < Some(round)).then_some(Record::Round(round)),
+    /// Decides on the verified `mark`. The caller has applied the head that came with it.
+    pub fn handle_mark(&self, mark: Mark) -> Result<Accepted, Refusal> {
+        self.check_round(mark.round)?;
+        let next_sequence = self.next_sequence();
+        if next_sequence < mark.next_sequence {
+            return Err(Refusal::MissingPredecessor { next_sequence });
         }
+        Ok(Accepted {
+            record: self.is_new_mark(&mark).then_some(Record::Mark(mark)),
+        })
     }
 
-    /// Decides on the verified `intent`.
+    /// Decides on `intent`, whose round is verified. For a prepared one, the caller holds a fragment.
     pub fn handle_intent(&self, intent: &Intent) -> Result<Accepted, Refusal> {
-        if let Some(promised) = (self.intents.round).filter(|promised| *promised > intent.round) {
-            let promised = Box::new(promised);
-            return Err(Refusal::StaleRound { promised });
-        }
+        self.check_round(intent.round)?;
         let (header, next_sequence) = (&intent.header, self.next_sequence());
         if self.head_header() == Some(header) {
             return Ok(Accepted { record: None });

@@ -3,10 +3,12 @@
 use crate::channel::{Channel, SendQueue};
 use crate::heartbeat::{HEARTBEAT_REQUEST_ID, SILENCE_TIMEOUT, SilenceDetector};
 use crate::link::PoolContext;
+use crate::replies::ReplySender;
 use crate::window_warmer::WindowWarmer;
 use crate::{CallError, FrameDecoder, FrameEvent, encode_frame};
 use certda_core::{
     AppId, ChannelBinding, Credential, Principal, Refusal, Request, Response, decode,
+    decode_response,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,11 +30,44 @@ const MAX_RESERVED_PAYLOAD_BYTES: usize = 512 << 10;
 /// By request id.
 pub(crate) type PendingCalls = BTreeMap<u64, PendingCall>;
 
-pub(crate) struct PendingCall {
-    /// Takes the response's payload.
-    pub sender: oneshot::Sender<Result<Vec<u8>, CallError>>,
-    /// A call with a permit stays pending until it is answered, even if it is abandoned.
-    pub permit: Option<OwnedSemaphorePermit>,
+pub(crate) enum PendingCall {
+    Future {
+        /// Takes the response's payload.
+        sender: oneshot::Sender<Result<Vec<u8>, CallError>>,
+        /// A call with a permit stays pending until it is answered, even if it is abandoned.
+        permit: Option<OwnedSemaphorePermit>,
+    },
+    Shared(ReplySender),
+}
+
+impl PendingCall {
+    pub fn is_abandoned(&self) -> bool {
+        matches!(self, Self::Future { sender, .. } if sender.is_closed())
+    }
+
+    pub fn has_permit(&self) -> bool {
+        matches!(
+            self,
+            Self::Future {
+                permit: Some(_),
+                ..
+            }
+        )
+    }
+
+    pub fn finish_call(self, payload: Result<Vec<u8>, CallError>) {
+        match self {
+            Self::Future { sender, .. } => drop(sender.send(payload)),
+            Self::Shared(sender) => sender.send_reply(payload.and_then(decode_payload)),
+        }
+    }
+}
+
+pub(crate) fn decode_payload(payload: Vec<u8>) -> Result<Response, CallError> {
+    match decode_response(&payload.into()).map_err(create_invalid_response_error)? {
+        Response::Refused(refusal) => Err(refusal.truncate_cause().into()),
+        response => Ok(response),
+    }
 }
 
 /// A new credential replaces one with the same key. `None` is the validator identity.
@@ -162,8 +197,7 @@ impl ClientConnection {
             received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
         }
         // The call was abandoned, or never made.
-        if !is_authentication && (calls.get(&request_id)).is_none_or(|call| call.sender.is_closed())
-        {
+        if !is_authentication && (calls.get(&request_id)).is_none_or(PendingCall::is_abandoned) {
             calls.remove(&request_id);
             self.decoder.skip_payload();
         } else if payload_bytes > MAX_RECORD_BYTES {
@@ -184,7 +218,7 @@ impl ClientConnection {
                 Some(refusal) => Err(refusal.into()),
                 None => Ok(payload),
             };
-            let _ = call.sender.send(result);
+            call.finish_call(result);
         } else if let Some(credential) = self.pending_authentications.remove(&request_id) {
             let key = get_principal_key(&credential.principal);
             if let Response::Refused(refusal) =

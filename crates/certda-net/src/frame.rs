@@ -1,7 +1,8 @@
 //! The framing of messages inside the TLS stream. Free of I/O, so that it can be fuzzed.
 
+use crate::SharedRequest;
 use borsh::BorshSerialize;
-use certda_core::encode_into;
+use certda_core::{Fragment, encode_into};
 use std::borrow::Cow;
 
 /// The payload length (`u32`), the request id (`u64`) and the flags (`u8`), little-endian.
@@ -28,6 +29,25 @@ pub fn encode_frame(request_id: u64, is_one_way: bool, message: &impl BorshSeria
     let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + payload_bytes);
     encode_into(&(header, message), &mut frame);
     frame
+}
+
+/// Encodes as a shared request with `fragment` attached, and copies all but that fragment.
+pub(crate) struct SharedPayload<'a> {
+    pub request: &'a SharedRequest,
+    pub fragment: Option<Fragment>,
+}
+
+impl BorshSerialize for SharedPayload<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match (self.request.get_payload(), &self.fragment) {
+            // The last byte is the `None` that the fragment replaces.
+            ([prefix @ .., _], Some(_)) => {
+                writer.write_all(prefix)?;
+                self.fragment.serialize(writer)
+            }
+            (payload, _) => writer.write_all(payload),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,12 +4,17 @@
 //! past the backoff starts the next attempt, so idle clients do not poll a validator that is down.
 
 use crate::channel::{Channel, SendQueue};
-use crate::client_connection::{ClientConnection, PendingCall, PendingCalls, get_principal_key};
+use crate::client_connection::{
+    ClientConnection, PendingCall, PendingCalls, decode_payload, get_principal_key,
+};
+use crate::frame::SharedPayload;
+use crate::replies::ReplySender;
 use crate::tls::open_stream;
-use crate::{CallError, MAX_NOTIFICATION_DELAY, encode_frame};
+use crate::{CallError, MAX_NOTIFICATION_DELAY, SharedRequest, encode_frame};
+use borsh::BorshSerialize;
 use certda_core::{
-    AppId, Credential, Ed25519PublicKey, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
-    ValidatorInfo, compute_max_response_bytes, decode_response,
+    AppId, Credential, Ed25519PublicKey, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request,
+    Response, ValidatorInfo, compute_max_response_bytes,
 };
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -134,7 +139,8 @@ impl Link {
         permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Call, CallError> {
         let (sender, receiver) = oneshot::channel();
-        let request_id = self.send_request(request, Some(PendingCall { sender, permit }))?;
+        let request_id =
+            self.send_request(request, Some(PendingCall::Future { sender, permit }))?;
         Ok(Call {
             link: Some(self.clone()),
             request_id,
@@ -142,13 +148,34 @@ impl Link {
         })
     }
 
-    pub fn send_one_way(self: &Arc<Self>, request: &Request) {
+    /// Returns the request's id.
+    pub fn send_shared(
+        self: &Arc<Self>,
+        request: &SharedRequest,
+        fragment: Option<Fragment>,
+        sender: ReplySender,
+    ) -> Result<u64, CallError> {
+        let payload = SharedPayload { request, fragment };
+        self.send_request(&payload, Some(PendingCall::Shared(sender)))
+    }
+
+    /// Discards the response when it arrives.
+    pub fn abandon_call(&self, request_id: u64) {
+        if let Entry::Occupied(entry) = self.state.lock().calls.entry(request_id)
+            && !entry.get().has_permit()
+        {
+            entry.remove();
+        }
+    }
+
+    pub fn send_one_way(self: &Arc<Self>, request: &SharedRequest) {
+        let fragment = None;
         // A one-way request has no report of a failure.
-        let _ = self.send_request(request, None);
+        let _ = self.send_request(&SharedPayload { request, fragment }, None);
     }
 
     /// The caller must call [`Self::flush_due_frames`] later.
-    pub fn send_deferred(self: &Arc<Self>, request: &Request) {
+    pub fn send_deferred(self: &Arc<Self>, request: &SharedRequest) {
         let mut state = self.state.lock();
         // Behind queued frames it shares a write anyway, and the limits of the queue apply.
         if !matches!(state.phase, Phase::Connected(_))
@@ -159,7 +186,11 @@ impl Link {
             return self.send_one_way(request);
         }
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        (state.deferred_frames).push_frame(encode_frame(request_id, true, request), None);
+        let payload = SharedPayload {
+            request,
+            fragment: None,
+        };
+        (state.deferred_frames).push_frame(encode_frame(request_id, true, &payload), None);
         (state.flush_deadline).get_or_insert_with(|| Instant::now() + MAX_NOTIFICATION_DELAY);
     }
 
@@ -182,7 +213,7 @@ impl Link {
 
     fn send_request(
         self: &Arc<Self>,
-        request: &Request,
+        request: &impl BorshSerialize,
         call: Option<PendingCall>,
     ) -> Result<u64, CallError> {
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
@@ -294,7 +325,7 @@ impl Link {
         poll_fn(|context| {
             let mut state = self.state.lock();
             ready!(self.poll_flush(&mut state, context))?;
-            if state.calls.values().all(|call| call.sender.is_closed()) {
+            if state.calls.values().all(PendingCall::is_abandoned) {
                 return Poll::Ready(Ok::<(), CallError>(()));
             }
             Poll::Pending
@@ -395,7 +426,7 @@ impl Drop for LinkTask {
         let calls = std::mem::take(&mut state.calls);
         drop(state);
         for call in calls.into_values() {
-            let _ = call.sender.send(Err(self.error.clone()));
+            call.finish_call(Err(self.error.clone()));
         }
     }
 }
@@ -423,23 +454,14 @@ impl Future for Call {
         let payload = result.map_err(|error| CallError::Unreachable {
             cause: error.to_string(),
         })??;
-        Poll::Ready(match decode_response(&payload.into()) {
-            Ok(Response::Refused(refusal)) => Err(refusal.truncate_cause().into()),
-            Ok(response) => Ok(response),
-            Err(error) => Err(CallError::InvalidResponse {
-                cause: error.to_string(),
-            }),
-        })
+        Poll::Ready(decode_payload(payload))
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        if let Some(link) = &self.link
-            && let Entry::Occupied(entry) = link.state.lock().calls.entry(self.request_id)
-            && entry.get().permit.is_none()
-        {
-            entry.remove();
+        if let Some(link) = &self.link {
+            link.abandon_call(self.request_id);
         }
     }
 }

@@ -1,8 +1,10 @@
 //! One lazily opened, self-reconnecting TLS connection to each validator.
 
 use crate::link::{Link, PoolContext};
-use crate::{CallError, MAX_NOTIFICATION_DELAY, SharedTransport, Transport};
-use certda_core::{Credential, Network, Request, Response, ValidatorIndex};
+use crate::{
+    CallError, MAX_NOTIFICATION_DELAY, Replies, ReplyTag, SharedRequest, SharedTransport, Transport,
+};
+use certda_core::{Credential, Fragment, Network, Request, Response, ValidatorIndex};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -119,13 +121,43 @@ impl Transport for ConnectionPool {
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
         if let Ok(link) = self.get_link(validator) {
-            link.send_one_way(request);
+            link.send_one_way(&SharedRequest::new(request.clone()));
         }
     }
 
-    fn notify_deferred(&self, validator: ValidatorIndex, request: &Request) {
-        if let Ok(link) = self.get_link(validator) {
-            link.send_deferred(request);
+    fn send(
+        &self,
+        tag: ReplyTag,
+        request: &SharedRequest,
+        fragment: Option<Fragment>,
+        replies: &mut Replies,
+    ) {
+        match self.get_link(tag.validator) {
+            Ok(link) if self.call_windows.is_empty() => {
+                replies.add_link_call(tag, link, |sender| {
+                    link.send_shared(request, fragment, sender)
+                });
+            }
+            _ => replies.add_future(
+                tag,
+                self.call(tag.validator, &request.attach_fragment(fragment)),
+            ),
+        }
+    }
+
+    fn notify_all(
+        &self,
+        validators: &mut dyn Iterator<Item = ValidatorIndex>,
+        request: &SharedRequest,
+        is_deferred: bool,
+    ) {
+        for link in validators.filter_map(|validator| self.get_link(validator).ok()) {
+            match is_deferred {
+                true => link.send_deferred(request),
+                false => link.send_one_way(request),
+            }
+        }
+        if is_deferred {
             self.schedule_flush();
         }
     }

@@ -1,11 +1,12 @@
 //! A client's view of the validators.
 
-use certda_core::{Credential, Refusal, Request, Response, ValidatorIndex};
+use crate::{Replies, ReplyTag, SharedRequest};
+use certda_core::{Credential, Fragment, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long [`Transport::notify_deferred`] may wait for another request to the same validator.
+/// How long [`Transport::notify_all`] may wait for another request to the same validator.
 pub const MAX_NOTIFICATION_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,13 +35,33 @@ pub trait Transport: Send + Sync + 'static {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>>;
 
+    /// Like [`Self::call`] for `tag.validator`, with the reply in `replies`. Only a request that has a
+    /// field for it may get a `fragment`.
+    fn send(
+        &self,
+        tag: ReplyTag,
+        request: &SharedRequest,
+        fragment: Option<Fragment>,
+        replies: &mut Replies,
+    ) {
+        replies.add_future(
+            tag,
+            self.call(tag.validator, &request.attach_fragment(fragment)),
+        );
+    }
+
     /// Queues `request` one-way: there is no response, and no report of a failure.
     fn notify(&self, validator: ValidatorIndex, request: &Request);
 
-    /// Like [`Self::notify`], but `request` may wait up to [`MAX_NOTIFICATION_DELAY`] to share a
-    /// system call, and a wake-up of `validator`, with the next request.
-    fn notify_deferred(&self, validator: ValidatorIndex, request: &Request) {
-        self.notify(validator, request);
+    /// [`Self::notify`] for each of `validators`. If `is_deferred`, `request` may wait up to
+    /// [`MAX_NOTIFICATION_DELAY`] to share a system call, and a wake-up, with the next request.
+    fn notify_all(
+        &self,
+        validators: &mut dyn Iterator<Item = ValidatorIndex>,
+        request: &SharedRequest,
+        _is_deferred: bool,
+    ) {
+        validators.for_each(|validator| self.notify(validator, request.request()));
     }
 
     /// The payload bytes of all responses received so far.

@@ -1,0 +1,169 @@
+//! One request to many validators: encoded once, and answered into one queue without a future for each.
+
+use crate::CallError;
+use crate::link::Link;
+use certda_core::{Fragment, Request, Response, ValidatorIndex, encode};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
+use tokio::time::Instant;
+
+/// A request without a fragment, and its encoding.
+pub struct SharedRequest {
+    request: Request,
+    payload: OnceLock<Vec<u8>>,
+}
+
+impl SharedRequest {
+    pub fn new(request: Request) -> Self {
+        Self {
+            request,
+            payload: OnceLock::new(),
+        }
+    }
+
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// The request as its receiver decodes it.
+    pub fn attach_fragment(&self, fragment: Option<Fragment>) -> Request {
+        let mut request = self.request.clone();
+        if let Some(field) = request.get_fragment_mut() {
+            *field = fragment;
+        }
+        request
+    }
+
+    pub(crate) fn get_payload(&self) -> &[u8] {
+        self.payload.get_or_init(|| encode(&self.request))
+    }
+}
+
+/// Names one request among those whose replies share a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyTag {
+    pub validator: ValidatorIndex,
+    pub attempt: u32,
+}
+
+#[derive(Debug)]
+pub struct Reply {
+    pub tag: ReplyTag,
+    pub received_at: Instant,
+    /// Never `Ok(Response::Refused(_))`.
+    pub result: Result<Response, CallError>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    /// Each with its index in `Replies::link_calls`.
+    replies: Vec<(usize, Reply)>,
+    wake_count: usize,
+    waker: Option<Waker>,
+}
+
+/// Where a link puts one reply.
+pub(crate) struct ReplySender {
+    inbox: Arc<Mutex<Inbox>>,
+    tag: ReplyTag,
+    index: usize,
+}
+
+impl ReplySender {
+    pub fn send_reply(self, result: Result<Response, CallError>) {
+        let (is_error, mut inbox) = (result.is_err(), self.inbox.lock());
+        inbox
+            .replies
+            .push((self.index, create_reply(self.tag, result)));
+        if (is_error || inbox.replies.len() >= inbox.wake_count)
+            && let Some(waker) = inbox.waker.take()
+        {
+            drop(inbox);
+            waker.wake();
+        }
+    }
+}
+
+fn create_reply(tag: ReplyTag, result: Result<Response, CallError>) -> Reply {
+    Reply {
+        tag,
+        received_at: Instant::now(),
+        result,
+    }
+}
+
+/// The replies to [`Transport::send`](crate::Transport::send). Dropping it discards the outstanding
+/// ones, but withdraws no request.
+#[derive(Default)]
+pub struct Replies {
+    inbox: Arc<Mutex<Inbox>>,
+    /// The link and the request id, until the reply is taken.
+    link_calls: Vec<Option<(Arc<Link>, u64)>>,
+    /// Those of a transport that has only futures.
+    future_calls: FuturesUnordered<BoxFuture<'static, Reply>>,
+}
+
+impl Replies {
+    pub fn add_future(
+        &mut self,
+        tag: ReplyTag,
+        call: impl Future<Output = Result<Response, CallError>> + Send + 'static,
+    ) {
+        (self.future_calls).push(call.map(move |result| create_reply(tag, result)).boxed());
+    }
+
+    /// `send` queues the request on `link`, and returns its id.
+    pub(crate) fn add_link_call(
+        &mut self,
+        tag: ReplyTag,
+        link: &Arc<Link>,
+        send: impl FnOnce(ReplySender) -> Result<u64, CallError>,
+    ) {
+        let (inbox, index) = (self.inbox.clone(), self.link_calls.len());
+        match send(ReplySender { inbox, tag, index }) {
+            Ok(request_id) => self.link_calls.push(Some((link.clone(), request_id))),
+            Err(error) => {
+                self.link_calls.push(None);
+                let reply = create_reply(tag, Err(error));
+                self.inbox.lock().replies.push((index, reply));
+            }
+        }
+    }
+
+    /// Takes the replies that have arrived, if there are any. Otherwise the task is woken by an
+    /// error or by `wake_count` replies, and may be woken sooner.
+    pub fn poll_replies(
+        &mut self,
+        context: &mut Context<'_>,
+        wake_count: usize,
+    ) -> Poll<Vec<Reply>> {
+        let mut inbox = self.inbox.lock();
+        let mut replies = Vec::with_capacity(inbox.replies.len());
+        for (index, reply) in inbox.replies.drain(..) {
+            self.link_calls[index] = None;
+            replies.push(reply);
+        }
+        inbox.wake_count = wake_count;
+        inbox.waker = replies.is_empty().then(|| context.waker().clone());
+        drop(inbox);
+        while let Poll::Ready(Some(reply)) = self.future_calls.poll_next_unpin(context) {
+            replies.push(reply);
+        }
+        match replies.is_empty() {
+            true => Poll::Pending,
+            false => Poll::Ready(replies),
+        }
+    }
+}
+
+impl Drop for Replies {
+    fn drop(&mut self) {
+        for (link, request_id) in self.link_calls.iter().flatten() {
+            link.abandon_call(*request_id);
+        }
+    }
+}
