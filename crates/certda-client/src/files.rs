@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tempfile::NamedTempFile;
 
-/// The name of the key file in an app directory, which also holds the grant and the write-ahead log.
+/// The name of the key file in an app directory, which also holds the grant.
 pub const APP_KEY_FILE: &str = "app.key";
 /// The name of the grant file in an app directory.
 pub const APP_GRANT_FILE: &str = "grant.toml";
@@ -82,29 +82,24 @@ pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
         .map_err(|error| FileError::new(path, error))
 }
 
-/// An empty file in the directory of an app that has signed no header. Without it, an empty log is a lost one.
-pub const NEW_APP_FILE: &str = "new-app";
-/// An empty file in an app directory that turns on [`crate::Writer::with_single_round_trip`].
-pub const SINGLE_ROUND_TRIP_FILE: &str = "single-round-trip";
 /// A file in an app directory with the token for the app's writes through a gateway, or with [`NO_TOKEN`].
 pub const APP_TOKEN_FILE: &str = "gateway.token";
 /// The text of the [`APP_TOKEN_FILE`] of an app without a token.
 pub const NO_TOKEN: &str = "none";
 
 /// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's key
-/// gets a [`NEW_APP_FILE`] beside it, and an [`APP_TOKEN_FILE`] unless there is one.
+/// gets an [`APP_TOKEN_FILE`] beside it, unless there is one.
 pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let seed = get_system_environment().generate_seed();
     let secret_seed = hex::encode(seed);
     let text = format_versioned_file(path, KeyFile { role, secret_seed })?;
     write_temporary_file(path, text.as_bytes(), SECRET_FILE_MODE)
         .and_then(|file| Ok(file.persist_noclobber(path)?))
-        .and_then(|file| match role {
-            KeyRole::App => create_token_file(&path.with_file_name(APP_TOKEN_FILE))
-                .and_then(|()| File::create(path.with_file_name(NEW_APP_FILE))),
-            _ => Ok(file),
+        .and_then(|_| match role {
+            KeyRole::App => create_token_file(&path.with_file_name(APP_TOKEN_FILE)),
+            _ => Ok(()),
         })
-        .and_then(|_| sync_parent_directory(path))
+        .and_then(|()| sync_parent_directory(path))
         .map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => {
                 FileError::new(path, "the file exists, and a key file is never overwritten")
@@ -263,8 +258,7 @@ mod tests {
             read_key_file(&path, KeyRole::Admin).unwrap_err().cause,
             "expected a key with role admin, found role app"
         );
-        assert_eq!(directory.path().read_dir().unwrap().count(), 3);
-        assert!(directory.path().join(NEW_APP_FILE).exists());
+        assert_eq!(directory.path().read_dir().unwrap().count(), 2);
     }
 
     #[test]

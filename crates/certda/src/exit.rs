@@ -66,7 +66,7 @@ impl ExitReason {
     fn from_write_error(error: &WriteError) -> Self {
         match error {
             _ if error.is_retryable() => Self::Unavailable,
-            WriteError::DirectoryLocked { .. } => Self::Unavailable,
+            WriteError::InvalidFastQuorum { .. } => Self::Usage,
             WriteError::Conflict { .. } | WriteError::Equivocated { .. } => Self::Conflict,
             WriteError::WrongBlobCertificate { .. } => Self::Invalid,
             WriteError::Read(error) => Self::from_read_error(error),

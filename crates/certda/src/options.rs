@@ -3,7 +3,7 @@
 use crate::exit::ExitReason;
 use crate::logging::LogFormat;
 use crate::units::parse_positive_duration;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use certda_client::{Client, DEFAULT_TIMEOUT, Writer, read_network_file};
 use certda_core::Network;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ pub struct GlobalOptions {
     /// The network file
     #[arg(long, global = true, env = "CERTDA_NETWORK", value_name = "FILE")]
     pub network: Option<PathBuf>,
-    /// The app's directory: its key, grant and write-ahead log
+    /// The app's directory: its key and grant
     #[arg(long, global = true, env = "CERTDA_APP_DIR", value_name = "DIR")]
     pub app_dir: Option<PathBuf>,
     /// The time limit of each network operation [default: 30s; 5s for one validator's response in
@@ -57,8 +57,17 @@ impl GlobalOptions {
     pub fn create_client(&self) -> Result<Client> {
         Ok(Client::new(self.read_network()?).with_timeout(self.get_timeout()))
     }
+}
 
-    pub async fn open_writer(&self, client: Client) -> Result<Writer> {
-        Ok(Writer::open(client, self.get_app_directory()?).await?)
+/// Opens the writer of `app_directory`, with the value of `--fast-quorum`.
+pub async fn open_writer(
+    client: Client,
+    app_directory: &Path,
+    fast_quorum: Option<usize>,
+) -> Result<Writer> {
+    let writer = Writer::open(client, app_directory).await?;
+    match fast_quorum {
+        Some(count) => writer.with_fast_quorum(count).context("--fast-quorum"),
+        None => Ok(writer),
     }
 }

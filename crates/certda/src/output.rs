@@ -97,7 +97,8 @@ pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
     Ok(())
 }
 
-/// [`check_output`] for a command that opens a writer on `app_directory`, which may create the log.
+/// [`check_output`] for a command that opens a writer on `app_directory`. The write-ahead log of an
+/// earlier release may hold the only copy of a pending block.
 pub fn check_output_beside_app(path: &Path, app_directory: &Path) -> Result<()> {
     let mut names = LOG_FILES
         .into_iter()

@@ -110,7 +110,7 @@ impl AppView {
         });
         reported_proof.or_else(|| {
             let mut by_predecessor = BTreeMap::new();
-            let mut originals = (self.pending.iter()).filter(|pending| pending.denials.is_none());
+            let mut originals = (self.pending.iter()).filter(|pending| !pending.is_replacement());
             originals.find_map(|pending| {
                 let second = pending.signed_header;
                 let first = by_predecessor.insert(second.header.previous_header_hash, second)?;

@@ -6,7 +6,7 @@ use crate::scripted_validator::{Behavior, FAULTS};
 use certda_client::{
     Auditor, AvailabilityOptions, AvailabilityReport, ContestedState, PendingState, Reader,
 };
-use certda_core::{Denial, LockKind, StateProposal, Subject};
+use certda_core::{LockKind, StateProposal, Subject};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -211,14 +211,11 @@ async fn census_reports_rival_headers_as_the_result_of_their_app() {
         let network = ScriptedNetwork::new(4);
         network.append_block(network.add_app().app_id(), 10);
         let key = network.add_app();
-        let (app_id, sequence) = (key.app_id(), 0);
+        let app_id = key.app_id();
         let rival = network.create_header(app_id, network.lock_chain(0..2, &key, 1)[0].blob_id);
-        let denials = network
-            .certify_subject(Denial { app_id, sequence })
-            .into_inner();
-        let timestamp = denials.timestamp + Duration::from_millis(1);
-        let denials = (!has_equivocation).then_some(denials);
-        let proposal = StateProposal::sign(&key, network.network.id(), rival, timestamp, denials);
+        let timestamp = network.sign_header(&key, rival).timestamp() + Duration::from_millis(1);
+        let (network_id, is_replacement) = (network.network.id(), !has_equivocation);
+        let proposal = StateProposal::sign(&key, network_id, rival, timestamp, is_replacement);
         network.lock_proposal(2..4, proposal, LockKind::Own);
         let started_at = Instant::now();
         let report = check_availability(&network, None).await;

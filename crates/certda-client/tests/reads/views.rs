@@ -55,20 +55,10 @@ async fn replacement_and_its_descendants_are_no_equivocation() {
     let key = network.add_app();
     let app_id = key.app_id();
     let replaced = network.lock_chain(0..1, &key, 2);
-    let denials = network.certify_subject(Denial {
-        app_id,
-        sequence: 0,
-    });
     sleep(ROUND_TRIP).await;
     let header = network.create_header(app_id, BlobId::ZERO);
-    let (network_id, timestamp) = (network.network.id(), denials.timestamp + ROUND_TRIP);
-    let replacement = StateProposal::sign(
-        &key,
-        network_id,
-        header,
-        timestamp,
-        Some(denials.into_inner()),
-    );
+    let timestamp = network.sign_header(&key, header).timestamp();
+    let replacement = StateProposal::sign(&key, network.network.id(), header, timestamp, true);
     network.lock_proposal(1..4, replacement, LockKind::Own);
     let successor = network.create_successor(&header);
     network.lock_header(1..4, &key, successor);

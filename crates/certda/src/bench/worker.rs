@@ -7,6 +7,7 @@ use super::workload::Schedule;
 use super::writes::run_app_load;
 use super::{Measurements, STATUS_TIMEOUT, Workload, to_instant};
 use crate::localnet::get_app_directory;
+use crate::options::open_writer;
 use crate::resources::get_thread_cpu_time;
 use anyhow::{Context, Result};
 use certda_client::{Client, Reader, Writer, read_network_file};
@@ -165,7 +166,7 @@ async fn connect_shard(shard: &Shard) -> Result<(Vec<(Writer, Schedule)>, Client
     let create_client = || Client::new(network.clone()).with_timeout(workload.timeout);
     let connect_app = async |(app_index, schedule)| {
         let directory = get_app_directory(&workload.apps_directory, app_index);
-        let writer = Writer::open(create_client(), &directory).await?;
+        let writer = open_writer(create_client(), &directory, workload.fast_quorum).await?;
         let result = writer.synchronize().await;
         result.with_context(|| format!("cannot connect app {app_index}"))?;
         anyhow::Ok((writer, schedule))

@@ -28,6 +28,8 @@ pub struct Workload {
     pub first_app: usize,
     pub app_count: usize,
     pub mode: Mode,
+    /// `None` keeps the writer's default.
+    pub fast_quorum: Option<usize>,
     pub sizes: SizeDistribution,
     /// Blocks per second, averaged over the apps.
     pub rate: f64,
@@ -108,6 +110,7 @@ mod tests {
             first_app: 0,
             app_count: 300,
             mode: Mode::Block,
+            fast_quorum: None,
             sizes: SizeDistribution::from_size(512 << 10),
             rate: 1.0,
             zipf_exponent: 0.0,

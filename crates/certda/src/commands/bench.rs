@@ -29,7 +29,7 @@ pub struct BenchArguments {
     /// The directory that holds app-0, app-1 and so on
     #[arg(long, value_name = "DIR", required = true)]
     apps_dir: Option<PathBuf>,
-    /// The number of apps, each with its own key, log and connections
+    /// The number of apps, each with its own key and connections
     #[arg(long, value_name = "N", default_value = "1")]
     #[arg(value_parser = create_count_parser(1, MAX_APP_COUNT))]
     apps: usize,
@@ -50,6 +50,9 @@ pub struct BenchArguments {
     /// How each block is posted
     #[arg(long, value_enum, default_value = "block")]
     mode: Mode,
+    /// Write in two round trips once this many validators answer, from a quorum to all [default: all]
+    #[arg(long, value_name = "N")]
+    fast_quorum: Option<usize>,
     /// Post all apps' blocks within this window of each period, instead of spreading them
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     burst: Option<Duration>,
@@ -144,6 +147,7 @@ async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<
         first_app: arguments.first_app,
         app_count: arguments.apps,
         mode: arguments.mode,
+        fast_quorum: arguments.fast_quorum,
         sizes: arguments.size,
         rate: arguments.rate,
         zipf_exponent: arguments.zipf.unwrap_or(0.0),

@@ -29,7 +29,7 @@ const SCALES: [(usize, usize); 5] = [(100, 300), (61, 150), (25, 100), (10, 30),
 const VOTES_PER_CORE_SECOND: usize = 1000;
 const MEMORY_BYTES_PER_VALIDATOR: u64 = 96 << 20;
 const MEMORY_BYTES_PER_APP: u64 = 16 << 20;
-/// The fragments, the app's log, and margin.
+/// The fragments take three times the block's size, and the rest is margin.
 const DISK_BYTES_PER_BLOCK: u64 = 6 * BLOCK_BYTES;
 /// Covers preallocated segments.
 const DISK_BYTES_PER_VALIDATOR: u64 = 128 << 20;
@@ -205,6 +205,7 @@ fn create_workload(
         first_app: 0,
         app_count,
         mode: Mode::Block,
+        fast_quorum: None,
         sizes: SizeDistribution::from_size(BLOCK_BYTES),
         rate: 1.0,
         zipf_exponent: 0.0,

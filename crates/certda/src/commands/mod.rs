@@ -71,7 +71,7 @@ enum Command {
     Post(post::PostArguments),
     /// Certify a state for a blob that is already certified
     PostState(post::PostStateArguments),
-    /// Finish an app's pending states and print its next sequence. No later post is a retry of an earlier one
+    /// Finish an app's pending states and print its next sequence
     Synchronize,
     /// Retrieve and verify a blob
     Get(get::GetArguments),

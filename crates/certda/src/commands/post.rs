@@ -2,9 +2,9 @@
 
 use super::certificate_summary::report_certificate;
 use crate::input::{read_blob, read_certificate};
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, open_writer};
 use crate::output::{check_output, check_output_beside_app, print_summary};
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use certda_client::{Client, WriteError, Writer};
 use certda_core::{Certificate, StateRoot, Verified};
@@ -20,6 +20,9 @@ pub struct PostArguments {
     /// The state's sequence. Repeating the post returns the same state; other content is a conflict
     #[arg(long, value_name = "N", requires = "state_root")]
     sequence: Option<u64>,
+    /// Write in two round trips once this many validators answer, from a quorum to all [default: all]
+    #[arg(long, value_name = "N", requires = "state_root")]
+    fast_quorum: Option<usize>,
     /// Save the certificate to this file
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
@@ -48,6 +51,7 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
     run_write(
         options,
         client,
+        arguments.fast_quorum,
         &arguments.file,
         output_path,
         async |writer| match arguments.state_root {
@@ -63,16 +67,23 @@ pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArgumen
     let input_path = &arguments.blob_certificate;
     let blob_certificate = read_certificate(input_path, &client.network)?;
     let output_path = arguments.certificate.as_deref();
-    run_write(options, client, input_path, output_path, async |writer| {
-        writer
-            .post_state(&blob_certificate, arguments.state_root, arguments.sequence)
-            .await
-    })
+    run_write(
+        options,
+        client,
+        None,
+        input_path,
+        output_path,
+        async |writer| {
+            writer
+                .post_state(&blob_certificate, arguments.state_root, arguments.sequence)
+                .await
+        },
+    )
     .await
 }
 
 pub async fn run_synchronize(options: &GlobalOptions) -> Result<()> {
-    let writer = options.open_writer(options.create_client()?).await?;
+    let writer = open_writer(options.create_client()?, options.get_app_directory()?, None).await?;
     let result = writer.synchronize().await;
     writer.flush().await;
     let summary = serde_json::json!({ "next_sequence": result? });
@@ -82,6 +93,7 @@ pub async fn run_synchronize(options: &GlobalOptions) -> Result<()> {
 async fn run_write(
     options: &GlobalOptions,
     client: Client,
+    fast_quorum: Option<usize>,
     input_path: &Path,
     output_path: Option<&Path>,
     write: impl AsyncFnOnce(&Writer) -> Result<Verified<Certificate>, WriteError>,
@@ -92,12 +104,12 @@ async fn run_write(
         check_output_beside_app(path, options.get_app_directory()?)?;
     }
     let network = client.network.clone();
-    let writer = options.open_writer(client).await?;
+    let writer = open_writer(client, options.get_app_directory()?, fast_quorum).await?;
     let result = write(&writer).await;
     if let Ok(certificate) = &result
         && let Err(error) = report_certificate(options, &network, certificate, output_path)
     {
-        writer.flush_submissions().await;
+        writer.flush().await;
         return Err(match certificate.subject.state_header() {
             Some(header) => error.context(format!(
                 "the state is certified; repeat the command with --sequence {}",
@@ -108,5 +120,29 @@ async fn run_write(
     }
     // A failed post may have certified an earlier pending proposal, which readers cannot see yet.
     writer.flush().await;
-    Ok(result.map(drop)?)
+    result.map(drop).map_err(explain_write_error)
+}
+
+/// Names the options that resolve `error`, where the SDK's message names its own parameters.
+fn explain_write_error(error: WriteError) -> anyhow::Error {
+    match error {
+        WriteError::SequenceRequired {
+            equal_sequence: Some(sequence),
+            next_sequence,
+        } => anyhow!(
+            "this post needs a sequence, since state {sequence} has the same blob and state root. \
+             To get that state's certificate, repeat the command with --sequence {sequence}. \
+             To add a new state, repeat it with --sequence {next_sequence}"
+        ),
+        WriteError::SequenceRequired {
+            equal_sequence: None,
+            next_sequence,
+        } => anyhow!(
+            "this post needs a sequence, since its blob may be stored already and the app has too \
+             many states to search for an equal one. To add a new state, repeat the command with \
+             --sequence {next_sequence}. To retry an earlier post, repeat it with --sequence and \
+             that post's sequence; `certda head` prints the latest state"
+        ),
+        error => error.into(),
+    }
 }
