@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most items in any list of a request or response.
 pub const MAX_LIST_LENGTH: usize = 1024;
-/// The exception: the prefixes in [`Response::UndecidedBlobs`].
+/// The exception: the prefixes in [`Response::UnresolvedAge`].
 pub const MAX_UNDECIDED_BLOB_COUNT: usize = 1 << 17;
 /// A list of fragments ends with the item that takes it past this size.
 pub const FRAGMENT_LIST_BYTES: usize = 1 << 20;
@@ -70,11 +70,17 @@ pub enum Request {
     },
     /// `Certificates`: those of `keys` that are stored.
     GetCertificates { keys: List<CertificateKey> },
-    /// `Apps`, like `ListApps`, but refused while the validator's own locks may be incomplete. This and
-    /// the following requests need a validator's authentication.
+    /// `AppsWithIntents`, in the order of `ListApps`, but refused while the validator's own locks may be
+    /// incomplete. This and the following requests need a validator's authentication.
     CatchUp { after: Option<AppId> },
-    /// `UnresolvedAge`.
-    GetUnresolvedAge,
+    /// `UnresolvedAge`. Without `max_age_ms`, it needs no authentication.
+    GetUnresolvedAge {
+        /// Counts from the earliest instant at which another validator can have signed what this one
+        /// has not resolved, or may still sign.
+        includes_windows: bool,
+        /// What a recovering peer waits for. If the age is at most this, the undecided blobs are listed.
+        max_age_ms: Option<u64>,
+    },
     /// `Promises`: for each blob, the timestamp of the latest promise on a stored fragment. A client
     /// may name one blob, whose fragment is verified first.
     GetPromises { blob_ids: List<BlobId> },
@@ -104,8 +110,6 @@ pub enum Request {
         completion: Box<Completion>,
         proof_blob_id: BlobId,
     },
-    /// `UndecidedBlobs`. Needs a validator's authentication.
-    GetUndecidedBlobs,
     /// `AttestedHeaders` at `sequence`. Needs a validator's authentication, and is refused like `CatchUp`.
     GetAttestedHeaders { app_id: AppId, sequence: u64 },
     /// `Promises`, with the timestamp of the unresolved vote for the blob if no app signed that.
@@ -136,17 +140,11 @@ pub enum Request {
         mark: Box<Mark>,
         head: Option<Certificate>,
     },
-    /// `AppsWithIntents`. Otherwise like `CatchUp`.
-    CatchUpWithIntents { after: Option<AppId> },
     /// `Done` if `headers` descend from the predecessor of a stored certificate. The sender may then
     /// complete them together. Needs a validator's authentication.
     ProveAncestors { headers: List<StateHeader> },
     /// `Done` once the vote for a blob is synced, without its signature. Otherwise like `Propose`.
     StoreBlob(Proposal),
-    /// `UnresolvedAge`, counted from the earliest instant at which another validator can have signed what
-    /// this one has not resolved, or may still sign. `UndecidedBlobs` if that is at most `max_age_ms`.
-    /// Needs a validator's authentication.
-    GetUnresolvedWindow { max_age_ms: u64 },
 }
 
 impl Request {
@@ -184,6 +182,9 @@ pub enum Response {
     /// Every vote older than this has a stored certificate, has too few holders for one, or is undecided (S11).
     UnresolvedAge {
         age_ms: u64,
+        /// The first 8 bytes of the id of each undecided vote's blob, if the request asks for them.
+        #[borsh(deserialize_with = "deserialize_list::<MAX_UNDECIDED_BLOB_COUNT, _, _>")]
+        undecided_prefixes: Vec<u64>,
     },
     Promises(List<Option<Timestamp>>),
     Needs(List<bool>),
@@ -192,12 +193,6 @@ pub enum Response {
     },
     Usage(List<AppUsage>),
     Receipt(Vote),
-    /// `UnresolvedAge`, and the first 8 bytes of the id of each undecided vote's blob.
-    UndecidedBlobs {
-        age_ms: u64,
-        #[borsh(deserialize_with = "deserialize_list::<MAX_UNDECIDED_BLOB_COUNT, _, _>")]
-        prefixes: Vec<u64>,
-    },
     AttestedHeaders(List<AttestedHeader>),
     UncertifiedBlobs(UncertifiedPage),
     BlobProposal(BlobProposal),

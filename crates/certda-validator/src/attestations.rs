@@ -8,7 +8,7 @@ use crate::validator::Validator;
 use certda_core::{
     AppId, AttestedHeader, List, Record, Refusal, Request, Response, remove_attestations,
 };
-use certda_net::{CallError, JobClass};
+use certda_net::JobClass;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use std::collections::BTreeSet;
 
@@ -92,10 +92,6 @@ impl Validator {
                     .merge_attested_headers(app_id, sequence, headers)
                     .await
                     .is_ok(),
-                // A peer of an earlier release has none.
-                Some(Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest {
-                    ..
-                })))) => true,
                 Some(_) => false,
                 None => return false,
             });

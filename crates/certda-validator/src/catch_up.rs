@@ -6,7 +6,7 @@ use certda_core::{
     AppId, AppState, AppsPage, BootId, CatchUp, LockKind, Record, Refusal, Request, Response,
     Timestamp, ValidatorIndex,
 };
-use certda_net::{CallError, JobClass};
+use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeSet;
@@ -278,27 +278,19 @@ impl Validator {
         }
     }
 
-    /// After a loss, the states have the peer's rounds and intents too (S18).
+    /// The states have the peer's rounds, marks and intents too (S18).
     async fn fetch_apps_page(
         &self,
         peer: ValidatorIndex,
         after: Option<AppId>,
         kind: LockKind,
     ) -> Result<AppsPage, PeerError> {
-        let request = match kind {
-            LockKind::Restart => Request::CatchUp { after },
-            _ => Request::CatchUpWithIntents { after },
-        };
-        let mut result = self.call_peer(peer, &request).await;
-        // A peer of an earlier release has no intents.
-        if let Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))) = result {
-            result = self.call_peer(peer, &Request::CatchUp { after }).await;
-        }
-        match result? {
-            Response::Apps(page) => Ok(page),
+        match self.call_peer(peer, &Request::CatchUp { after }).await? {
             Response::AppsWithIntents { mut page, intents } => {
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;
+                    (state.intents.accepted)
+                        .retain(|intent| kind != LockKind::Restart || intent.is_confirmed());
                 }
                 Ok(page)
             }
@@ -361,6 +353,7 @@ impl Validator {
                 Record::Lock(lock) => lock.proposal.clone().verify(&network).is_ok(),
                 Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
                 Record::Round(round) => round.is_signed_by(round.app_id, network.id()),
+                Record::Mark(mark) => mark.is_signed_by(mark.round.app_id, network.id()),
                 Record::Intent(intent) => {
                     intent.is_signed_by(intent.header.app_id, network.id(), None)
                 }

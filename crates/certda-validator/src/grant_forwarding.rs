@@ -39,11 +39,10 @@ impl Validator {
         while let Some(grant) = self.take_unsent_grant(peer) {
             let request = Request::SubmitGrant(grant.clone());
             let delay = match self.call_peer(peer, &request).await {
-                // These refusals mean a later grant, and a release that lacks the request.
-                Ok(_)
-                | Err(PeerError::Call(CallError::Refused(
-                    Refusal::InvalidGrant { .. } | Refusal::MalformedRequest { .. },
-                ))) => interval,
+                // This refusal means a later grant.
+                Ok(_) | Err(PeerError::Call(CallError::Refused(Refusal::InvalidGrant { .. }))) => {
+                    interval
+                }
                 Err(_) => {
                     let mut queues = self.unsent_grants.lock();
                     let queue = queues.entry(peer).or_default();

@@ -4,7 +4,7 @@ use crate::admission::{ReadLimits, ReadOutput};
 use crate::validator::Validator;
 use certda_core::{
     AppId, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
-    Refusal, Response, StatesAnswer, Timestamp, to_milliseconds,
+    Refusal, Response, StatesAnswer, Timestamp,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
@@ -169,15 +169,11 @@ impl Validator {
     }
 
     /// A validator whose own locks may be incomplete must not count toward a peer's catch-up (S10).
-    pub(crate) fn answer_catch_up(
-        &self,
-        after: Option<AppId>,
-        has_intents: bool,
-    ) -> Result<Response, Refusal> {
+    pub(crate) fn answer_catch_up(&self, after: Option<AppId>) -> Result<Response, Refusal> {
         if self.catch_up.borrow().has_lost_locks {
             return Err(Refusal::CatchingUp);
         }
-        Ok(self.list_apps(after, has_intents))
+        Ok(self.list_apps(after, true))
     }
 
     /// A peer's comparison starts at the root, and must find every committed certificate: that is
@@ -219,13 +215,6 @@ impl Validator {
         Ok(Response::Certificates(List(
             self.run_on_store(JobClass::Read, read).await?,
         )))
-    }
-
-    /// The peer compares certificates next, so those that resolved the votes are committed first.
-    pub(crate) async fn read_unresolved_age(&self) -> Result<Response, Refusal> {
-        let age_ms = to_milliseconds(self.completion.get_unresolved_age()).saturating_add(1);
-        self.log.write(&[]).await?;
-        Ok(Response::UnresolvedAge { age_ms })
     }
 
     pub(crate) async fn read_promises(&self, blob_ids: Vec<BlobId>) -> Result<Response, Refusal> {

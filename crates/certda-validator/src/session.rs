@@ -189,7 +189,10 @@ fn is_public_read(request: &Request) -> bool {
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
-            | Request::GetUnresolvedAge
+            | Request::GetUnresolvedAge {
+                max_age_ms: None,
+                ..
+            }
     )
 }
 
@@ -252,6 +255,11 @@ impl ValidatorSession {
                 (validator.store_blob(&self.connection, &account, proposal)).await?;
                 Ok(Response::Done)
             }
+            Request::Prepare { intent, fragment } => {
+                let account = self.get_account(intent.header.app_id).await?;
+                (validator.prepare_intent(&self.connection, &account, &intent, fragment)).await?;
+                Ok(Response::Done)
+            }
             Request::SubmitCertificate {
                 certificate,
                 signature_hint,
@@ -284,20 +292,20 @@ impl ValidatorSession {
         let validator = &self.validator;
         (validator.admission.backlog).admit_read(&self.reserved_frames, reservation)?;
         match request {
-            Request::Deny { denial, timestamp } => {
-                let account = self.get_account(denial.app_id).await?;
-                (validator
-                    .handle_denial(&self.connection, &account, denial, timestamp)
-                    .await)
-                    .map(Response::Vote)
+            Request::PromiseRound(round) => {
+                let account = self.get_account(round.app_id).await?;
+                let promise = validator.promise_round(&account, round).await?;
+                Ok(Response::RoundPromise(Box::new(promise)))
             }
-            Request::PromiseRound { app_id, round } => {
-                let account = self.get_account(app_id).await?;
-                validator.promise_round(&account, round).await
-            }
-            Request::AcceptIntent(intent) => {
+            Request::ConfirmIntent(intent) => {
                 let account = self.get_account(intent.header.app_id).await?;
-                validator.accept_intent(&account, &intent).await
+                validator.confirm_intent(&account, &intent).await?;
+                Ok(Response::Done)
+            }
+            Request::AcceptMark { mark, head } => {
+                let account = self.get_account(mark.round.app_id).await?;
+                validator.accept_mark(account, *mark, head).await?;
+                Ok(Response::Done)
             }
             Request::Complete(completion) => {
                 (validator.handle_completion(self.get_peer().await?, *completion, None)).await
@@ -380,7 +388,6 @@ impl ValidatorSession {
                     | Request::ListApps { .. }
                     | Request::GetStatus
                     | Request::CatchUp { .. }
-                    | Request::CatchUpWithIntents { .. }
                     | Request::GetAttestedHeaders { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
                 };
@@ -443,7 +450,10 @@ impl ValidatorSession {
             Request::GetPromises { ref blob_ids } => {
                 validator.read_promises(blob_ids.0.clone()).await
             }
-            Request::GetUnresolvedAge => validator.read_unresolved_age().await,
+            Request::GetUnresolvedAge {
+                includes_windows,
+                max_age_ms,
+            } => (validator.read_unresolved_age(includes_windows, max_age_ms)).await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
             Request::GetSummaries { parent } => {
                 let is_peer = self.state.lock().peer.is_some();
@@ -458,17 +468,12 @@ impl ValidatorSession {
             _ => {
                 self.get_peer().await?;
                 match *request {
-                    Request::CatchUp { after } => validator.answer_catch_up(after, false),
-                    Request::CatchUpWithIntents { after } => validator.answer_catch_up(after, true),
+                    Request::CatchUp { after } => validator.answer_catch_up(after),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)
                     }
                     Request::ListUncertifiedBlobs { start } => {
                         validator.list_uncertified_blobs(start).await
-                    }
-                    Request::GetUndecidedBlobs => validator.read_undecided_blobs().await,
-                    Request::GetUnresolvedWindow { max_age_ms } => {
-                        validator.read_unresolved_window(max_age_ms).await
                     }
                     Request::GetBlobProposal { app_id, blob_id } => {
                         validator.read_blob_proposal(app_id, blob_id)

@@ -8,7 +8,7 @@ use crate::validator::Validator;
 use certda_core::{
     BlobId, Bucket, Record, Refusal, Request, Response, UncertifiedPage, ValidatorIndex,
 };
-use certda_net::{CallError, JobClass};
+use certda_net::JobClass;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -93,11 +93,8 @@ impl Validator {
                     promise_count += page.promises.0.len();
                     next_start = page.next_start;
                 }
-                // An earlier release has no list, and only a liar sends another response.
-                Err(
-                    PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))
-                    | PeerError::UnexpectedResponse,
-                ) => break,
+                // Only a liar sends another response.
+                Err(PeerError::UnexpectedResponse) => break,
                 Err(error) => {
                     tracing::warn!(%peer, %error, "still fetching this survivor's uncertified blobs");
                     sleep(RETRY_DELAY).await;

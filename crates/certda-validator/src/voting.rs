@@ -1,15 +1,15 @@
 //! From an app's proposal to a vote: check it, decide, sync, sign.
 
-use crate::admission::{AppAccount, ConnectionAccount};
+use crate::admission::{AppAccount, ConnectionAccount, UploadKind};
 use crate::promises::Promise;
 use crate::tuning::{PREDECESSOR_TIMEOUT, PROPOSAL_QUEUE_TIMEOUT};
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobProposal, Denial, Fragment, Proposal, ProposalBody, Record, Refusal, SignedVote,
+    AppState, BlobId, BlobProposal, Fragment, Proposal, ProposalBody, Record, Refusal, SignedVote,
     StateProposal, Statement, Subject, Timestamp, Verified, Vote, check_vote_window,
 };
 use certda_net::JobClass;
-use certda_store::LogPosition;
+use certda_store::{LogPosition, Store};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
 
@@ -17,6 +17,14 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) enum VerifiedBody {
     Blob(Verified<BlobProposal>),
     State(Verified<StateProposal>),
+}
+
+/// A request that makes this validator keep a fragment for the retention from `timestamp`.
+pub(crate) struct Upload {
+    pub kind: UploadKind,
+    pub subject: Subject,
+    pub timestamp: Timestamp,
+    pub fragment: Option<Fragment>,
 }
 
 impl Validator {
@@ -28,7 +36,11 @@ impl Validator {
     ) -> Result<Vote, Refusal> {
         let arrived_at = Instant::now();
         let (subject, timestamp) = (proposal.body.subject(), proposal.body.timestamp());
-        let position = self.record_vote(connection, account, proposal).await?;
+        let kind = match proposal.body {
+            ProposalBody::Blob(_) => UploadKind::Blob,
+            ProposalBody::State(_) => UploadKind::State,
+        };
+        let position = (self.record_vote(connection, account, kind, proposal)).await?;
         let SignedVote { message, vote } =
             self.sign_after_sync(position, &subject, timestamp).await?;
         account.cache_message(subject, timestamp, message);
@@ -44,38 +56,101 @@ impl Validator {
         proposal: Proposal,
     ) -> Result<(), Refusal> {
         let arrived_at = Instant::now();
-        let ProposalBody::Blob(BlobProposal { timestamp, .. }) = proposal.body else {
+        let ProposalBody::Blob(BlobProposal {
+            blob_id, timestamp, ..
+        }) = proposal.body
+        else {
             let cause = "the body of StoreBlob is a state, expected a blob".to_owned();
             return Err(Refusal::MalformedRequest { cause });
         };
-        let position = self.record_vote(connection, account, proposal).await?;
+        let kind = match proposal.fragment {
+            Some(_) => UploadKind::Blob,
+            None => UploadKind::Renewal,
+        };
+        let position = match self.record_vote(connection, account, kind, proposal).await {
+            Err(Refusal::MissingFragment { .. }) => {
+                Box::pin(self.confirm_missing_fragment(blob_id)).await?;
+                return Err(Refusal::MissingFragment { blob_id });
+            }
+            result => result?,
+        };
+        self.sync_upload(position, timestamp, arrived_at).await
+    }
+
+    /// A takeover drops a header on a quorum of `MissingFragment`. The store's lookups see committed
+    /// records only, and a validator that is catching up does not know what it has promised.
+    async fn confirm_missing_fragment(&self, blob_id: BlobId) -> Result<(), Refusal> {
+        self.log.write(&[]).await?;
+        self.check_can_vote()?;
+        let read = move |store: &Store| Ok(store.read_fragment(blob_id)?.is_some());
+        match self.run_on_fragment(blob_id, read).await? {
+            true => Err(Refusal::Overloaded),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns once an upload that needs no signature may be acknowledged.
+    pub(crate) async fn sync_upload(
+        &self,
+        position: LogPosition,
+        timestamp: Timestamp,
+        arrived_at: Instant,
+    ) -> Result<(), Refusal> {
         (self.wait_for_vote_sync(self.log.sync(position), timestamp, async {})).await?;
         (self.metrics.vote_seconds).observe(arrived_at.elapsed().as_secs_f64());
         Ok(())
     }
 
     /// Checks `proposal`, and appends its fragment and its vote. Returns the position to sync.
-    async fn record_vote(
-        self: &Arc<Self>,
+    fn record_vote(
+        &self,
         connection: &ConnectionAccount,
-        account: &Arc<AppAccount>,
-        proposal: Proposal,
-    ) -> Result<LogPosition, Refusal> {
-        let Proposal { body, fragment } = proposal;
+        account: &AppAccount,
+        kind: UploadKind,
+        Proposal { body, fragment }: Proposal,
+    ) -> impl Future<Output = Result<LogPosition, Refusal>> {
         let (subject, timestamp) = (body.subject(), body.timestamp());
-        let order = self
-            .admit_proposal(connection, account, Some(&subject), fragment.as_ref())
-            .await?;
+        let upload = Upload {
+            kind,
+            subject,
+            timestamp,
+            fragment,
+        };
+        let verify = || self.verify_body(body);
+        self.record_upload(
+            connection,
+            account,
+            upload,
+            verify,
+            move |body, state, records, refusal| {
+                self.apply_voting_rule(state, records, body, timestamp, refusal)
+            },
+        )
+    }
+
+    /// Admits `upload`, and appends its fragment with the records of `decide`, which gets the output of
+    /// `verify`, and a refusal if the timestamp is outside the vote window. Returns the position to sync.
+    pub(crate) async fn record_upload<T>(
+        &self,
+        connection: &ConnectionAccount,
+        account: &AppAccount,
+        upload: Upload,
+        verify: impl FnOnce() -> Result<T, Refusal>,
+        decide: impl Fn(&T, &AppState, &mut Vec<Record>, Option<Refusal>) -> Result<(), Refusal>,
+    ) -> Result<LogPosition, Refusal> {
+        let Upload {
+            kind,
+            subject,
+            timestamp,
+            fragment,
+        } = upload;
+        let order = (self.admit_upload(connection, account, kind, fragment.as_ref())).await?;
         self.check_overdue_votes(&subject)?;
         let now = self.environment.now();
         let fragment_bytes = fragment.as_ref().map_or(0, |fragment| fragment.data.len());
         self.admission.load.record_upload(fragment_bytes);
 
-        let body = self.verify_body(body).await.inspect_err(|refusal| {
-            if let Refusal::InvalidCertificate { .. } = refusal {
-                account.charge_invalid_certificate();
-            }
-        })?;
+        let verified = verify()?;
         // An upload that outlasted the window is kept, so that its retry needs no fragment (S4).
         let window_check = check_vote_window(self.network.parameters(), timestamp, now);
         let promised = match window_check {
@@ -89,6 +164,9 @@ impl Validator {
         let promise = self
             .create_unchecked_promise(&subject, promised, fragment)
             .await?;
+        if kind == UploadKind::Renewal {
+            account.charge_renewal_request();
+        }
         let app_check = promise.check_app(&subject);
         if promise.is_renewal {
             self.charge_renewal(account, &promise, app_check.is_ok());
@@ -100,13 +178,13 @@ impl Validator {
             let refusal = window_check
                 .and(check_vote_window(parameters, timestamp, now))
                 .err();
-            self.apply_voting_rule(state, records, &body, timestamp, refusal)
+            decide(&verified, state, records, refusal)
         });
         drop(order);
         let position = match decision {
             Err(Refusal::MissingPredecessor { .. }) => {
                 let decide = |state: &AppState, records: &mut Vec<Record>| {
-                    self.apply_voting_rule(state, records, &body, timestamp, None)
+                    decide(&verified, state, records, None)
                 };
                 Box::pin(self.wait_for_predecessor(account, decide)).await?
             }
@@ -114,36 +192,6 @@ impl Validator {
         };
         account.has_new_predecessor.notify_waiters();
         Ok(position)
-    }
-
-    /// States that this validator has no vote at a sequence, so that the app can replace a header (S16).
-    pub(crate) async fn handle_denial(
-        &self,
-        connection: &ConnectionAccount,
-        account: &AppAccount,
-        denial: Denial,
-        timestamp: Timestamp,
-    ) -> Result<Vote, Refusal> {
-        let order = self.admit_proposal(connection, account, None, None).await?;
-        // A submitted head ends the locks of a replaced branch.
-        self.wait_for_submitted_state(account.app_id).await;
-        let decide = |state: &AppState, records: &mut Vec<Record>| {
-            let (parameters, now) = (self.network.parameters(), self.environment.now());
-            records.extend((state.handle_denial(denial, timestamp, parameters, now)?).record);
-            Ok(())
-        };
-        let decision = self.record_decision(account, None, decide);
-        drop(order);
-        let position = match decision {
-            Err(Refusal::MissingPredecessor { .. }) => {
-                self.wait_for_predecessor(account, decide).await?
-            }
-            decision => decision?,
-        };
-        Ok(self
-            .sign_after_sync(position, &denial, timestamp)
-            .await?
-            .vote)
     }
 
     /// Signs while the disk syncs, and releases the vote only once `position` is durable (S2).
@@ -184,11 +232,11 @@ impl Validator {
     }
 
     /// Charges the app's quota, and waits for the app's earlier proposals to be decided.
-    async fn admit_proposal<'a>(
+    async fn admit_upload<'a>(
         &self,
         connection: &ConnectionAccount,
         account: &'a AppAccount,
-        subject: Option<&Subject>,
+        kind: UploadKind,
         fragment: Option<&Fragment>,
     ) -> Result<tokio::sync::MutexGuard<'a, ()>, Refusal> {
         let size = self.check_blob_size(fragment.map_or(0, |fragment| fragment.header.size))?;
@@ -202,7 +250,7 @@ impl Validator {
                 cause: error.to_string(),
             })?;
         }
-        let delay = account.reserve_proposal(subject, size)?;
+        let delay = account.reserve_upload(kind, size)?;
         let admitted_at = Instant::now() + delay;
         let admission = async {
             let order = account.order.lock().await;
@@ -262,15 +310,10 @@ impl Validator {
         }
     }
 
-    pub(crate) async fn verify_body(&self, body: ProposalBody) -> Result<VerifiedBody, Refusal> {
-        let (network, needs_pairing) = (self.network.clone(), body.has_denials());
-        let verify = move || match body {
-            ProposalBody::Blob(blob) => blob.verify(&network).map(VerifiedBody::Blob),
-            ProposalBody::State(state) => state.verify(&network).map(VerifiedBody::State),
-        };
-        match needs_pairing {
-            true => self.environment.run_job(JobClass::Compute, verify).await,
-            false => verify(),
+    pub(crate) fn verify_body(&self, body: ProposalBody) -> Result<VerifiedBody, Refusal> {
+        match body {
+            ProposalBody::Blob(blob) => blob.verify(&self.network).map(VerifiedBody::Blob),
+            ProposalBody::State(state) => state.verify(&self.network).map(VerifiedBody::State),
         }
     }
 
@@ -379,6 +422,7 @@ impl Validator {
         let apps = self.log.lock_apps();
         let state = apps.get_state(subject.app_id());
         let is_retry = state.unresolved.blobs.contains_key(&subject.blob_id())
+            || (state.intents.accepted.iter()).any(|held| held.header.blob_id == subject.blob_id())
             || (subject.state_header()).is_some_and(|header| {
                 state.locks.find_lock(header).is_some()
                     || state.unresolved.renewals.contains_key(header)

@@ -280,11 +280,15 @@ pub(super) async fn wait_for_resolved_votes(
     started_at: Instant,
 ) -> Result<(), ReadError> {
     let is_resolved = |answer: &PollAnswer| {
-        matches!(answer.response, Response::UnresolvedAge { age_ms }
+        matches!(answer.response, Response::UnresolvedAge { age_ms, .. }
             if Duration::from_millis(age_ms) <= answer.sent_at - started_at)
     };
     let timeout = reader.client().timeout.saturating_add(RESOLUTION_TIMEOUT);
-    wait_for_quorum(reader, timeout, &Request::GetUnresolvedAge, &is_resolved).await
+    let request = Request::GetUnresolvedAge {
+        includes_windows: false,
+        max_age_ms: None,
+    };
+    wait_for_quorum(reader, timeout, &request, &is_resolved).await
 }
 
 async fn wait_for_quorum(

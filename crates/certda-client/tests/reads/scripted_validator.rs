@@ -340,7 +340,8 @@ impl ScriptedValidator {
                 let get_usage = |app_id| self.usage.get(app_id).copied().unwrap_or_default();
                 Response::Usage(take_page(app_ids.0.iter().map(get_usage)))
             }
-            Request::GetUnresolvedAge => Response::UnresolvedAge {
+            Request::GetUnresolvedAge { .. } => Response::UnresolvedAge {
+                undecided_prefixes: Vec::new(),
                 age_ms: if self.has_unresolved_vote {
                     u64::MAX
                 } else {

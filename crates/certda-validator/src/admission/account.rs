@@ -3,8 +3,8 @@
 use super::FrameAccount;
 use super::allowance::Allowance;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, Quota, Refusal, SignatureHint,
-    Subject, Timestamp, VoteMessage, to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, NetworkId, Quota, Refusal,
+    SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
 };
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
@@ -34,10 +34,25 @@ const UNUSED_QUOTA_PERIOD: Duration = Duration::from_secs(600);
 const MIN_RECORDED_DEBT: Duration = Duration::from_secs(1);
 /// An invalid certificate costs about as much CPU as this many proposals.
 const INVALID_CERTIFICATE_COST: u64 = 20;
-/// A writer that starts for each post sends two requests for its round, and one intent.
-const INTENT_RATE_FACTOR: u64 = 4;
+/// Rounds, marks, confirmations and renewals together have this multiple of the request quota.
+const CONTROL_RATE_FACTOR: u64 = 4;
+/// And this many a second at any quota, for a takeover before each write or one of a full window.
+const BASE_CONTROL_RATE: u64 = 200;
+/// Lets a takeover submit the certificates of a full window within `REQUEST_BURST`, at any quota.
+const MIN_CERTIFICATE_RATE: u64 = LOCK_WINDOW / REQUEST_BURST.as_secs();
 /// Enough for the votes whose certificates are on their way.
 const CACHED_MESSAGE_COUNT: u64 = LOCK_WINDOW;
+
+/// What a request for a fragment's promise costs. A block is a blob, a state and at most one
+/// renewal, and costs one request: the blob's pays for the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum UploadKind {
+    /// Of a blob's proposal, or of a prepared intent.
+    Blob,
+    State,
+    /// A takeover's `StoreBlob` without a fragment. It is charged once the fragment is found.
+    Renewal,
+}
 
 pub(crate) struct AppAccount {
     pub app_id: AppId,
@@ -61,13 +76,17 @@ struct AccountState {
     proposals: RateLimiter,
     /// Blob proposals that no state proposal has followed yet.
     prepaid_state_count: u64,
+    /// Those of them that no renewal has followed either.
+    prepaid_renewal_count: u64,
     total_bytes: Allowance,
     total_requests: Allowance,
     unused_bytes: Allowance,
     unused_requests: Allowance,
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
-    intent_requests: RateLimiter,
+    control_requests: RateLimiter,
+    /// The last round whose signature was checked.
+    verified_round: Option<WriterRound>,
     has_sent_invalid_certificate: bool,
     /// Hashing a vote message to the curve is a third of a batched certificate check.
     messages: VecDeque<RecentVote>,
@@ -94,6 +113,17 @@ impl AccountState {
         self.unused_requests.charge_units(count, now);
     }
 
+    fn charge_blob_request(&mut self, now: Instant) {
+        self.charge_requests(1, now);
+        self.prepaid_state_count = LOCK_WINDOW.min(self.prepaid_state_count + 1);
+    }
+
+    fn reserve_control_request(&mut self, now: Instant) -> Result<(), Refusal> {
+        check_delay(self.control_requests.get_delay(now), Duration::ZERO)?;
+        self.control_requests.charge(1, now);
+        Ok(())
+    }
+
     /// For bytes, and for requests.
     fn compute_debts(&self, now: Instant) -> [Duration; 2] {
         [
@@ -118,13 +148,15 @@ impl AppAccount {
             bytes: RateLimiter::new_strict(0, BYTE_BURST),
             proposals: RateLimiter::new_strict(0, REQUEST_BURST),
             prepaid_state_count: 0,
+            prepaid_renewal_count: 0,
             total_bytes: create_allowance(),
             total_requests: create_allowance(),
             unused_bytes: Allowance::new(Duration::ZERO, UNUSED_QUOTA_PERIOD),
             unused_requests: Allowance::new(Duration::ZERO, UNUSED_QUOTA_PERIOD),
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
-            intent_requests: RateLimiter::new(0, REQUEST_BURST),
+            control_requests: RateLimiter::new(0, REQUEST_BURST),
+            verified_round: None,
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
         };
@@ -187,34 +219,40 @@ impl AppAccount {
         (state.total_bytes).set_rate(quota.bytes_per_second.saturating_mul(TOTAL_RATE_FACTOR));
         (state.total_requests).set_rate(TOTAL_RATE_FACTOR * u64::from(quota.requests_per_second));
         (state.peak_proposals).set_rate(PEAK_RATE_FACTOR * u64::from(quota.requests_per_second));
-        let intent_rate = INTENT_RATE_FACTOR * u64::from(quota.requests_per_second.max(1));
-        state.intent_requests.set_rate(intent_rate);
+        let request_rate = u64::from(quota.requests_per_second);
+        (state.control_requests).set_rate(BASE_CONTROL_RATE + CONTROL_RATE_FACTOR * request_rate);
         // A writer that exits submits its last certificates a second time, for an acknowledgement.
-        state
-            .certificates
-            .set_rate(2 * u64::from(quota.requests_per_second));
+        (state.certificates).set_rate(MIN_CERTIFICATE_RATE.max(2 * request_rate));
     }
 
-    /// Charges a proposal that uploads a blob of `size` bytes, and returns how long it must wait.
-    /// A block is a blob and a state, and costs one request: the blob's pays for the state.
-    pub fn reserve_proposal(
-        &self,
-        subject: Option<&Subject>,
-        size: u64,
-    ) -> Result<Duration, Refusal> {
+    /// Charges a request that uploads a blob of `size` bytes, and returns how long it must wait.
+    pub fn reserve_upload(&self, kind: UploadKind, size: u64) -> Result<Duration, Refusal> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let delay = state.compute_debt(now);
         check_delay(delay, MAX_QUOTA_DELAY)?;
         state.charge_bytes(size, now);
-        let prepaid_count = state.prepaid_state_count;
-        let (request_count, prepaid_count) = match subject {
-            Some(Subject::Blob { .. }) => (1, LOCK_WINDOW.min(prepaid_count + 1)),
-            Some(Subject::State(_)) if prepaid_count > 0 && size == 0 => (0, prepaid_count - 1),
-            _ => (1, prepaid_count),
-        };
-        state.prepaid_state_count = prepaid_count;
-        state.charge_requests(request_count, now);
+        match kind {
+            UploadKind::Blob => {
+                state.charge_blob_request(now);
+                state.prepaid_renewal_count += 1;
+            }
+            UploadKind::State if state.prepaid_state_count > 0 && size == 0 => {
+                state.prepaid_state_count -= 1;
+            }
+            UploadKind::State => state.charge_requests(1, now),
+            UploadKind::Renewal => state.reserve_control_request(now)?,
+        }
+        state.prepaid_renewal_count = state.prepaid_renewal_count.min(state.prepaid_state_count);
         Ok(delay.max(state.peak_proposals.charge(1, now)))
+    }
+
+    /// Completes the charge of an [`UploadKind::Renewal`] whose fragment is stored.
+    pub fn charge_renewal_request(&self) {
+        let mut state = self.state.lock();
+        match state.prepaid_renewal_count.checked_sub(1) {
+            Some(count) => state.prepaid_renewal_count = count,
+            None => state.charge_blob_request(Instant::now()),
+        }
     }
 
     pub fn reserve_certificate(&self) -> Result<(), Refusal> {
@@ -224,11 +262,20 @@ impl AppAccount {
         Ok(())
     }
 
-    /// Limits rounds and intents, which are not charged to the quota.
-    pub fn reserve_intent_request(&self) -> Result<(), Refusal> {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        check_delay(state.intent_requests.get_delay(now), Duration::ZERO)?;
-        state.intent_requests.charge(1, now);
+    /// Limits rounds, marks and confirmations, which are not charged to the quota.
+    pub fn reserve_control_request(&self) -> Result<(), Refusal> {
+        self.state.lock().reserve_control_request(Instant::now())
+    }
+
+    /// Checks the signature of `round`, unless it is the last one that was checked.
+    pub fn verify_round(&self, round: WriterRound, network_id: NetworkId) -> Result<(), Refusal> {
+        let app_id = self.app_id;
+        if self.state.lock().verified_round != Some(round) {
+            if !round.is_signed_by(app_id, network_id) {
+                return Err(Refusal::InvalidAppSignature { app_id });
+            }
+            self.state.lock().verified_round = Some(round);
+        }
         Ok(())
     }
 

@@ -21,7 +21,7 @@ mod reads;
 mod scheduler;
 mod write_lag;
 
-pub(crate) use account::AppAccount;
+pub(crate) use account::{AppAccount, UploadKind};
 pub(crate) use backlog::ReservedFrames;
 pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;

@@ -145,11 +145,6 @@ impl CompletionState {
         self.summary.lock().overdue_count
     }
 
-    /// Every earlier vote has a certificate, has too few holders for one, or is undecided.
-    pub fn get_unresolved_age(&self) -> Duration {
-        (self.summary.lock().resolved_until).map_or(Duration::MAX, |until| until.elapsed())
-    }
-
     /// The unresolved votes whose fragments are damaged.
     pub fn count_lost_fragments(&self) -> usize {
         self.summary.lock().lost_fragments.len()

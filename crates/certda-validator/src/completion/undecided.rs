@@ -4,13 +4,11 @@
 //! deny the blob, and its loss stays on record, until the peers that listed it have resolved it.
 
 use super::CompletionState;
-use crate::peers::PeerError;
 use crate::tuning::UNDECIDED_REFRESH_INTERVAL;
 use crate::validator::Validator;
 use certda_core::{
     BlobId, MAX_UNDECIDED_BLOB_COUNT, Refusal, Request, Response, ValidatorIndex, to_milliseconds,
 };
-use certda_net::CallError;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -63,34 +61,34 @@ impl CompletionState {
 }
 
 impl Validator {
-    pub(crate) async fn read_undecided_blobs(&self) -> Result<Response, Refusal> {
-        let age_ms = to_milliseconds(self.completion.get_unresolved_age()).saturating_add(1);
-        self.list_undecided_blobs(age_ms).await
-    }
-
-    pub(crate) async fn read_unresolved_window(
+    pub(crate) async fn read_unresolved_age(
         &self,
-        max_age_ms: u64,
+        includes_windows: bool,
+        max_age_ms: Option<u64>,
     ) -> Result<Response, Refusal> {
-        let resolved_until = self.completion.summary.lock().windows_resolved_until;
-        let age = resolved_until.map_or(Duration::MAX, |until| until.elapsed());
-        match to_milliseconds(age).saturating_add(1) {
-            age_ms if age_ms <= max_age_ms => self.list_undecided_blobs(age_ms).await,
-            age_ms => Ok(Response::UnresolvedAge { age_ms }),
-        }
-    }
-
-    /// The peer compares certificates next, so those that resolved the votes are committed first.
-    async fn list_undecided_blobs(&self, age_ms: u64) -> Result<Response, Refusal> {
-        let prefixes = {
+        let (age_ms, undecided_prefixes) = {
             let summary = self.completion.summary.lock();
-            Vec::from_iter(summary.undecided_blobs.iter().map(compute_prefix))
+            let resolved_until = match includes_windows {
+                true => summary.windows_resolved_until,
+                false => summary.resolved_until,
+            };
+            let age = resolved_until.map_or(Duration::MAX, |until| until.elapsed());
+            let age_ms = to_milliseconds(age).saturating_add(1);
+            let listed = (max_age_ms >= Some(age_ms)).then_some(&summary.undecided_blobs);
+            let prefixes = listed.into_iter().flatten().map(compute_prefix);
+            (age_ms, Vec::from_iter(prefixes))
         };
-        if prefixes.len() > MAX_UNDECIDED_BLOB_COUNT {
+        if undecided_prefixes.len() > MAX_UNDECIDED_BLOB_COUNT {
             return Err(Refusal::Overloaded);
         }
-        self.log.write(&[]).await?;
-        Ok(Response::UndecidedBlobs { age_ms, prefixes })
+        if max_age_ms.is_none_or(|max_age_ms| age_ms <= max_age_ms) {
+            // The caller compares certificates next, so those that resolved the votes are committed first.
+            self.log.write(&[]).await?;
+        }
+        Ok(Response::UnresolvedAge {
+            age_ms,
+            undecided_prefixes,
+        })
     }
 
     /// Whether each of `peer`'s `awaited` votes is resolved, or now recorded as undecided.
@@ -102,7 +100,9 @@ impl Validator {
         let Some(awaited) = awaited else {
             return true;
         };
-        let prefixes = self.fetch_awaited_blobs(peer, awaited).await;
+        let until = awaited.lost_until.unwrap_or(awaited.cast_until);
+        let prefixes =
+            (self.fetch_undecided_blobs(peer, awaited.lost_until.is_some(), until)).await;
         (prefixes.map(|prefixes| self.completion.set_peer_undecided_blobs(peer, prefixes)))
             .is_some()
     }
@@ -119,7 +119,7 @@ impl Validator {
     }
 
     async fn remove_resolved_blobs(&self, peer: ValidatorIndex, until: Instant) {
-        let Some(current) = self.fetch_undecided_blobs(peer, until).await else {
+        let Some(current) = self.fetch_undecided_blobs(peer, false, until).await else {
             return;
         };
         let listed = (self.completion.peer_undecided_blobs.lock().get(&peer)).cloned();
@@ -134,53 +134,25 @@ impl Validator {
         }
     }
 
-    /// Like [`Self::fetch_undecided_blobs`], for the `awaited` votes.
-    async fn fetch_awaited_blobs(
-        &self,
-        peer: ValidatorIndex,
-        awaited: AwaitedVotes,
-    ) -> Option<Vec<u64>> {
-        if let Some(lost_until) = awaited.lost_until {
-            let max_age_ms = to_milliseconds(lost_until.elapsed());
-            let request = Request::GetUnresolvedWindow { max_age_ms };
-            match self.call_peer(peer, &request).await {
-                Ok(Response::UndecidedBlobs { mut prefixes, .. }) => {
-                    prefixes.sort_unstable();
-                    return Some(prefixes);
-                }
-                // An earlier release knows only when it cast its votes.
-                Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))) => {}
-                _ => return None,
-            }
-        }
-        self.fetch_undecided_blobs(peer, awaited.cast_until).await
-    }
-
     /// The ascending prefixes, unless `peer` is still working on a vote from before `until`.
     async fn fetch_undecided_blobs(
         &self,
         peer: ValidatorIndex,
+        includes_windows: bool,
         until: Instant,
     ) -> Option<Vec<u64>> {
-        let max_age = until.elapsed();
-        let response = self.call_peer(peer, &Request::GetUnresolvedAge).await;
-        if !matches!(response, Ok(Response::UnresolvedAge { age_ms }) if Duration::from_millis(age_ms) <= max_age)
-        {
-            return None;
-        }
-        // The list has the age too, because a restart in between would empty it.
-        let max_age = until.elapsed();
-        match self.call_peer(peer, &Request::GetUndecidedBlobs).await {
-            Ok(Response::UndecidedBlobs {
+        let max_age_ms = to_milliseconds(until.elapsed());
+        let request = Request::GetUnresolvedAge {
+            includes_windows,
+            max_age_ms: Some(max_age_ms),
+        };
+        match self.call_peer(peer, &request).await {
+            Ok(Response::UnresolvedAge {
                 age_ms,
-                mut prefixes,
-            }) if Duration::from_millis(age_ms) <= max_age => {
-                prefixes.sort_unstable();
-                Some(prefixes)
-            }
-            // An earlier release has no list.
-            Err(PeerError::Call(CallError::Refused(Refusal::MalformedRequest { .. }))) => {
-                Some(Vec::new())
+                mut undecided_prefixes,
+            }) if age_ms <= max_age_ms => {
+                undecided_prefixes.sort_unstable();
+                Some(undecided_prefixes)
             }
             _ => None,
         }

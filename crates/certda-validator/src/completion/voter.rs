@@ -79,8 +79,7 @@ impl Validator {
         } else {
             timestamp
         };
-        let pairing_count = u64::from(body.has_denials()) + u64::from(has_receipts);
-        completer.reserve_cost(1 + PAIRING_COST * pairing_count)?;
+        completer.reserve_cost(1 + PAIRING_COST * u64::from(has_receipts))?;
         self.check_completion_timestamp(&body, timestamp, has_receipts, arrived_at)?;
         if completion.grant.app_id != subject.app_id() {
             let app_id = subject.app_id();
@@ -275,7 +274,7 @@ impl Validator {
             return Ok(());
         }
         // Each vote for the app wakes this task, which then locks all apps.
-        self.verify_body(body.clone()).await?;
+        self.verify_body(body.clone())?;
         loop {
             let has_new_predecessor = account.has_new_predecessor.notified();
             if !is_missing() || timeout_at(deadline, has_new_predecessor).await.is_err() {
@@ -365,7 +364,7 @@ impl Validator {
                 }
                 VerifiedBody::Blob(Verified::new_unchecked(blob))
             }
-            body => self.verify_body(body).await?,
+            body => self.verify_body(body)?,
         };
         let (is_new_lock, ancestor_count) = {
             let apps = self.log.lock_apps();

@@ -61,7 +61,7 @@ impl Validator {
         }
         let account = self.open_missing_account(app_id).await?;
         let is_signed = match proposal.filter(|_| account.get_debt() <= MAX_UNCHECKED_DEBT) {
-            Some(proposal) => self.verify_body(ProposalBody::Blob(proposal)).await.is_ok(),
+            Some(proposal) => self.verify_body(ProposalBody::Blob(proposal)).is_ok(),
             None => false,
         };
         if !is_signed && !self.is_widely_admitted(blob_id, min_timestamp).await {
