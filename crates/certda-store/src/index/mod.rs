@@ -1,5 +1,6 @@
 //! Everything derived from the log, and its checkpoints.
 
+mod apps;
 mod blobs;
 mod certificates;
 mod checks;
@@ -88,28 +89,6 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
         .ok_or_else(|| report_corrupt_index(format_args!("{name} is damaged")))
 }
 
-/// An entry that has not changed since version 2 lacks the fields after the unresolved votes.
-/// One of version 3 may lack those after the intents.
-fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
-    let name = "an app's state";
-    let ((app_id, mut state, unresolved), later_fields, later_votes): ((_, AppState, _), _, _) =
-        if let Some(entry) = unseal_value(bytes, name)? {
-            entry
-        } else if let Some((first_fields, later_fields)) = unseal_value(bytes, name)? {
-            (first_fields, later_fields, Default::default())
-        } else {
-            (
-                unseal_entry(bytes, name)?,
-                Default::default(),
-                Default::default(),
-            )
-        };
-    state.unresolved = unresolved;
-    (state.unresolved.renewals, state.unresolved.earlier_blobs) = later_votes;
-    (state.attested, state.debt, state.intents) = later_fields;
-    Ok((app_id, state))
-}
-
 impl Index {
     /// An index that covers none of the log, over an empty `base`.
     pub fn new(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> Self {
@@ -152,10 +131,7 @@ impl Index {
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
-                let (app_id, state) = match is_version_1 {
-                    true => version_1::decode_app(value)?,
-                    false => decode_app(value)?,
-                };
+                let (app_id, state) = apps::decode_app(value)?;
                 index.changed_apps.extend(is_version_1.then_some(app_id));
                 index
                     .apps
@@ -323,18 +299,9 @@ impl Index {
         self.update_summaries()?;
         for app_id in mem::take(&mut self.changed_apps) {
             if let Some(state) = self.apps.get(&app_id) {
-                self.tables.put_bytes(
+                (self.tables).put_bytes(
                     keys::encode_app_key(app_id),
-                    seal_value(&(
-                        app_id,
-                        state,
-                        &state.unresolved,
-                        &state.attested,
-                        state.debt,
-                        &state.intents,
-                        &state.unresolved.renewals,
-                        &state.unresolved.earlier_blobs,
-                    )),
+                    apps::encode_app(app_id, state),
                 );
             }
         }
