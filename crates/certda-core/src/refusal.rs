@@ -63,6 +63,13 @@ pub enum Refusal {
     StaleRound { promised: Box<WriterRound> },
     #[error("the app has announced a replacement of this header")]
     Replaced,
+    #[error(
+        "the request is for epoch {request_epoch}, but the validator is in epoch {validator_epoch}"
+    )]
+    WrongEpoch {
+        request_epoch: u32,
+        validator_epoch: u32,
+    },
 }
 
 /// In bytes. Holds the message of an I/O error with its path.
@@ -112,6 +119,7 @@ impl Refusal {
             Self::TooManyUnresolved { .. } => "too_many_unresolved",
             Self::StaleRound { .. } => "stale_round",
             Self::Replaced => "replaced",
+            Self::WrongEpoch { .. } => "wrong_epoch",
         }
     }
 }

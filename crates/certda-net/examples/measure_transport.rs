@@ -34,7 +34,10 @@ impl Service for Responder {
 }
 
 impl Session for Responder {
-    fn admit_frame(self: Arc<Self>, _: usize) -> BoxFuture<'static, Result<Permit, Refusal>> {
+    fn admit_frame(
+        self: Arc<Self>,
+        _: RequestMetadata,
+    ) -> BoxFuture<'static, Result<Permit, Refusal>> {
         ready(Ok(Box::new(()) as Permit)).boxed()
     }
 

@@ -5,7 +5,6 @@ use crate::congestion::{
     LARGE_WRITE_BYTES, WindowStrategy, raise_pacing_rate, select_window_strategy,
 };
 use crate::read_buffer::ReadBuffer;
-use crate::tls::HEARTBEAT_SUFFIX;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::ops::Range;
@@ -83,11 +82,6 @@ impl Channel {
             received_bytes: 0,
             written_bytes: 0,
         }
-    }
-
-    /// Whether the handshake has negotiated heartbeats.
-    pub fn has_heartbeats(&self) -> bool {
-        (self.tls.alpn_protocol()).is_some_and(|name| name.ends_with(HEARTBEAT_SUFFIX))
     }
 
     /// The ciphertext bytes that were read from the socket.

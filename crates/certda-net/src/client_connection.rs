@@ -5,7 +5,10 @@ use crate::heartbeat::{HEARTBEAT_REQUEST_ID, SILENCE_TIMEOUT, SilenceDetector};
 use crate::link::PoolContext;
 use crate::replies::ReplySender;
 use crate::window_warmer::WindowWarmer;
-use crate::{CallError, FrameDecoder, FrameEvent, encode_frame};
+use crate::{
+    AppIndex, CallError, FrameDecoder, FrameEvent, RequestClass, RequestHeader, ResponseHeader,
+    encode_frame,
+};
 use certda_core::{
     AppId, ChannelBinding, Credential, Principal, Refusal, Request, Response, decode,
     decode_response,
@@ -70,6 +73,13 @@ pub(crate) fn decode_payload(payload: Vec<u8>) -> Result<Response, CallError> {
     }
 }
 
+/// A credential, and the index that names its app on every connection of a link.
+#[derive(Clone)]
+pub(crate) struct IndexedCredential {
+    pub credential: Arc<Credential>,
+    pub app_index: AppIndex,
+}
+
 /// A new credential replaces one with the same key. `None` is the validator identity.
 pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
     match principal {
@@ -81,22 +91,21 @@ pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
 pub(crate) struct ClientConnection {
     pub channel: Channel,
     context: Arc<PoolContext>,
-    decoder: FrameDecoder,
+    decoder: FrameDecoder<ResponseHeader>,
     binding: ChannelBinding,
     next_authentication_id: u64,
-    pending_authentications: BTreeMap<u64, Arc<Credential>>,
-    refused_authentications: BTreeMap<Option<AppId>, (Arc<Credential>, Refusal)>,
+    pending_authentications: BTreeMap<u64, IndexedCredential>,
+    refused_authentications: BTreeMap<Option<AppId>, (IndexedCredential, Refusal)>,
     is_authenticated: bool,
     window_warmer: WindowWarmer,
-    /// `None` if the validator sends no heartbeats.
-    silence_detector: Option<SilenceDetector>,
+    silence_detector: SilenceDetector,
 }
 
 impl ClientConnection {
     pub fn new(context: Arc<PoolContext>, channel: Channel, binding: ChannelBinding) -> Self {
         Self {
             window_warmer: WindowWarmer::new(channel.window_strategy()),
-            silence_detector: channel.has_heartbeats().then(SilenceDetector::default),
+            silence_detector: SilenceDetector::default(),
             channel,
             context,
             decoder: FrameDecoder::default(),
@@ -108,12 +117,17 @@ impl ClientConnection {
         }
     }
 
-    pub fn queue_authentication(&mut self, credential: Arc<Credential>, queue: &mut SendQueue) {
+    pub fn queue_authentication(&mut self, credential: IndexedCredential, queue: &mut SendQueue) {
         let request_id = self.next_authentication_id;
         self.next_authentication_id += 1;
-        let authentication = credential.authenticate(self.context.network_id, &self.binding);
+        let authentication =
+            (credential.credential).authenticate(self.context.network_id, &self.binding);
         let request = Request::Authenticate(authentication);
-        queue.push_frame(encode_frame(request_id, false, &request), None);
+        let header = RequestHeader {
+            app_index: credential.app_index,
+            ..RequestHeader::new(request_id, RequestClass::Control)
+        };
+        queue.push_frame(encode_frame(header, &request), None);
         self.pending_authentications.insert(request_id, credential);
     }
 
@@ -152,7 +166,7 @@ impl ClientConnection {
 
     /// Returns whether the connection's task must be woken.
     pub fn record_call(&mut self) -> bool {
-        (self.silence_detector.as_mut()).is_some_and(SilenceDetector::record_call)
+        self.silence_detector.record_call()
     }
 
     fn check_silence(
@@ -161,9 +175,8 @@ impl ClientConnection {
         calls: &PendingCalls,
     ) -> Result<(), CallError> {
         let received_bytes = self.channel.received_bytes();
-        if let Some(detector) = &mut self.silence_detector
-            && (detector.poll_timeout(context, received_bytes, !calls.is_empty())).is_ready()
-        {
+        let detector = &mut self.silence_detector;
+        if (detector.poll_timeout(context, received_bytes, !calls.is_empty())).is_ready() {
             let cause = format!("no response or heartbeat within {SILENCE_TIMEOUT:?}");
             return Err(CallError::Unreachable { cause });
         }
@@ -220,7 +233,7 @@ impl ClientConnection {
             };
             call.finish_call(result);
         } else if let Some(credential) = self.pending_authentications.remove(&request_id) {
-            let key = get_principal_key(&credential.principal);
+            let key = get_principal_key(&credential.credential.principal);
             if let Response::Refused(refusal) =
                 decode(&payload).map_err(create_invalid_response_error)?
             {
@@ -257,7 +270,7 @@ impl ClientConnection {
         };
         let (credential, refusal) = self.refused_authentications.get(&key)?.clone();
         let mut pending = self.pending_authentications.values();
-        if !pending.any(|other| get_principal_key(&other.principal) == key) {
+        if !pending.any(|other| get_principal_key(&other.credential.principal) == key) {
             self.queue_authentication(credential, queue);
         }
         Some(refusal)

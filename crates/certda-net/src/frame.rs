@@ -1,92 +1,82 @@
 //! The framing of messages inside the TLS stream. Free of I/O, so that it can be fuzzed.
 
-use crate::SharedRequest;
-use borsh::BorshSerialize;
-use certda_core::{Fragment, encode_into};
+use borsh::{BorshDeserialize, BorshSerialize};
+use certda_core::encode_into;
 use std::borrow::Cow;
 
-/// The payload length (`u32`), the request id (`u64`) and the flags (`u8`), little-endian.
-pub const FRAME_HEADER_BYTES: usize = 13;
+const MAX_HEADER_BYTES: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, borsh::BorshDeserialize)]
-pub struct FrameHeader {
-    pub payload_bytes: u32,
-    /// Chosen by the client, and repeated in the response.
-    pub request_id: u64,
-    pub is_one_way: bool,
+/// The header of a request or of a response. Its Borsh encoding has a fixed size.
+pub trait FrameHeader: Copy + BorshSerialize + BorshDeserialize {
+    const BYTES: usize;
+
+    fn payload_bytes(&self) -> usize;
+
+    fn set_payload_bytes(&mut self, payload_bytes: u32);
 }
 
-/// Returns a frame whose payload is the Borsh encoding of `message`.
+/// Returns a frame whose payload is the Borsh encoding of `message`, with its length set in `header`.
 ///
 /// A payload of 4 GiB or more gets the length `u32::MAX`, which every receiver refuses.
-pub fn encode_frame(request_id: u64, is_one_way: bool, message: &impl BorshSerialize) -> Vec<u8> {
+pub fn encode_frame<Header: FrameHeader>(
+    mut header: Header,
+    message: &impl BorshSerialize,
+) -> Vec<u8> {
     let payload_bytes = borsh::object_length(message).unwrap_or(0);
-    let header = FrameHeader {
-        payload_bytes: u32::try_from(payload_bytes).unwrap_or(u32::MAX),
-        request_id,
-        is_one_way,
-    };
-    let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + payload_bytes);
+    header.set_payload_bytes(u32::try_from(payload_bytes).unwrap_or(u32::MAX));
+    let mut frame = Vec::with_capacity(Header::BYTES + payload_bytes);
     encode_into(&(header, message), &mut frame);
     frame
 }
 
-/// Encodes as a shared request with `fragment` attached, and copies all but that fragment.
-pub(crate) struct SharedPayload<'a> {
-    pub request: &'a SharedRequest,
-    pub fragment: Option<Fragment>,
-}
-
-impl BorshSerialize for SharedPayload<'_> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        match (self.request.get_payload(), &self.fragment) {
-            // The last byte is the `None` that the fragment replaces.
-            ([prefix @ .., _], Some(_)) => {
-                writer.write_all(prefix)?;
-                self.fragment.serialize(writer)
-            }
-            (payload, _) => writer.write_all(payload),
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid frame header: flags are {flags:#04x}, expected 0x00 or 0x01")]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid frame header: {cause}")]
 pub struct FrameError {
-    pub flags: u8,
+    pub cause: String,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum FrameEvent<'input> {
+pub enum FrameEvent<'input, Header> {
     /// Nothing is allocated for the payload yet. The caller checks `payload_bytes` now.
-    Header(FrameHeader),
+    Header(Header),
     /// Borrows from the input if the whole payload was in it.
-    Payload(FrameHeader, Cow<'input, [u8]>),
+    Payload(Header, Cow<'input, [u8]>),
 }
 
 /// Splits a byte stream into frames. Beyond a reservation, its memory is at most twice the bytes
 /// received of one payload.
-#[derive(Debug, Default)]
-pub struct FrameDecoder {
-    header_buffer: [u8; FRAME_HEADER_BYTES],
+#[derive(Debug)]
+pub struct FrameDecoder<Header> {
+    header_buffer: [u8; MAX_HEADER_BYTES],
     header_length: usize,
-    partial: Option<PartialPayload>,
+    partial: Option<PartialPayload<Header>>,
+}
+
+impl<Header: FrameHeader> Default for FrameDecoder<Header> {
+    fn default() -> Self {
+        const { assert!(Header::BYTES <= MAX_HEADER_BYTES) };
+        Self {
+            header_buffer: [0; MAX_HEADER_BYTES],
+            header_length: 0,
+            partial: None,
+        }
+    }
 }
 
 #[derive(Debug)]
-struct PartialPayload {
-    header: FrameHeader,
+struct PartialPayload<Header> {
+    header: Header,
     missing_bytes: usize,
     /// `None` if the payload is skipped.
     buffer: Option<Vec<u8>>,
 }
 
-impl FrameDecoder {
+impl<Header: FrameHeader> FrameDecoder<Header> {
     /// Consumes `input` up to the next event. Returns `None` only once `input` is empty.
     pub fn decode_event<'input>(
         &mut self,
         input: &mut &'input [u8],
-    ) -> Result<Option<FrameEvent<'input>>, FrameError> {
+    ) -> Result<Option<FrameEvent<'input, Header>>, FrameError> {
         if let Some(mut partial) = self.partial.take() {
             let chunk = split_prefix(input, partial.missing_bytes);
             partial.missing_bytes -= chunk.len();
@@ -135,27 +125,28 @@ impl FrameDecoder {
             .is_none_or(|partial| partial.missing_bytes > 0)
     }
 
-    fn decode_header(&mut self, input: &mut &[u8]) -> Result<Option<FrameHeader>, FrameError> {
-        let chunk = split_prefix(input, FRAME_HEADER_BYTES - self.header_length);
+    fn decode_header(&mut self, input: &mut &[u8]) -> Result<Option<Header>, FrameError> {
+        let chunk = split_prefix(input, Header::BYTES - self.header_length);
         self.header_buffer[self.header_length..][..chunk.len()].copy_from_slice(chunk);
         self.header_length += chunk.len();
-        if self.header_length < FRAME_HEADER_BYTES {
+        if self.header_length < Header::BYTES {
             return Ok(None);
         }
         self.header_length = 0;
-        let [.., flags] = self.header_buffer;
-        let header: FrameHeader =
-            borsh::from_slice(&self.header_buffer).map_err(|_| FrameError { flags })?;
+        let header = Header::try_from_slice(&self.header_buffer[..Header::BYTES]);
+        let header = header.map_err(|error| FrameError {
+            cause: error.to_string(),
+        })?;
         self.partial = Some(PartialPayload {
             header,
-            missing_bytes: header.payload_bytes as usize,
+            missing_bytes: header.payload_bytes(),
             buffer: Some(Vec::new()),
         });
         Ok(Some(header))
     }
 }
 
-impl PartialPayload {
+impl<Header> PartialPayload<Header> {
     fn append_chunk(&mut self, chunk: &[u8]) {
         let Some(buffer) = &mut self.buffer else {
             return;

@@ -4,7 +4,7 @@
 //! receives or works. See journal/bugs/black-holed-connection.md.
 
 use crate::channel::{Channel, SendQueue};
-use crate::encode_frame;
+use crate::{ResponseHeader, encode_frame};
 use certda_core::Response;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -53,7 +53,7 @@ impl HeartbeatSender {
                 && !channel.has_unwritten_ciphertext();
         }
         if is_due {
-            let frame = encode_frame(HEARTBEAT_REQUEST_ID, false, &Response::Done);
+            let frame = encode_frame(ResponseHeader::new(HEARTBEAT_REQUEST_ID), &Response::Done);
             queue.push_frame(frame, None);
         }
         is_due

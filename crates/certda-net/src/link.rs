@@ -5,12 +5,15 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::client_connection::{
-    ClientConnection, PendingCall, PendingCalls, decode_payload, get_principal_key,
+    ClientConnection, IndexedCredential, PendingCall, PendingCalls, decode_payload,
+    get_principal_key,
 };
-use crate::frame::SharedPayload;
 use crate::replies::ReplySender;
-use crate::tls::open_stream;
-use crate::{CallError, MAX_NOTIFICATION_DELAY, SharedRequest, encode_frame};
+use crate::tls::open_raw_stream;
+use crate::{
+    AppIndex, CallError, MAX_NOTIFICATION_DELAY, RequestHeader, SharedRequest, classify_request,
+    encode_frame,
+};
 use borsh::BorshSerialize;
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request,
@@ -86,7 +89,7 @@ struct LinkState {
     /// When the first of `deferred_frames` is due.
     flush_deadline: Option<Instant>,
     calls: PendingCalls,
-    credentials: BTreeMap<Option<AppId>, Arc<Credential>>,
+    credentials: BTreeMap<Option<AppId>, IndexedCredential>,
     backoff: Duration,
     task_waker: Option<Waker>,
     /// Set when the pool is dropped.
@@ -119,11 +122,22 @@ impl Link {
     pub fn add_credential(self: &Arc<Self>, credential: Arc<Credential>) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
+        let key = get_principal_key(&credential.principal);
+        let app_index = match state.get_app_index(key) {
+            // Past the last index, the validator refuses the authentication and states the limit.
+            AppIndex::NONE if key.is_some() => {
+                u16::try_from(state.credentials.len() + 1).map_or(AppIndex::NONE, AppIndex)
+            }
+            app_index => app_index,
+        };
+        let credential = IndexedCredential {
+            credential,
+            app_index,
+        };
         if let Phase::Connected(connection) = &mut state.phase {
             connection.queue_authentication(credential.clone(), &mut state.queue);
             state.wake_task();
         }
-        let key = get_principal_key(&credential.principal);
         state.credentials.insert(key, credential);
         let needs_task = state.begin_connecting() == Ok(true);
         drop(guard);
@@ -139,8 +153,9 @@ impl Link {
         permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Call, CallError> {
         let (sender, receiver) = oneshot::channel();
+        let call = PendingCall::Future { sender, permit };
         let request_id =
-            self.send_request(request, Some(PendingCall::Future { sender, permit }))?;
+            self.send_frame(self.encode_request(request, request, false), Some(call))?;
         Ok(Call {
             link: Some(self.clone()),
             request_id,
@@ -155,8 +170,9 @@ impl Link {
         fragment: Option<Fragment>,
         sender: ReplySender,
     ) -> Result<u64, CallError> {
-        let payload = SharedPayload { request, fragment };
-        self.send_request(&payload, Some(PendingCall::Shared(sender)))
+        let frame =
+            self.encode_request(request.request(), &request.create_payload(fragment), false);
+        self.send_frame(frame, Some(PendingCall::Shared(sender)))
     }
 
     /// Discards the response when it arrives.
@@ -169,9 +185,9 @@ impl Link {
     }
 
     pub fn send_one_way(self: &Arc<Self>, request: &SharedRequest) {
-        let fragment = None;
+        let frame = self.encode_request(request.request(), &request.create_payload(None), true);
         // A one-way request has no report of a failure.
-        let _ = self.send_request(&SharedPayload { request, fragment }, None);
+        let _ = self.send_frame(frame, None);
     }
 
     /// The caller must call [`Self::flush_due_frames`] later.
@@ -185,12 +201,9 @@ impl Link {
             drop(state);
             return self.send_one_way(request);
         }
-        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let payload = SharedPayload {
-            request,
-            fragment: None,
-        };
-        (state.deferred_frames).push_frame(encode_frame(request_id, true, &payload), None);
+        let frame = self.encode_request(request.request(), &request.create_payload(None), true);
+        let bytes = frame.finish_header(&state);
+        state.deferred_frames.push_frame(bytes, None);
         (state.flush_deadline).get_or_insert_with(|| Instant::now() + MAX_NOTIFICATION_DELAY);
     }
 
@@ -211,14 +224,33 @@ impl Link {
         state.wake_task();
     }
 
-    fn send_request(
+    /// `payload` is the encoding of `request`, possibly with a fragment attached.
+    fn encode_request(
+        &self,
+        request: &Request,
+        payload: &impl BorshSerialize,
+        is_one_way: bool,
+    ) -> RequestFrame {
+        let (class, app_id) = classify_request(request);
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let header = RequestHeader {
+            is_one_way,
+            ..RequestHeader::new(request_id, class)
+        };
+        RequestFrame {
+            request_id,
+            app_id,
+            bytes: encode_frame(header, payload),
+        }
+    }
+
+    fn send_frame(
         self: &Arc<Self>,
-        request: &impl BorshSerialize,
+        frame: RequestFrame,
         call: Option<PendingCall>,
     ) -> Result<u64, CallError> {
-        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode_frame(request_id, call.is_none(), request);
         let mut state = self.state.lock();
+        let (request_id, frame) = (frame.request_id, frame.finish_header(&state));
         let frame_count = state.queue.frame_count();
         if frame_count >= MAX_QUEUED_FRAMES
             || (frame_count > 0
@@ -266,7 +298,7 @@ impl Link {
 
     async fn connect(&self) -> Result<(), CallError> {
         let network_id = self.context.network_id;
-        let (stream, binding) = open_stream(&self.address, network_id, self.identity_key)
+        let (stream, binding) = open_raw_stream(&self.address, network_id, self.identity_key)
             .await
             .map_err(|error| self.create_unreachable_error(error))?;
         let (socket, tls) = stream.into_inner();
@@ -340,7 +372,26 @@ impl Link {
     }
 }
 
+/// A request that was encoded outside the link's lock.
+struct RequestFrame {
+    request_id: u64,
+    app_id: Option<AppId>,
+    bytes: Vec<u8>,
+}
+
+impl RequestFrame {
+    /// Sets the app index under the lock, so that it agrees with the authentications queued before.
+    fn finish_header(mut self, state: &LinkState) -> Vec<u8> {
+        RequestHeader::overwrite_app_index(&mut self.bytes, state.get_app_index(self.app_id));
+        self.bytes
+    }
+}
+
 impl LinkState {
+    fn get_app_index(&self, app_id: Option<AppId>) -> AppIndex {
+        (self.credentials.get(&app_id)).map_or(AppIndex::NONE, |credential| credential.app_index)
+    }
+
     /// Returns whether the caller must spawn the task, or the last error during the backoff.
     fn begin_connecting(&mut self) -> Result<bool, CallError> {
         match &self.phase {

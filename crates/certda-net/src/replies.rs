@@ -2,6 +2,7 @@
 
 use crate::CallError;
 use crate::link::Link;
+use borsh::BorshSerialize;
 use certda_core::{Fragment, Request, Response, ValidatorIndex, encode};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -14,12 +15,15 @@ use tokio::time::Instant;
 /// A request without a fragment, and its encoding.
 pub struct SharedRequest {
     request: Request,
+    has_fragment_field: bool,
     payload: OnceLock<Vec<u8>>,
 }
 
 impl SharedRequest {
-    pub fn new(request: Request) -> Self {
+    /// Discards the fragment of `request`, since each validator gets its own.
+    pub fn new(mut request: Request) -> Self {
         Self {
+            has_fragment_field: request.get_fragment_mut().map(Option::take).is_some(),
             request,
             payload: OnceLock::new(),
         }
@@ -38,8 +42,29 @@ impl SharedRequest {
         request
     }
 
-    pub(crate) fn get_payload(&self) -> &[u8] {
-        self.payload.get_or_init(|| encode(&self.request))
+    /// Encodes as [`Self::attach_fragment`] does, without encoding the request again.
+    pub(crate) fn create_payload(&self, fragment: Option<Fragment>) -> SharedPayload<'_> {
+        let encoding = self.payload.get_or_init(|| encode(&self.request));
+        let fragment = fragment.filter(|_| self.has_fragment_field);
+        SharedPayload { encoding, fragment }
+    }
+}
+
+pub(crate) struct SharedPayload<'a> {
+    encoding: &'a [u8],
+    fragment: Option<Fragment>,
+}
+
+impl BorshSerialize for SharedPayload<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match (self.encoding, &self.fragment) {
+            // The last byte is the `None` that the fragment replaces.
+            ([prefix @ .., _], Some(_)) => {
+                writer.write_all(prefix)?;
+                self.fragment.serialize(writer)
+            }
+            (encoding, _) => writer.write_all(encoding),
+        }
     }
 }
 

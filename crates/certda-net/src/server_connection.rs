@@ -5,12 +5,13 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::connection_table::Registration;
+use crate::header_check::AppTable;
 use crate::heartbeat::HeartbeatSender;
 use crate::{
-    ClientProgress, FrameDecoder, FrameEvent, FrameHeader, Permit, ServerLimits, Session,
-    encode_frame,
+    ClientProgress, FrameDecoder, FrameEvent, Permit, RequestHeader, ResponseHeader, ServerLimits,
+    Session, classify_request, encode_frame,
 };
-use certda_core::{DecodeError, Refusal, Request, Response, decode};
+use certda_core::{AppId, Refusal, Request, Response};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -37,24 +38,31 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 enum Input {
     /// Between frames, or inside a header.
     Header,
-    Admission(FrameHeader, BoxFuture<'static, Result<Permit, Refusal>>),
+    Admission(RequestHeader, BoxFuture<'static, Result<Permit, Refusal>>),
     Payload(Permit),
     /// No further request is read. Those in flight are still answered.
     Closed,
 }
 
 struct RequestInFlight {
-    header: FrameHeader,
+    header: RequestHeader,
+    /// The app that the request authenticates.
+    authenticated_app: Option<AppId>,
     permit: Option<Permit>,
     response: BoxFuture<'static, Response>,
 }
 
 impl Future for RequestInFlight {
-    type Output = (FrameHeader, Response, Option<Permit>);
+    type Output = (RequestHeader, Option<AppId>, Response, Option<Permit>);
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let response = ready!(self.response.poll_unpin(context));
-        Poll::Ready((self.header, response, self.permit.take()))
+        Poll::Ready((
+            self.header,
+            self.authenticated_app,
+            response,
+            self.permit.take(),
+        ))
     }
 }
 
@@ -82,7 +90,8 @@ pub(crate) struct ServerConnection {
     session: Arc<dyn Session>,
     registration: Registration,
     limits: ServerLimits,
-    decoder: FrameDecoder,
+    decoder: FrameDecoder<RequestHeader>,
+    apps: AppTable,
     input: Input,
     requests: FuturesUnordered<RequestInFlight>,
     responses: SendQueue,
@@ -90,7 +99,7 @@ pub(crate) struct ServerConnection {
     read_progress: Progress,
     write_progress: Progress,
     timer: Option<Pin<Box<Sleep>>>,
-    heartbeat_sender: Option<HeartbeatSender>,
+    heartbeat_sender: HeartbeatSender,
 }
 
 impl ServerConnection {
@@ -101,12 +110,13 @@ impl ServerConnection {
         limits: ServerLimits,
     ) -> Self {
         Self {
-            heartbeat_sender: channel.has_heartbeats().then(HeartbeatSender::default),
+            heartbeat_sender: HeartbeatSender::default(),
             channel,
             session,
             registration,
             limits,
             decoder: FrameDecoder::default(),
+            apps: AppTable::default(),
             input: Input::Header,
             requests: FuturesUnordered::new(),
             responses: SendQueue::default(),
@@ -151,10 +161,10 @@ impl ServerConnection {
         let (read_bytes, written_bytes) = (self.read_bytes, self.channel.written_bytes());
         self.read_requests(context)?;
         let was_saturated = self.is_saturated();
-        while let Poll::Ready(Some((header, response, permit))) =
+        while let Poll::Ready(Some((header, authenticated_app, response, permit))) =
             self.requests.poll_next_unpin(context)
         {
-            self.queue_response(header, &response, permit);
+            self.finish_request(header, authenticated_app, &response, permit);
         }
         let is_flushed = self
             .channel
@@ -188,8 +198,7 @@ impl ServerConnection {
     fn send_due_heartbeat(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let has_requests = !self.requests.is_empty() || !matches!(self.input, Input::Header);
         let (channel, queue) = (&mut self.channel, &mut self.responses);
-        if let Some(sender) = &mut self.heartbeat_sender
-            && sender.queue_due_heartbeat(context, channel, has_requests, queue)
+        if (self.heartbeat_sender).queue_due_heartbeat(context, channel, has_requests, queue)
             && !channel.write_batch(queue)?
         {
             context.waker().wake_by_ref();
@@ -266,11 +275,11 @@ impl ServerConnection {
                 let admission = self
                     .session
                     .clone()
-                    .admit_frame(header.payload_bytes as usize);
+                    .admit_frame(self.apps.resolve_header(&header));
                 self.input = Input::Admission(header, admission);
             }
             Some(FrameEvent::Payload(header, payload)) => {
-                let request = decode(&payload);
+                let request = self.apps.decode_request(&header, &payload);
                 drop(payload);
                 self.start_request(header, request);
             }
@@ -281,10 +290,14 @@ impl ServerConnection {
         Poll::Ready(Ok(()))
     }
 
-    fn start_request(&mut self, header: FrameHeader, request: Result<Request, DecodeError>) {
+    fn start_request(&mut self, header: RequestHeader, request: Result<Request, Refusal>) {
         self.read_progress = Progress::default();
         let permit = match std::mem::replace(&mut self.input, Input::Header) {
             Input::Payload(permit) => Some(permit),
+            _ => None,
+        };
+        let authenticated_app = match &request {
+            Ok(request @ Request::Authenticate(_)) => classify_request(request).1,
             _ => None,
         };
         let mut response = match request {
@@ -292,26 +305,44 @@ impl ServerConnection {
                 .session
                 .clone()
                 .handle_request(request, header.is_one_way),
-            Err(error) => {
-                let cause = error.to_string();
-                (self.session.clone()).handle_malformed_frame(Refusal::MalformedRequest { cause })
-            }
+            Err(refusal) => self.session.clone().handle_malformed_frame(refusal),
         };
         // `FuturesUnordered` does not promise a first poll before the next frame. It polls the
         // future again, with a real waker, before this task sleeps.
         match response.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(response) => self.queue_response(header, &response, permit),
+            Poll::Ready(response) => {
+                self.finish_request(header, authenticated_app, &response, permit)
+            }
             Poll::Pending => self.requests.push(RequestInFlight {
                 header,
+                authenticated_app,
                 permit,
                 response,
             }),
         }
     }
 
-    fn queue_response(&mut self, header: FrameHeader, response: &Response, permit: Option<Permit>) {
+    fn finish_request(
+        &mut self,
+        header: RequestHeader,
+        authenticated_app: Option<AppId>,
+        response: &Response,
+        permit: Option<Permit>,
+    ) {
+        if let (Some(app_id), Response::Done) = (authenticated_app, response) {
+            self.apps.insert_app(header.app_index, app_id);
+        }
+        self.queue_response(header, response, permit);
+    }
+
+    fn queue_response(
+        &mut self,
+        header: RequestHeader,
+        response: &Response,
+        permit: Option<Permit>,
+    ) {
         if !header.is_one_way {
-            let frame = encode_frame(header.request_id, false, response);
+            let frame = encode_frame(ResponseHeader::new(header.request_id), response);
             self.responses.push_frame(frame, permit);
         }
     }

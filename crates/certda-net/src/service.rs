@@ -1,6 +1,6 @@
 //! A validator's view of its connections.
 
-use crate::Eviction;
+use crate::{CURRENT_EPOCH, Eviction, RequestClass, classify_request};
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::net::{IpAddr, Ipv6Addr};
@@ -9,6 +9,29 @@ use std::task::{Context, Poll};
 
 /// Resources reserved for one request. Dropped once its response is written to the socket.
 pub type Permit = Box<dyn Send + Sync>;
+
+/// What a frame's header states. A payload that contradicts it never reaches `handle_request`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestMetadata {
+    pub payload_bytes: usize,
+    pub class: RequestClass,
+    /// `None` unless the request has an app that has proved its key on the connection.
+    pub app_id: Option<AppId>,
+    pub epoch: u32,
+}
+
+impl RequestMetadata {
+    /// For a transport without frames, which does not track whether the app has proved its key.
+    pub fn from_request(request: &Request, payload_bytes: usize) -> Self {
+        let (class, app_id) = classify_request(request);
+        Self {
+            payload_bytes,
+            class,
+            app_id,
+            epoch: CURRENT_EPOCH,
+        }
+    }
+}
 
 /// How a client is keeping up with its connection.
 #[derive(Clone, Copy, Debug)]
@@ -48,11 +71,11 @@ pub trait Service: Send + Sync + 'static {
 
 /// One connection. Dropped when it closes.
 pub trait Session: Send + Sync + 'static {
-    /// Called with a frame's size before its payload is allocated or read. The connection reads
+    /// Called with a frame's header before its payload is allocated or read. The connection reads
     /// nothing while this is pending. After an error it sends the refusal and closes.
     fn admit_frame(
         self: Arc<Self>,
-        payload_bytes: usize,
+        metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>>;
 
     /// Called in arrival order. The server polls the future once before it reads the next frame,
@@ -63,7 +86,8 @@ pub trait Session: Send + Sync + 'static {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
 
-    /// Called instead of `handle_request` for a payload that does not decode, such as padding.
+    /// Called instead of `handle_request` for padding, a payload that does not decode or contradicts
+    /// its header, and a request of another epoch.
     fn handle_malformed_frame(self: Arc<Self>, refusal: Refusal) -> BoxFuture<'static, Response> {
         Box::pin(std::future::ready(Response::Refused(refusal)))
     }

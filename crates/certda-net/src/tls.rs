@@ -23,9 +23,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const PROTOCOL_NAME: &str = "certda/2";
-/// Ends the ALPN name of a connection with heartbeats.
-pub(crate) const HEARTBEAT_SUFFIX: &[u8] = b"/heartbeat";
+const PROTOCOL_NAME: &str = "certda/3";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-certda-channel-binding";
 /// Long, because a server that has just started does the handshakes of all its clients at once.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -49,7 +47,10 @@ pub enum ConnectError {
     SmallOrderKey(SmallOrderKeyError),
     #[error("the server belongs to another network than {network_id}")]
     OtherNetwork { network_id: NetworkId },
-    #[error("the server does not support protocol version {PROTOCOL_NAME}")]
+    #[error(
+        "the server does not support protocol version {PROTOCOL_NAME}; \
+         validators and clients must be upgraded together"
+    )]
     UnsupportedVersion,
     #[error("no TLS handshake within {HANDSHAKE_TIMEOUT:?}")]
     HandshakeTimeout,
@@ -62,18 +63,7 @@ pub enum ConnectError {
 /// A TLS stream without framing.
 pub type RawStream = tokio_rustls::client::TlsStream<TcpStream>;
 
-/// Connects to `address` (`host:port`), verifies the server's key and network, and asks for heartbeats.
-pub(crate) async fn open_stream(
-    address: &str,
-    network_id: NetworkId,
-    identity_key: Ed25519PublicKey,
-) -> Result<(RawStream, ChannelBinding), ConnectError> {
-    let addresses = resolve_address(address).await?;
-    let handshake = |socket| run_handshake(socket, network_id, identity_key, true);
-    try_addresses(&addresses, handshake).await
-}
-
-/// A verified stream without heartbeats. Tests use it to send bytes that a correct client never sends.
+/// Connects to `address` (`host:port`), and verifies the server's key, version and network.
 pub async fn open_raw_stream(
     address: &str,
     network_id: NetworkId,
@@ -81,15 +71,6 @@ pub async fn open_raw_stream(
 ) -> Result<(RawStream, ChannelBinding), ConnectError> {
     let handshake = |socket| start_raw_stream(socket, network_id, identity_key);
     try_addresses(&resolve_address(address).await?, handshake).await
-}
-
-/// [`open_raw_stream`] on a connected `socket`.
-pub async fn start_raw_stream(
-    socket: TcpStream,
-    network_id: NetworkId,
-    identity_key: Ed25519PublicKey,
-) -> Result<(RawStream, ChannelBinding), ConnectError> {
-    run_handshake(socket, network_id, identity_key, false).await
 }
 
 /// Returns the first successful `handshake`. A handshake's error says more than a refused connection.
@@ -111,11 +92,11 @@ async fn try_addresses<T, F: Future<Output = Result<T, ConnectError>>>(
     Err(handshake_error.unwrap_or(connect_error.into()))
 }
 
-async fn run_handshake(
+/// [`open_raw_stream`] on a connected `socket`.
+pub async fn start_raw_stream(
     socket: TcpStream,
     network_id: NetworkId,
     identity_key: Ed25519PublicKey,
-    offers_heartbeats: bool,
 ) -> Result<(RawStream, ChannelBinding), ConnectError> {
     identity_key
         .check_order()
@@ -125,7 +106,7 @@ async fn run_handshake(
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier { identity_key }))
         .with_no_client_auth();
-    config.alpn_protocols = list_protocols(network_id, offers_heartbeats);
+    config.alpn_protocols = list_protocols(network_id);
     config.resumption = rustls::client::Resumption::disabled();
     // An IP address as the name omits the SNI extension.
     let server_name = ServerName::from(socket.peer_addr()?.ip());
@@ -175,7 +156,7 @@ impl Acceptor {
             .map_err(io::Error::other)?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(resolver));
-        config.alpn_protocols = list_protocols(network_id, true);
+        config.alpn_protocols = list_protocols(network_id);
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         Ok(Self {
@@ -202,11 +183,8 @@ impl Acceptor {
 }
 
 /// The last entry is negotiated if only the network differs, which tells the two errors apart.
-fn list_protocols(network_id: NetworkId, offers_heartbeats: bool) -> Vec<Vec<u8>> {
-    let name = format_protocol(network_id);
-    let mut names = Vec::from_iter(offers_heartbeats.then(|| [&name, HEARTBEAT_SUFFIX].concat()));
-    names.extend([name, PROTOCOL_NAME.into()]);
-    names
+fn list_protocols(network_id: NetworkId) -> Vec<Vec<u8>> {
+    vec![format_protocol(network_id), PROTOCOL_NAME.into()]
 }
 
 fn format_protocol(network_id: NetworkId) -> Vec<u8> {
@@ -214,8 +192,7 @@ fn format_protocol(network_id: NetworkId) -> Vec<u8> {
 }
 
 fn is_same_network(connection: &rustls::CommonState, network_id: NetworkId) -> bool {
-    let name = connection.alpn_protocol().unwrap_or_default();
-    name.strip_suffix(HEARTBEAT_SUFFIX).unwrap_or(name) == format_protocol(network_id)
+    connection.alpn_protocol() == Some(&format_protocol(network_id))
 }
 
 /// RFC 7250 puts the `SubjectPublicKeyInfo` where the certificate would be.
@@ -291,7 +268,7 @@ mod tests {
     #[tokio::test]
     async fn a_small_order_identity_key_identifies_no_server() {
         let address = start_server(None).await.to_string();
-        let result = open_stream(&address, NetworkId::ZERO, Ed25519PublicKey::ZERO).await;
+        let result = open_raw_stream(&address, NetworkId::ZERO, Ed25519PublicKey::ZERO).await;
         assert!(matches!(result, Err(ConnectError::SmallOrderKey(_))));
     }
 

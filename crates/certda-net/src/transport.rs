@@ -35,8 +35,8 @@ pub trait Transport: Send + Sync + 'static {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>>;
 
-    /// Like [`Self::call`] for `tag.validator`, with the reply in `replies`. Only a request that has a
-    /// field for it may get a `fragment`.
+    /// Like [`Self::call`] for `tag.validator`, with the reply in `replies`. A request that has no
+    /// field for a `fragment` is sent without it.
     fn send(
         &self,
         tag: ReplyTag,

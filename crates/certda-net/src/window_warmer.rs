@@ -4,7 +4,8 @@
 
 use crate::channel::SendQueue;
 use crate::congestion::{LARGE_WRITE_BYTES, WindowStrategy};
-use crate::encode_frame;
+use crate::{RequestClass, RequestHeader, encode_frame};
+use borsh::BorshSerialize;
 use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
@@ -75,7 +76,7 @@ impl WindowWarmer {
                 WindowStrategy::RestartBbr => self.queue_next_stage(is_idle, queue),
                 WindowStrategy::KeepWarm { interval } if now <= self.keep_warm_until => {
                     if is_idle {
-                        queue.push_frame(encode_frame(0, true, &()), None);
+                        queue.push_frame(encode_padding(&()), None);
                     }
                     timer.as_mut().reset(now + interval);
                     self.timer = Some(timer);
@@ -90,11 +91,19 @@ impl WindowWarmer {
             return;
         };
         if is_needed {
-            (0..frame_count).for_each(|_| queue.push_frame(encode_frame(0, true, &PADDING), None));
+            (0..frame_count).for_each(|_| queue.push_frame(encode_padding(&PADDING), None));
         }
         let has_next_stage = !self.padding_frame_counts.is_empty();
         self.timer = has_next_stage.then(|| Box::pin(sleep(PADDING_INTERVAL)));
     }
+}
+
+fn encode_padding(payload: &impl BorshSerialize) -> Vec<u8> {
+    let header = RequestHeader {
+        is_one_way: true,
+        ..RequestHeader::new(0, RequestClass::Padding)
+    };
+    encode_frame(header, payload)
 }
 
 #[cfg(test)]

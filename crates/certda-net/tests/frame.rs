@@ -6,13 +6,24 @@ use proptest::prelude::*;
 
 #[test]
 fn encoding_is_pinned() {
-    let expected = [2, 0, 0, 0, 3, 1, 0, 0, 0, 0, 0, 0, 1, 7, 8];
-    assert_eq!(encode_frame(259, true, &[7_u8, 8]), expected);
+    let header = RequestHeader {
+        is_one_way: true,
+        app_index: AppIndex(0x0605),
+        epoch: 0x0a09,
+        ..RequestHeader::new(259, RequestClass::Peer)
+    };
+    let prefix = [2, 0, 0, 0, 3, 1, 0, 0, 0, 0, 0, 0];
+    let request = [&prefix[..], &[1, 4, 5, 6, 9, 10, 0, 0], &[7, 8]].concat();
+    assert_eq!(encode_frame(header, &[7_u8, 8]), request);
+    assert_eq!(request.len(), RequestHeader::BYTES + 2);
+    let response = [&prefix[..], &[7, 8]].concat();
+    assert_eq!(encode_frame(ResponseHeader::new(259), &[7_u8, 8]), response);
+    assert_eq!(response.len(), ResponseHeader::BYTES + 2);
 }
 
 /// Skips the payloads of one-way frames.
 fn decode_chunks(bytes: &[u8], chunk_length: usize) -> Result<Vec<(u64, Vec<u8>)>, FrameError> {
-    let mut decoder = FrameDecoder::default();
+    let mut decoder = FrameDecoder::<RequestHeader>::default();
     let mut frames = Vec::new();
     for mut chunk in bytes.chunks(chunk_length) {
         while let Some(event) = decoder.decode_event(&mut chunk)? {
@@ -39,7 +50,8 @@ proptest! {
         let mut expected = Vec::new();
         for (request_id, is_one_way, payload) in frames {
             let payload_bytes = u32::try_from(payload.len())?;
-            certda_core::encode_into(&FrameHeader { payload_bytes, request_id, is_one_way }, &mut bytes);
+            let header = RequestHeader::new(request_id, RequestClass::Read);
+            certda_core::encode_into(&RequestHeader { payload_bytes, is_one_way, ..header }, &mut bytes);
             bytes.extend(&payload);
             expected.extend((!is_one_way).then_some((request_id, payload)));
         }

@@ -6,11 +6,11 @@ use certda::bench::Payload;
 use certda_client::{Client, Reader};
 use certda_core::{
     BlobId, BlobProposal, Credential, Ed25519SecretKey, List, Proposal, ProposalBody, Request,
-    Response, Subject, ValidatorIndex, decode, decode_response,
+    Response, Subject, ValidatorIndex,
 };
 use certda_net::{
-    CallError, FRAME_HEADER_BYTES, FrameHeader, RawStream, encode_frame, open_raw_stream,
-    start_raw_stream,
+    CallError, RawStream, RequestClass, RequestHeader, encode_frame, encode_raw_request,
+    open_raw_stream, read_raw_response, start_raw_stream,
 };
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -225,7 +225,7 @@ impl Flooder {
         };
         let encode_read = |blob_ids: &[BlobId]| {
             let blob_ids = List(blob_ids.to_vec());
-            encode_frame(0, false, &Request::GetFragments { blob_ids })
+            encode_raw_request(0, false, &Request::GetFragments { blob_ids })
         };
         let frames: Vec<_> = blob_ids.chunks(list_length).map(encode_read).collect();
         loop {
@@ -260,12 +260,8 @@ impl Flooder {
     }
 
     async fn count_responses(&self, mut input: ReadHalf<RawStream>) -> Result<()> {
-        let mut header = [0; FRAME_HEADER_BYTES];
         loop {
-            input.read_exact(&mut header).await?;
-            let mut payload = vec![0; decode::<FrameHeader>(&header)?.payload_bytes as usize];
-            input.read_exact(&mut payload).await?;
-            self.count_outcome(match decode_response(&payload.into())? {
+            self.count_outcome(match read_raw_response(&mut input).await?.1 {
                 Response::Refused(refusal) => refusal.reason_code(),
                 _ => "answered",
             });
@@ -286,7 +282,7 @@ impl Flooder {
                 .take(2 * READ_BLOB_COUNT)
                 .collect(),
         );
-        let frame = encode_frame(0, false, &Request::GetFragments { blob_ids });
+        let frame = encode_raw_request(0, false, &Request::GetFragments { blob_ids });
         let requests = frame.repeat(SLOW_READ_REQUESTS_PER_SECOND);
         let mut buffer = vec![0; SLOW_READ_BYTES_PER_SECOND as usize];
         loop {
@@ -339,7 +335,10 @@ impl Flooder {
     async fn open_connections(&self, validator: ValidatorIndex) {
         let network = &self.client.network;
         let info = &network.validators()[validator.to_usize()];
-        let frame = encode_frame(0, false, &vec![0_u8; HALF_FRAME_PAYLOAD_BYTES]);
+        let frame = encode_frame(
+            RequestHeader::new(0, RequestClass::Read),
+            &vec![0_u8; HALF_FRAME_PAYLOAD_BYTES],
+        );
         loop {
             self.count_outcome("offered");
             match open_raw_stream(&info.address, network.id(), info.identity_key).await {
@@ -349,7 +348,7 @@ impl Flooder {
                     if self.flood.kind == FloodKind::HalfFrames {
                         let _ = stream.write_all(&frame[..frame.len() / 2]).await;
                         let _ = stream.flush().await;
-                        let _ = stream.read_u8().await;
+                        let _ = read_raw_response(&mut stream).await;
                         self.count_outcome("closed_by_validator");
                     }
                 }

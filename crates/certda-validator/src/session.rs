@@ -10,7 +10,8 @@ use certda_core::{
     Response, ValidatorIndex,
 };
 use certda_net::{
-    ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session, sleep_unless_zero,
+    ClientProgress, ConnectionOwner, Eviction, Permit, RequestMetadata, Service, Session,
+    sleep_unless_zero,
 };
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
@@ -113,10 +114,10 @@ impl Drop for ValidatorSession {
 impl Session for ValidatorSession {
     fn admit_frame(
         self: Arc<Self>,
-        payload_bytes: usize,
+        metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
         Box::pin(async move {
-            let reservation = Arc::new(Reservation::new(payload_bytes));
+            let reservation = Arc::new(Reservation::new(metadata.payload_bytes));
             let admitted = self.reserve_frame(&reservation).await;
             admitted.inspect_err(|refusal| self.validator.metrics.count_refusal(refusal))?;
             self.state.lock().reservation = Arc::downgrade(&reservation);

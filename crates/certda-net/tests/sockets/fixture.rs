@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
@@ -63,6 +63,8 @@ impl Fixture {
         let service = Arc::new(TestService {
             network: network.clone(),
             sequences: Mutex::default(),
+            admitted_frames: Mutex::default(),
+            uploads: Mutex::default(),
             response_gate: Semaphore::new(0),
             admission_gate: Semaphore::new(1),
             held_count: AtomicUsize::new(0),
@@ -91,11 +93,14 @@ impl Fixture {
     }
 
     pub async fn open_stream(&self) -> RawStream {
+        self.open_bound_stream().await.0
+    }
+
+    pub async fn open_bound_stream(&self) -> (RawStream, ChannelBinding) {
         let key = self.network.validators()[0].identity_key;
         open_raw_stream(self.get_address(), self.network.id(), key)
             .await
             .unwrap()
-            .0
     }
 
     pub fn create_credential(&self, index: u16, admin_key: &Ed25519SecretKey) -> Credential {
@@ -120,6 +125,9 @@ pub struct TestService {
     network: Arc<Network>,
     /// The sequence of each numbered request, in the order of the first polls.
     pub sequences: Mutex<Vec<u16>>,
+    pub admitted_frames: Mutex<Vec<RequestMetadata>>,
+    /// The requests that have a field for a fragment.
+    pub uploads: Mutex<Vec<Request>>,
     /// Each held request takes one permit before it is answered.
     pub response_gate: Semaphore,
     /// No frame is admitted while this has no permit.
@@ -171,9 +179,9 @@ impl TestSession {
                     self.apps.lock().push(grant.app_id);
                 }
             }
-            Request::ListApps {
-                after: Some(app_id),
-            } if !self.apps.lock().contains(&app_id) => {
+            Request::PromiseRound(WriterRound { app_id, .. })
+                if !self.apps.lock().contains(&app_id) =>
+            {
                 return Err(Refusal::UnknownApp { app_id });
             }
             Request::GetStates { count, .. } => {
@@ -189,6 +197,9 @@ impl TestSession {
                 service.released_count.fetch_add(1, SeqCst);
             }
             Request::StoreFragments { fragments } => return Ok(create_echo_response(fragments.0)),
+            Request::Prepare { .. } | Request::Propose(_) | Request::StoreBlob(_) => {
+                service.uploads.lock().push(request)
+            }
             _ => {}
         }
         Ok(Response::Done)
@@ -198,14 +209,16 @@ impl TestSession {
 impl Session for TestSession {
     fn admit_frame(
         self: Arc<Self>,
-        payload_bytes: usize,
+        metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
         Box::pin(async move {
+            let payload_bytes = metadata.payload_bytes;
             if payload_bytes > MAX_FRAME_BYTES {
                 let (size, max_size) = (payload_bytes as u64, MAX_FRAME_BYTES as u64);
                 return Err(Refusal::FrameTooLarge { size, max_size });
             }
             drop(self.service.admission_gate.acquire().await);
+            self.service.admitted_frames.lock().push(metadata);
             Ok(Box::new(self.service.permit_token.clone()) as Permit)
         })
     }
@@ -235,9 +248,49 @@ pub const PLAIN_REQUEST: Request = Request::ListApps { after: None };
 
 /// Answered with `Done` if the connection has proved the key of `credential`.
 pub fn create_app_request(credential: &Credential) -> Request {
-    Request::ListApps {
-        after: Some(credential.key.app_id()),
-    }
+    Request::PromiseRound(create_round(credential))
+}
+
+fn create_round(credential: &Credential) -> WriterRound {
+    WriterRound::sign(&credential.key, NetworkId::ZERO, 1, Default::default())
+}
+
+/// A `Prepare`, which is recorded in `uploads`.
+pub fn create_upload(credential: &Credential, fragment: Option<Fragment>) -> Request {
+    let [prepare, ..] = list_uploads(credential, fragment);
+    prepare
+}
+
+/// Each kind of request that has a field for a fragment.
+pub fn list_uploads(credential: &Credential, fragment: Option<Fragment>) -> [Request; 3] {
+    let (key, network_id, timestamp) = (&credential.key, NetworkId::ZERO, Timestamp(1));
+    let header = StateHeader {
+        app_id: key.app_id(),
+        sequence: 0,
+        previous_header_hash: SubjectHash::ZERO,
+        blob_id: BlobId::ZERO,
+        state_root: StateRoot::ZERO,
+    };
+    let kind = IntentKind::Prepared {
+        timestamp,
+        is_replacement: false,
+        fast_quorum: 4,
+    };
+    let intent = Intent::sign(key, network_id, create_round(credential), header, kind);
+    let state = StateProposal::sign(key, network_id, header, timestamp, false);
+    let blob = BlobProposal::sign(key, network_id, header.blob_id, timestamp);
+    let create_proposal = |body| Proposal {
+        body,
+        fragment: fragment.clone(),
+    };
+    [
+        Request::Prepare {
+            intent: Box::new(intent),
+            fragment: fragment.clone(),
+        },
+        Request::Propose(create_proposal(ProposalBody::State(state))),
+        Request::StoreBlob(create_proposal(ProposalBody::Blob(blob))),
+    ]
 }
 
 /// Recorded in `sequences`, and answered with `Repaired { attempted_count: sequence }`.
@@ -283,18 +336,7 @@ pub async fn write_bytes(stream: &mut (impl AsyncWriteExt + Unpin), bytes: &[u8]
     stream.flush().await.unwrap();
 }
 
-/// Returns the next frame's request id and message, or `None` once the connection is closed.
-pub async fn read_frame<T: borsh::BorshDeserialize>(
-    stream: &mut (impl AsyncReadExt + Unpin),
-) -> Option<(u64, T)> {
-    let mut header = [0; FRAME_HEADER_BYTES];
-    stream.read_exact(&mut header).await.ok()?;
-    let header: FrameHeader = decode(&header).unwrap();
-    let mut payload = vec![0; header.payload_bytes as usize];
-    stream.read_exact(&mut payload).await.ok()?;
-    Some((header.request_id, decode(&payload).unwrap()))
-}
-
+/// Returns the next response with its request id, or `None` once the connection is closed.
 pub async fn read_response(stream: &mut RawStream) -> Option<(u64, Response)> {
-    read_frame(stream).await
+    read_raw_response(stream).await.ok()
 }

@@ -9,6 +9,7 @@ use rustls::pki_types::{PrivateKeyDer, alg_id};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::{CertifiedKey, public_key_to_spki};
 use std::sync::Arc;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
@@ -58,9 +59,11 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
         pool: _pool,
         call,
         stream,
-    } = start_exchange(0, "certda/2").await;
+    } = start_exchange(0, "certda/3").await;
     let mut stream = stream.unwrap();
-    let (request_id, _) = read_frame::<Request>(&mut stream).await.unwrap();
+    let mut frame = encode_raw_request(0, false, &PLAIN_REQUEST);
+    stream.read_exact(&mut frame).await.unwrap();
+    let (RequestHeader { request_id, .. }, _): (_, Request) = decode(&frame).unwrap();
     write_bytes(&mut stream, &create_bytes(request_id)).await;
     drop(stream);
     call.await
@@ -68,7 +71,7 @@ async fn answer_call(create_bytes: impl FnOnce(u64) -> Vec<u8>) -> Result<Respon
 
 #[tokio::test]
 async fn server_without_the_secret_key_is_rejected() {
-    let error = start_exchange(1, "certda/2").await.call.await.unwrap_err();
+    let error = start_exchange(1, "certda/3").await.call.await.unwrap_err();
     assert!(
         error.to_string().contains("does not have the identity key"),
         "{error}"
@@ -77,11 +80,11 @@ async fn server_without_the_secret_key_is_rejected() {
 
 #[tokio::test]
 async fn other_protocol_version_is_named() {
-    let error = start_exchange(0, "certda/1").await.call.await.unwrap_err();
+    let error = start_exchange(0, "certda/2").await.call.await.unwrap_err();
     assert!(
         error
             .to_string()
-            .contains("does not support protocol version"),
+            .contains("does not support protocol version certda/3"),
         "{error}"
     );
 }
@@ -89,10 +92,9 @@ async fn other_protocol_version_is_named() {
 #[tokio::test]
 async fn oversized_empty_and_malformed_responses_are_invalid() {
     let results = [
-        answer_call(|request_id| encode(&(u32::MAX, request_id, false))).await,
-        answer_call(|request_id| encode(&(1_u32, request_id, 9_u8))).await,
-        answer_call(|request_id| encode_frame(request_id, false, &())).await,
-        answer_call(|request_id| encode_frame(request_id, false, &255_u8)).await,
+        answer_call(|request_id| encode(&(u32::MAX, request_id))).await,
+        answer_call(|request_id| encode_frame(ResponseHeader::new(request_id), &())).await,
+        answer_call(|request_id| encode_frame(ResponseHeader::new(request_id), &255_u8)).await,
     ];
     for result in results {
         assert!(
@@ -104,7 +106,7 @@ async fn oversized_empty_and_malformed_responses_are_invalid() {
 
 #[tokio::test]
 async fn truncated_response_is_a_lost_connection() {
-    let result = answer_call(|request_id| encode(&(100_u32, request_id, false, 0_u8))).await;
+    let result = answer_call(|request_id| encode(&(100_u32, request_id, 0_u8))).await;
     assert!(
         matches!(result, Err(CallError::Unreachable { .. })),
         "{result:?}"
@@ -114,10 +116,13 @@ async fn truncated_response_is_a_lost_connection() {
 #[tokio::test]
 async fn unsolicited_response_is_skipped() {
     let result = answer_call(|request_id| {
-        let unsolicited = encode_frame(request_id + 1, false, &create_echo_request(1 << 20).1);
+        let unsolicited = encode_frame(
+            ResponseHeader::new(request_id + 1),
+            &create_echo_request(1 << 20).1,
+        );
         [
             unsolicited,
-            encode_frame(request_id, false, &Response::Done),
+            encode_frame(ResponseHeader::new(request_id), &Response::Done),
         ]
         .concat()
     });
@@ -130,6 +135,7 @@ async fn a_caller_gets_only_the_start_of_a_long_refusal() {
         cause: "é".repeat(length),
     };
     let response = Response::Refused(create_refusal(1 << 20));
-    let result = answer_call(|request_id| encode_frame(request_id, false, &response)).await;
+    let result =
+        answer_call(|request_id| encode_frame(ResponseHeader::new(request_id), &response)).await;
     assert!(result == Err(create_refusal(256).into()));
 }

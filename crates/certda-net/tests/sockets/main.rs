@@ -2,7 +2,9 @@
 #![allow(clippy::unwrap_used)]
 
 mod fixture;
+mod headers;
 mod hostile_server;
 mod pool;
 mod proxy;
 mod server;
+mod shared_requests;

@@ -71,7 +71,8 @@ async fn deferred_notifications_keep_their_order_and_need_no_later_request() {
     };
     let defer_requests = |sequences: std::ops::Range<u16>| {
         for sequence in sequences {
-            pool.notify_deferred(VALIDATOR, &create_numbered_request(sequence));
+            let request = SharedRequest::new(create_numbered_request(sequence));
+            pool.notify_all(&mut [VALIDATOR].into_iter(), &request, true);
         }
     };
     // Before the connection, before a call, and beyond the limit on deferred frames.

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 async fn assert_served(stream: &mut RawStream) {
-    write_bytes(stream, &encode_frame(77, false, &PLAIN_REQUEST)).await;
+    write_bytes(stream, &encode_raw_request(77, false, &PLAIN_REQUEST)).await;
     assert_eq!(read_response(stream).await, Some((77, Response::Done)));
 }
 
@@ -24,11 +24,12 @@ fn start_with_short_progress_timeout() -> Fixture {
 async fn malformed_payloads_are_refused_and_the_connection_stays_open() {
     let fixture = Fixture::start();
     let mut stream = fixture.open_stream().await;
+    let header = RequestHeader::new(5, RequestClass::Read);
     let frames = [
-        encode_frame(5, false, &()),
-        encode_frame(5, false, &255_u8),
-        encode_frame(5, false, &(PLAIN_REQUEST, 0_u8)),
-        encode_frame(5, false, &(3_u8, u32::MAX)),
+        encode_frame(header, &()),
+        encode_frame(header, &255_u8),
+        encode_frame(header, &(PLAIN_REQUEST, 0_u8)),
+        encode_frame(header, &(3_u8, u32::MAX)),
     ];
     for frame in frames {
         write_bytes(&mut stream, &frame).await;
@@ -38,7 +39,11 @@ async fn malformed_payloads_are_refused_and_the_connection_stays_open() {
             Some((5, Response::Refused(Refusal::MalformedRequest { .. })))
         ));
     }
-    write_bytes(&mut stream, &encode_frame(6, true, &255_u8)).await;
+    let header = RequestHeader {
+        is_one_way: true,
+        ..RequestHeader::new(6, RequestClass::Padding)
+    };
+    write_bytes(&mut stream, &encode_frame(header, &255_u8)).await;
     assert_served(&mut stream).await;
 }
 
@@ -56,7 +61,7 @@ async fn a_connection_survives_key_updates_between_requests() {
 async fn a_stream_that_is_mostly_key_updates_closes_the_connection() {
     let fixture = Fixture::start();
     let mut stream = fixture.open_stream().await;
-    for byte in encode_frame(1, false, &create_echo_request(1000).0) {
+    for byte in encode_raw_request(1, false, &create_echo_request(1000).0) {
         // The most that rustls accepts between two records of application data.
         for _ in 0..32 {
             stream.get_mut().1.refresh_traffic_keys().unwrap();
@@ -72,7 +77,11 @@ async fn a_stream_that_is_mostly_key_updates_closes_the_connection() {
 async fn oversized_length_is_refused_before_its_payload() {
     let fixture = Fixture::start();
     let mut stream = fixture.open_stream().await;
-    write_bytes(&mut stream, &encode(&(u32::MAX, 3_u64, false))).await;
+    let header = RequestHeader {
+        payload_bytes: u32::MAX,
+        ..RequestHeader::new(3, RequestClass::Read)
+    };
+    write_bytes(&mut stream, &encode(&header)).await;
     let (size, max_size) = (u32::MAX.into(), MAX_FRAME_BYTES as u64);
     let expected = Response::Refused(Refusal::FrameTooLarge { size, max_size });
     assert_eq!(read_response(&mut stream).await, Some((3, expected)));
@@ -80,20 +89,26 @@ async fn oversized_length_is_refused_before_its_payload() {
 }
 
 #[tokio::test]
-async fn unknown_flags_close_the_connection() {
+async fn unknown_flags_or_an_unknown_class_close_the_connection() {
     let fixture = Fixture::start();
-    let mut stream = fixture.open_stream().await;
-    write_bytes(&mut stream, &encode(&(1_u32, 3_u64, 2_u8))).await;
-    assert_eq!(read_response(&mut stream).await, None);
+    for (flags, class) in [(2_u8, 0_u8), (0, 6)] {
+        let mut stream = fixture.open_stream().await;
+        write_bytes(
+            &mut stream,
+            &encode(&(1_u32, 3_u64, flags, class, 0_u16, 0_u32)),
+        )
+        .await;
+        assert_eq!(read_response(&mut stream).await, None);
+    }
 }
 
 #[tokio::test]
 async fn truncated_frame_is_dropped_and_earlier_requests_are_answered() {
     let fixture = Fixture::start();
-    let frame = encode_frame(1, false, &create_numbered_request(1));
+    let frame = encode_raw_request(1, false, &create_numbered_request(1));
     for length in 0..frame.len() {
         let mut stream = fixture.open_stream().await;
-        write_bytes(&mut stream, &encode_frame(0, false, &PLAIN_REQUEST)).await;
+        write_bytes(&mut stream, &encode_raw_request(0, false, &PLAIN_REQUEST)).await;
         write_bytes(&mut stream, &frame[..length]).await;
         stream.shutdown().await.unwrap();
         assert_eq!(read_response(&mut stream).await, Some((0, Response::Done)));
@@ -108,7 +123,7 @@ async fn half_sent_and_trickled_frames_time_out_but_an_idle_connection_does_not(
     let fixture = start_with_short_progress_timeout();
     let mut idle_stream = fixture.open_stream().await;
     assert_served(&mut idle_stream).await;
-    let frame = encode_frame(1, false, &create_echo_request(100_000).0);
+    let frame = encode_raw_request(1, false, &create_echo_request(100_000).0);
     for length in [5, 50_000] {
         let mut stream = fixture.open_stream().await;
         write_bytes(&mut stream, &frame[..length]).await;
@@ -134,7 +149,7 @@ async fn waiting_for_admission_is_not_a_stall() {
     let mut stream = fixture.open_stream().await;
     write_bytes(
         &mut stream,
-        &encode_frame(1, false, &create_numbered_request(4)),
+        &encode_raw_request(1, false, &create_numbered_request(4)),
     )
     .await;
     tokio::time::sleep(Duration::from_millis(700)).await;
@@ -148,7 +163,7 @@ async fn waiting_for_admission_is_not_a_stall() {
 async fn client_that_reads_no_responses_is_disconnected() {
     let fixture = start_with_short_progress_timeout();
     let mut stream = fixture.open_stream().await;
-    let frame = encode_frame(1, false, &create_echo_request(1 << 20).0);
+    let frame = encode_raw_request(1, false, &create_echo_request(1 << 20).0);
     let mut frame_count = 0;
     while stream.write_all(&frame).await.is_ok() {
         frame_count += 1;
@@ -165,7 +180,7 @@ async fn requests_in_flight_are_bounded_and_complete_after_a_disconnect() {
     let mut stream = fixture.open_stream().await;
     write_bytes(
         &mut stream,
-        &encode_frame(0, true, &HELD_REQUEST).repeat(1100),
+        &encode_raw_request(0, true, &HELD_REQUEST).repeat(1100),
     )
     .await;
     wait_until(|| service.held_count.load(SeqCst) >= 1024).await;
@@ -198,7 +213,11 @@ async fn oldest_idle_unauthenticated_connection_is_evicted() {
         Ok(Response::Done)
     );
     let mut busy_stream = fixture.open_stream().await;
-    write_bytes(&mut busy_stream, &encode_frame(1, false, &HELD_REQUEST)).await;
+    write_bytes(
+        &mut busy_stream,
+        &encode_raw_request(1, false, &HELD_REQUEST),
+    )
+    .await;
     assert_served(&mut busy_stream).await;
     let mut idle_streams = Vec::new();
     for _ in 0..3 {
@@ -254,7 +273,7 @@ async fn handshake_parameters_are_pinned() {
     let result = open_raw_stream(fixture.get_address(), network_id, key).await;
     let (stream, binding) = result.unwrap();
     let (_, connection) = stream.get_ref();
-    let protocol = format!("certda/2/{}", hex::encode(network_id.0));
+    let protocol = format!("certda/3/{}", hex::encode(network_id.0));
     assert_eq!(connection.alpn_protocol(), Some(protocol.as_bytes()));
     let suite = connection.negotiated_cipher_suite().unwrap().suite();
     assert_eq!(suite, rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);

@@ -9,7 +9,9 @@ mod variants;
 
 use borsh::{BorshSerialize, de::EnumExt};
 use certda_core::*;
-use certda_net::{FrameDecoder, FrameEvent, encode_frame};
+use certda_net::{
+    FrameHeader, RequestHeader, ResponseHeader, classify_request, encode_frame, encode_raw_request,
+};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, fmt::Debug, fs};
 use variants::*;
@@ -50,9 +52,7 @@ impl Vectors {
             "each variant of {section} needs a vector"
         );
         let entries = values.iter().map(|value| {
-            let text = format!("{value:?}");
-            let variant = text.split([' ', '(']).next();
-            json!({ "variant": variant, "bytes": hex::encode(encode(value)) })
+            json!({ "variant": get_variant_name(value), "bytes": hex::encode(encode(value)) })
         });
         let encodings = self.check_section(section, entries.collect());
         for (bytes, expected) in encodings.iter().zip(values) {
@@ -61,33 +61,26 @@ impl Vectors {
         encodings
     }
 
+    /// The frame of each request pins its class, and whether it has an app.
     fn check_frames(&mut self) {
-        let frames = [
-            (0x0102_0304_0506_0708, false, encode(&Request::GetStatus)),
-            (259, true, encode(&Request::ListApps { after: None })),
-        ];
-        let entries = frames.iter().map(|(request_id, is_one_way, payload)| {
-            let frame = encode_frame(
-                *request_id,
-                *is_one_way,
-                &decode::<Request>(payload).unwrap(),
-            );
-            json!({
-                "request_id": u64::to_string(request_id),
-                "is_one_way": is_one_way,
-                "payload": hex::encode(payload),
-                "bytes": hex::encode(frame),
-            })
+        let request_id = 0x0102_0304_0506_0708;
+        let requests = list_requests();
+        let entries = requests.iter().map(|request| {
+            let is_one_way = matches!(request, Request::SubmitCertificate { .. });
+            let frame = encode_raw_request(request_id, is_one_way, request);
+            let (header, payload) = frame.split_at(RequestHeader::BYTES);
+            assert_eq!(payload, encode(request));
+            json!({ "variant": get_variant_name(request), "bytes": hex::encode(header) })
         });
-        let stream = self.check_section("frames", entries.collect()).concat();
-        let (mut decoder, mut input) = (FrameDecoder::default(), &stream[..]);
-        let mut decoded_frames = Vec::new();
-        while let Some(event) = decoder.decode_event(&mut input).unwrap() {
-            if let FrameEvent::Payload(header, payload) = event {
-                decoded_frames.push((header.request_id, header.is_one_way, payload.into_owned()));
-            }
+        let headers = self.check_section("request_headers", entries.collect());
+        for (header, request) in headers.iter().zip(&requests) {
+            let header: RequestHeader = decode(header).unwrap();
+            let expected = (request_id, classify_request(request).0);
+            assert_eq!((header.request_id, header.class), expected);
         }
-        assert_eq!(decoded_frames, frames);
+        let frame = encode_frame(ResponseHeader::new(request_id), &Response::Done);
+        let entry = json!({ "variant": "Done", "bytes": hex::encode(frame) });
+        self.check_section("response_frames", vec![entry]);
     }
 
     /// The only vector with a valid signature: no other test pins the message that it covers.
@@ -111,6 +104,11 @@ impl Vectors {
         };
         assert_eq!(authentication.verify(&network, &binding), Ok(()));
     }
+}
+
+fn get_variant_name(value: &impl Debug) -> String {
+    let text = format!("{value:?}");
+    text.split([' ', '(']).take(1).collect()
 }
 
 /// The tags that the decoder of `T` knows. If Borsh changes its message, this returns all 256.
@@ -146,6 +144,9 @@ fn every_message_encodes_to_its_vector_and_decodes_from_it() {
     vectors.check_enum("Subject", &list_subjects());
     vectors.check_enum("FragmentAnswer", &list_fragment_answers());
     vectors.check_enum("ValidatorState", &list_validator_states());
+    vectors.check_enum("ProposalKind", &list_proposal_kinds());
+    vectors.check_enum("IntentKind", &list_intent_kinds());
+    vectors.check_enum("RequestClass", &list_request_classes());
     vectors.check_frames();
     vectors.check_authentication();
     if vectors.is_updating {

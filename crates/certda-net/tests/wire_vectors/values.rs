@@ -13,16 +13,26 @@ pub const BLOB_SUBJECT: Subject = Subject::Blob {
     app_id: APP_ID,
     blob_id: BLOB_ID,
 };
-pub const DENIAL: Denial = Denial {
-    app_id: APP_ID,
-    sequence: 258,
-};
 pub const ROUND: WriterRound = WriterRound {
     app_id: APP_ID,
     number: 5,
-    replacement_end: 322,
-    nonce: [0xb3; 16],
+    nonce: (321, [0xb3; 16]),
     signature: Ed25519Signature([0xe5; 64]),
+};
+pub const MARK: Mark = Mark {
+    round: ROUND,
+    next_sequence: 258,
+    replacement_end: 322,
+    signature: Ed25519Signature([0xe7; 64]),
+};
+pub const PREPARED: IntentKind = IntentKind::Prepared {
+    timestamp: TIMESTAMP,
+    is_replacement: false,
+    fast_quorum: 9,
+};
+pub const CONFIRMED: IntentKind = IntentKind::Confirmed {
+    timestamp: TIMESTAMP,
+    is_replacement: true,
 };
 pub const BLOB_HEADER: BlobHeader = BlobHeader {
     app_id: APP_ID,
@@ -55,20 +65,24 @@ pub fn create_signed_header(state_root_byte: u8) -> SignedHeader {
 pub fn create_replacement() -> StateProposal {
     StateProposal {
         signed_header: create_signed_header(0x51),
-        denials: Some(Box::new(Denials {
-            subject: DENIAL,
-            timestamp: LATER_TIMESTAMP,
-            signers: SignerBitmap(vec![0xfb, 0x01]),
-            signature: BlsSignature([0xf4; 48]),
-        })),
+        kind: ProposalKind::Replacement,
     }
 }
 
-pub fn create_intent() -> Intent {
+pub fn create_stored_denials() -> Box<StoredDenials> {
+    Box::new(StoredDenials {
+        subject: (APP_ID, 258),
+        timestamp: LATER_TIMESTAMP,
+        signers: SignerBitmap(vec![0xfb, 0x01]),
+        signature: BlsSignature([0xf4; 48]),
+    })
+}
+
+pub fn create_intent(kind: IntentKind) -> Intent {
     Intent {
         round: ROUND,
         header: *create_replacement().header(),
-        denials: create_replacement().denials,
+        kind,
         signature: Ed25519Signature([0xe6; 64]),
     }
 }
@@ -76,7 +90,8 @@ pub fn create_intent() -> Intent {
 pub fn create_intents() -> Intents {
     Intents {
         round: Some(ROUND),
-        accepted: vec![create_intent()],
+        accepted: vec![create_intent(PREPARED)],
+        mark: Some(MARK),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::values::*;
 use certda_core::*;
+use certda_net::RequestClass;
 
 pub fn list_requests() -> Vec<Request> {
     let blob_ids = || List(vec![BLOB_ID, PROOF_BLOB_ID]);
@@ -43,7 +44,14 @@ pub fn list_requests() -> Vec<Request> {
         Request::CatchUp {
             after: Some(APP_ID),
         },
-        Request::GetUnresolvedAge,
+        Request::GetUnresolvedAge {
+            includes_windows: false,
+            max_age_ms: None,
+        },
+        Request::GetUnresolvedAge {
+            includes_windows: true,
+            max_age_ms: Some(40_000),
+        },
         Request::GetPromises {
             blob_ids: blob_ids(),
         },
@@ -82,12 +90,8 @@ pub fn list_requests() -> Vec<Request> {
                 signature: BlsSignature([0xf5; 48]),
             }),
         })),
-        Request::Deny {
-            denial: DENIAL,
-            timestamp: TIMESTAMP,
-        },
         Request::GetUsage {
-            app_ids: List(vec![DENIAL.app_id]),
+            app_ids: List(vec![APP_ID]),
         },
         Request::RenewProof {
             completion: Box::new(Completion {
@@ -101,7 +105,6 @@ pub fn list_requests() -> Vec<Request> {
             }),
             proof_blob_id: PROOF_BLOB_ID,
         },
-        Request::GetUndecidedBlobs,
         Request::GetAttestedHeaders {
             app_id: APP_ID,
             sequence: 258,
@@ -117,13 +120,15 @@ pub fn list_requests() -> Vec<Request> {
             blob_id: BLOB_ID,
         },
         Request::GetAdmission { blob_id: BLOB_ID },
-        Request::PromiseRound {
-            app_id: APP_ID,
-            round: Some(ROUND),
+        Request::PromiseRound(ROUND),
+        Request::Prepare {
+            intent: Box::new(create_intent(PREPARED)),
+            fragment: Some(create_fragment()),
         },
-        Request::AcceptIntent(Box::new(create_intent())),
-        Request::CatchUpWithIntents {
-            after: Some(APP_ID),
+        Request::ConfirmIntent(Box::new(create_intent(CONFIRMED))),
+        Request::AcceptMark {
+            mark: Box::new(MARK),
+            head: Some(create_certificate()),
         },
         Request::ProveAncestors {
             headers: List(vec![create_signed_header(0x51).header]),
@@ -132,7 +137,6 @@ pub fn list_requests() -> Vec<Request> {
             body: blob_body,
             fragment: Some(create_fragment()),
         }),
-        Request::GetUnresolvedWindow { max_age_ms: 40_000 },
     ]
 }
 
@@ -163,7 +167,10 @@ pub fn list_responses() -> Vec<Response> {
         }])),
         Response::CertificateKeys(List(vec![CERTIFICATE_KEY])),
         Response::Certificates(List(vec![create_certificate()])),
-        Response::UnresolvedAge { age_ms: 259 },
+        Response::UnresolvedAge {
+            age_ms: 259,
+            undecided_prefixes: vec![0x0102_0304_0506_0708],
+        },
         Response::Promises(List(vec![Some(TIMESTAMP), None])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 2 },
@@ -172,10 +179,6 @@ pub fn list_responses() -> Vec<Response> {
             blob_bytes: 4,
         }])),
         Response::Receipt(Vote([0xf6; 96])),
-        Response::UndecidedBlobs {
-            age_ms: 259,
-            prefixes: vec![0x0102_0304_0506_0708],
-        },
         Response::AttestedHeaders(List(vec![AttestedHeader {
             proposal: create_app_state().locks[0].proposal.clone(),
             attestations: vec![Attestation {
@@ -197,6 +200,7 @@ pub fn list_responses() -> Vec<Response> {
         Response::RoundPromise(Box::new(RoundPromise {
             head: Some(create_certificate()),
             intents: create_intents(),
+            locks: create_app_state().locks,
         })),
         Response::AppsWithIntents {
             page: AppsPage {
@@ -255,6 +259,10 @@ pub fn list_refusals() -> Vec<Refusal> {
             promised: Box::new(ROUND),
         },
         Refusal::Replaced,
+        Refusal::WrongEpoch {
+            request_epoch: 259,
+            validator_epoch: 258,
+        },
     ]
 }
 
@@ -283,6 +291,28 @@ pub fn list_authorizations() -> [Authorization; 3] {
         Authorization::Blob(Ed25519Signature([0xe4; 64])),
         Authorization::State(Box::new(create_replacement())),
     ]
+}
+
+pub fn list_proposal_kinds() -> [ProposalKind; 3] {
+    [
+        ProposalKind::Ordinary,
+        ProposalKind::ReplacementV3(create_stored_denials()),
+        ProposalKind::Replacement,
+    ]
+}
+
+pub fn list_intent_kinds() -> [IntentKind; 4] {
+    [
+        IntentKind::OrdinaryV3,
+        IntentKind::ReplacementV3(create_stored_denials()),
+        PREPARED,
+        CONFIRMED,
+    ]
+}
+
+pub fn list_request_classes() -> [RequestClass; 6] {
+    use RequestClass::*;
+    [Control, StartWrite, FinishWrite, Read, Peer, Padding]
 }
 
 pub fn list_subjects() -> [Subject; 3] {

@@ -245,15 +245,16 @@ impl ServerEnd {
         let session = service.open_session(source, binding);
         while let Some(frame) = receive_frame(process, self.client, &mut requests).await {
             let request_id = frame.request_id;
-            let permit = match session.clone().admit_frame(frame.payload.len()).await {
+            let Ok(request) = decode::<Request>(&frame.payload) else {
+                break;
+            };
+            let metadata = certda_net::RequestMetadata::from_request(&request, frame.payload.len());
+            let permit = match session.clone().admit_frame(metadata).await {
                 Ok(permit) => permit,
                 Err(refusal) => {
                     self.send_response(request_id, &Response::Refused(refusal));
                     break;
                 }
-            };
-            let Ok(request) = decode::<Request>(&frame.payload) else {
-                break;
             };
             let observer = world.begin_request(process, self.validator, self.client, &request);
             let response = session

@@ -203,9 +203,9 @@ impl Service for ByzantineValidator {
 impl Session for ByzantineSession {
     fn admit_frame(
         self: Arc<Self>,
-        payload_bytes: usize,
+        metadata: certda_net::RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
-        self.honest_session.clone().admit_frame(payload_bytes)
+        self.honest_session.clone().admit_frame(metadata)
     }
 
     fn handle_request(

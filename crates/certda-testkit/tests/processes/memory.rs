@@ -7,7 +7,8 @@ use certda::localnet::{Localnet, LocalnetSpec};
 use certda_client::{Client, Writer};
 use certda_core::{BlobId, BlobProposal, Proposal, ProposalBody, Refusal, Request, ValidatorIndex};
 use certda_net::{
-    CallError, FrameHeader, RawStream, encode_frame, open_raw_stream, raise_descriptor_limit,
+    AppIndex, CallError, RawStream, RequestClass, RequestHeader, encode_raw_request,
+    open_raw_stream, raise_descriptor_limit,
 };
 use certda_testkit::apps::{AppBehavior, Attack, DishonestApp, read_app_directory};
 use certda_testkit::flood::{Flood, FloodKind, run_flood};
@@ -61,11 +62,11 @@ async fn open_waiting_connection(localnet: &Localnet, app_index: usize) -> Optio
     let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
     let (mut stream, binding) = stream.await.ok()?;
     let authentication = read_credential(localnet, app_index).authenticate(network.id(), &binding);
-    let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
-    bytes.extend(certda_core::encode(&FrameHeader {
+    let mut bytes = encode_raw_request(0, true, &Request::Authenticate(authentication));
+    bytes.extend(certda_core::encode(&RequestHeader {
         payload_bytes: 16 << 20,
-        request_id: 1,
-        is_one_way: false,
+        app_index: AppIndex(1),
+        ..RequestHeader::new(1, RequestClass::StartWrite)
     }));
     bytes.resize(60 << 10, 0);
     stream.write_all(&bytes).await.ok()?;

@@ -6,14 +6,17 @@ use certda::localnet::{LaunchCommand, Localnet, LocalnetSpec};
 use certda_client::{Client, KeyRole, Reader, Writer, read_key_file};
 use certda_core::{
     Credential, List, Principal, Refusal, Request, Response, ValidatorIndex, ValidatorKeys,
-    compute_max_response_bytes, decode,
+    compute_max_response_bytes,
 };
-use certda_net::{FRAME_HEADER_BYTES, FrameHeader, RawStream, encode_frame, open_raw_stream};
+use certda_net::{
+    AppIndex, RawStream, RequestClass, RequestHeader, encode_raw_request, open_raw_stream,
+    read_raw_response,
+};
 use certda_testkit::flood::{Flood, FloodKind, run_flood};
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -116,11 +119,15 @@ pub(crate) async fn open_authenticated_stream(
     let stream = open_raw_stream(&info.address, network.id(), info.identity_key);
     let (mut stream, binding) = stream.await.unwrap();
     let authentication = credential.authenticate(network.id(), &binding);
-    let mut bytes = encode_frame(0, true, &Request::Authenticate(authentication));
-    let header = FrameHeader {
+    let mut bytes = encode_raw_request(0, true, &Request::Authenticate(authentication));
+    let (class, app_index) = match credential.principal {
+        Principal::App(_) => (RequestClass::StartWrite, AppIndex(1)),
+        Principal::Validator(_) => (RequestClass::Peer, AppIndex::NONE),
+    };
+    let header = RequestHeader {
         payload_bytes: payload_bytes.try_into().unwrap(),
-        request_id: 1,
-        is_one_way: false,
+        app_index,
+        ..RequestHeader::new(1, class)
     };
     bytes.extend(certda_core::encode(&header));
     write_bytes(&mut stream, &bytes).await;
@@ -128,15 +135,8 @@ pub(crate) async fn open_authenticated_stream(
 }
 
 pub(crate) async fn read_response(stream: &mut RawStream) -> std::io::Result<Response> {
-    let read = async {
-        let mut header = [0; FRAME_HEADER_BYTES];
-        stream.read_exact(&mut header).await?;
-        let header: FrameHeader = decode(&header).unwrap();
-        let mut payload = vec![0; header.payload_bytes as usize];
-        stream.read_exact(&mut payload).await?;
-        Ok(decode(&payload).unwrap())
-    };
-    timeout(IO_TIMEOUT, read).await.unwrap()
+    let result = timeout(IO_TIMEOUT, read_raw_response(stream)).await;
+    result.unwrap().map(|(_, response)| response)
 }
 
 /// Sends 16 KiB of a payload each second until `stop`, and returns the bytes that are then missing.
@@ -152,7 +152,7 @@ async fn send_slowly(
         missing_bytes -= CHUNK.len();
         tokio::select! {
             biased;
-            result = stream.read_u8() => panic!("read {result:?} with {missing_bytes} bytes missing"),
+            result = read_raw_response(&mut stream) => panic!("read {result:?} with {missing_bytes} bytes missing"),
             _ = &mut stop => return (stream, missing_bytes),
             () = sleep(Duration::from_secs(1)) => {}
         }

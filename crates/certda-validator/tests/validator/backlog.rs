@@ -9,7 +9,10 @@ use tokio::time::timeout;
 const FRAME_BYTES: usize = 16 << 10;
 
 async fn admit_frame(app: &App) -> Option<Permit> {
-    let admission = app.session.clone().admit_frame(FRAME_BYTES);
+    let admission = app
+        .session
+        .clone()
+        .admit_frame(describe_upload(FRAME_BYTES));
     Some(
         timeout(Duration::from_secs(1), admission)
             .await

@@ -308,9 +308,20 @@ impl App {
     }
 }
 
+/// The header of an upload that names no app.
+pub fn describe_upload(payload_bytes: usize) -> certda_net::RequestMetadata {
+    certda_net::RequestMetadata {
+        payload_bytes,
+        class: certda_net::RequestClass::StartWrite,
+        app_id: None,
+        epoch: certda_net::CURRENT_EPOCH,
+    }
+}
+
 /// Returns once the frame is admitted.
 pub async fn send_request(session: &Arc<dyn Session>, request: Request) -> JoinHandle<Response> {
-    let admission = session.clone().admit_frame(encode(&request).len());
+    let metadata = certda_net::RequestMetadata::from_request(&request, encode(&request).len());
+    let admission = session.clone().admit_frame(metadata);
     let permit = admission.await.unwrap();
     let response = session.clone().handle_request(request, false);
     tokio::spawn(async move {

@@ -1,6 +1,6 @@
 //! A frame holds its memory exactly as long as its permit, whether or not it decodes.
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, describe_upload};
 use certda_core::{Parameters, Refusal, Request};
 use futures::future::join_all;
 use std::time::Duration;
@@ -13,8 +13,17 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 async fn a_large_frame_is_admitted_after_a_padding_frame() {
     let fixture = Fixture::start(Parameters::default()).await;
     let session = fixture.connect_app(1).await.session;
-    drop(session.clone().admit_frame(1024).await.unwrap());
-    let admission = timeout(ADMISSION_TIMEOUT, session.admit_frame(MAX_FRAGMENT_BYTES));
+    drop(
+        session
+            .clone()
+            .admit_frame(describe_upload(1024))
+            .await
+            .unwrap(),
+    );
+    let admission = timeout(
+        ADMISSION_TIMEOUT,
+        session.admit_frame(describe_upload(MAX_FRAGMENT_BYTES)),
+    );
     admission.await.unwrap().unwrap();
 }
 
@@ -24,7 +33,9 @@ async fn idle_connections_hold_no_memory_after_frames_that_did_not_decode() {
     let mut idle_sessions = Vec::new();
     for seed in 1..=16 {
         let session = fixture.connect_app(seed).await.session;
-        let admission = session.clone().admit_frame(MAX_FRAGMENT_BYTES);
+        let admission = session
+            .clone()
+            .admit_frame(describe_upload(MAX_FRAGMENT_BYTES));
         let permit = timeout(ADMISSION_TIMEOUT, admission).await.unwrap();
         drop(permit.unwrap());
         idle_sessions.push(session);

@@ -25,7 +25,11 @@ async fn send_refused_requests(app: &App) {
 }
 
 fn is_frame_admitted(app: &App) -> bool {
-    (app.session.clone().admit_frame(1024).now_or_never()).is_some_and(|result| result.is_ok())
+    (app.session
+        .clone()
+        .admit_frame(describe_upload(1024))
+        .now_or_never())
+    .is_some_and(|result| result.is_ok())
 }
 
 #[tokio::test(start_paused = true)]
@@ -43,7 +47,11 @@ async fn a_shared_connection_is_slowed_only_by_its_own_refused_requests() {
 async fn an_unfinished_upload_of_the_first_app_does_not_block_a_shared_connection() {
     let fixture = Fixture::start(Parameters::default()).await;
     let (first_app, second_app) = connect_apps(&fixture).await;
-    let _permit = first_app.session.admit_frame(16 << 20).await.unwrap();
+    let _permit = first_app
+        .session
+        .admit_frame(describe_upload(16 << 20))
+        .await
+        .unwrap();
     assert!(is_frame_admitted(&second_app));
 }
 
@@ -55,7 +63,7 @@ async fn two_colluding_apps_do_not_block_a_shared_connection() {
     let _permit = accomplice
         .session
         .clone()
-        .admit_frame(16 << 20)
+        .admit_frame(describe_upload(16 << 20))
         .await
         .unwrap();
     assert!(is_frame_admitted(&second_app));

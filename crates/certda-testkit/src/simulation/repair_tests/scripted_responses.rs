@@ -41,9 +41,9 @@ impl Service for Scripted<dyn Service> {
 impl Session for Scripted<dyn Session> {
     fn admit_frame(
         self: Arc<Self>,
-        payload_bytes: usize,
+        metadata: certda_net::RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
-        self.inner.clone().admit_frame(payload_bytes)
+        self.inner.clone().admit_frame(metadata)
     }
 
     fn handle_request(
