@@ -263,6 +263,7 @@ impl AppState {
             Record::Intent(intent) if self.is_new_intent(intent) => {
                 self.intents.insert_intent(intent);
             }
+            Record::IntentOmission(intent) => self.intents.accepted.retain(|held| held != intent),
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
             Record::StateRenewal(renewal) => self.unresolved.apply_renewal(renewal),
             Record::Settlement { subject, timestamp } => {

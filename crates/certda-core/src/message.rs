@@ -73,7 +73,7 @@ pub enum Request {
     /// `AppsWithIntents`, in the order of `ListApps`, but refused while the validator's own locks may be
     /// incomplete. This and the following requests need a validator's authentication.
     CatchUp { after: Option<AppId> },
-    /// `UnresolvedAge`. Without `max_age_ms`, it needs no authentication.
+    /// `UnresolvedAge`. With `max_age_ms`, it needs a validator's authentication, and covers intents too.
     GetUnresolvedAge {
         /// Counts from the earliest instant at which another validator can have signed what this one
         /// has not resolved, or may still sign.
@@ -144,7 +144,11 @@ pub enum Request {
     /// complete them together. Needs a validator's authentication.
     ProveAncestors { headers: List<StateHeader> },
     /// `Done` once the vote for a blob is synced, without its signature. Otherwise like `Propose`.
+    /// `MissingFragment` means that the validator votes, and has no intact fragment.
     StoreBlob(Proposal),
+    /// `RoundPromise` without locks, which promises nothing. Needs a validator's authentication, and is
+    /// refused like `CatchUp`.
+    GetIntents { app_id: AppId },
 }
 
 impl Request {

@@ -1,8 +1,8 @@
 //! An app's requests for votes.
 
 use crate::{
-    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, Network,
-    NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
+    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, Intent,
+    Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -143,6 +143,8 @@ pub enum Authorization {
     Blob(Ed25519Signature),
     /// A header that names the blob.
     State(Box<StateProposal>),
+    /// An intent for a header that names the blob.
+    Intent(Box<Intent>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -165,6 +167,16 @@ impl From<StateProposal> for BlobProposal {
 }
 
 impl BlobProposal {
+    /// `None` for an intent of format version 3, whose blob had votes of its own.
+    pub fn from_intent(intent: &Intent) -> Option<Self> {
+        Some(Self {
+            app_id: intent.header.app_id,
+            blob_id: intent.header.blob_id,
+            timestamp: intent.get_timestamp()?,
+            authorization: Authorization::Intent(Box::new(intent.clone())),
+        })
+    }
+
     pub fn sign(
         key: &Ed25519SecretKey,
         network_id: NetworkId,
@@ -199,6 +211,10 @@ impl BlobProposal {
             Authorization::State(state) if self == Self::from(StateProposal::clone(state)) => {
                 state.clone().verify(network)?;
             }
+            // Only the blob and the timestamp are relied on, so the round's signature does not matter.
+            Authorization::Intent(intent)
+                if Self::from_intent(intent).as_ref() == Some(&self)
+                    && intent.is_signed_by(self.app_id, network.id(), Some(intent.round)) => {}
             _ => {
                 let app_id = self.app_id;
                 return Err(Refusal::InvalidAppSignature { app_id });

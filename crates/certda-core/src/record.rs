@@ -50,6 +50,8 @@ pub enum Record {
     StateRenewal(StateRenewal),
     /// Follows a head that reaches its next sequence.
     Mark(Mark),
+    /// Removes this prepared intent, whose header was never signed on this validator's answer.
+    IntentOmission(Intent),
 }
 
 impl Record {
@@ -65,7 +67,7 @@ impl Record {
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
             Self::Round(round) => Some(round.app_id),
             Self::Mark(mark) => Some(mark.round.app_id),
-            Self::Intent(intent) => Some(intent.header.app_id),
+            Self::Intent(intent) | Self::IntentOmission(intent) => Some(intent.header.app_id),
             Self::StateRenewal(renewal) => Some(renewal.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),

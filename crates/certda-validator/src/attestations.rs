@@ -23,9 +23,7 @@ impl Validator {
         app_id: AppId,
         sequence: u64,
     ) -> Result<Response, Refusal> {
-        if self.catch_up.borrow().has_lost_locks {
-            return Err(Refusal::CatchingUp);
-        }
+        self.check_has_locks()?;
         let (mut headers, own_vote, now) = {
             let apps = self.log.lock_apps();
             let state = apps.get_state(app_id);

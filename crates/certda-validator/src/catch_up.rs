@@ -1,11 +1,7 @@
 //! Queries the peers for heads and locks, as `certda_core::CatchUp` directs (S8 to S10).
 
-use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{
-    AppId, AppState, AppsPage, BootId, CatchUp, LockKind, Record, Refusal, Request, Response,
-    Timestamp, ValidatorIndex,
-};
+use certda_core::{AppId, CatchUp, LockKind, Refusal, Timestamp};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -25,10 +21,6 @@ const PROBE_SPACING: Duration = Duration::from_millis(20);
 const MAX_FULL_PASS_ROUND_PAUSE: Duration = Duration::from_secs(4);
 /// With `f` peers down a pass cannot complete, and a validator that votes repeats it this rarely.
 const MAX_BACKGROUND_ROUND_PAUSE: Duration = Duration::from_secs(30);
-/// Under load a peer is always a few heads ahead, which their apps have sent to this validator too.
-/// A validator that votes gives those this long to be verified, instead of verifying them twice.
-const MERGE_DELAY_STEP: Duration = Duration::from_millis(500);
-const MAX_MERGE_DELAY_STEP_COUNT: usize = 6;
 /// The page after this id is empty, so a query for it returns only the peer's boot id.
 const LAST_APP_ID: AppId = AppId([u8::MAX; 32]);
 
@@ -60,6 +52,12 @@ impl Validator {
 
     pub(crate) fn check_can_vote(&self) -> Result<(), Refusal> {
         self.can_vote().then_some(()).ok_or(Refusal::CatchingUp)
+    }
+
+    /// A validator whose own locks may be incomplete must not count toward a peer's catch-up (S10).
+    pub(crate) fn check_has_locks(&self) -> Result<(), Refusal> {
+        let has_locks = !self.catch_up.borrow().has_lost_locks;
+        has_locks.then_some(()).ok_or(Refusal::CatchingUp)
     }
 
     /// Stops voting and answering catch-up queries until a full pass completes, across restarts.
@@ -232,158 +230,4 @@ impl Validator {
             is_change
         });
     }
-
-    /// Merges the peer's apps after `after` durably, with locks of `kind`, and returns the boot id that they came from.
-    pub(crate) async fn merge_peer_state(
-        &self,
-        peer: ValidatorIndex,
-        mut after: Option<AppId>,
-        kind: LockKind,
-        merge_lock: &Mutex<()>,
-    ) -> Result<BootId, PeerError> {
-        let mut first_boot_id = None;
-        loop {
-            let page = self.fetch_apps_page(peer, after, kind).await?;
-            let mut apps = page.apps.0;
-            let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
-            let is_ascending = [after]
-                .into_iter()
-                .chain(app_ids())
-                .is_sorted_by(|left, right| left < right);
-            let is_stalled = page.has_more && apps.is_empty();
-            if !is_ascending
-                || is_stalled
-                || *first_boot_id.get_or_insert(page.boot_id) != page.boot_id
-            {
-                return Err(PeerError::UnexpectedResponse);
-            }
-            after = app_ids().next_back().flatten();
-            let is_last_page = !page.has_more;
-            self.remove_known_apps(&mut apps, kind);
-            for _ in 0..MAX_MERGE_DELAY_STEP_COUNT {
-                if apps.is_empty() || !self.can_vote() {
-                    break;
-                }
-                sleep(MERGE_DELAY_STEP).await;
-                self.remove_known_apps(&mut apps, kind);
-            }
-            if !apps.is_empty() {
-                let _guard = merge_lock.lock().await;
-                self.merge_apps(&apps, kind).await?;
-            }
-            if is_last_page {
-                self.log.write(&[]).await?;
-                return Ok(page.boot_id);
-            }
-        }
-    }
-
-    /// The states have the peer's rounds, marks and intents too (S18).
-    async fn fetch_apps_page(
-        &self,
-        peer: ValidatorIndex,
-        after: Option<AppId>,
-        kind: LockKind,
-    ) -> Result<AppsPage, PeerError> {
-        match self.call_peer(peer, &Request::CatchUp { after }).await? {
-            Response::AppsWithIntents { mut page, intents } => {
-                for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
-                    state.intents = intents;
-                    (state.intents.accepted)
-                        .retain(|intent| kind != LockKind::Restart || intent.is_confirmed());
-                }
-                Ok(page)
-            }
-            _ => Err(PeerError::UnexpectedResponse),
-        }
-    }
-
-    fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>, kind: LockKind) {
-        let own_apps = self.log.lock_apps();
-        apps.retain(|(app_id, state)| {
-            own_apps.get(app_id).is_none_or(|own| {
-                state
-                    .head
-                    .as_ref()
-                    .is_some_and(|head| own.is_new_head(head))
-                    || !list_new_records(own, state, kind).is_empty()
-            })
-        });
-        drop(own_apps);
-        apps.shrink_to_fit();
-    }
-
-    /// Verifies and adopts whatever `apps` adds to this validator's state.
-    async fn merge_apps(
-        &self,
-        apps: &[(AppId, AppState)],
-        kind: LockKind,
-    ) -> Result<(), PeerError> {
-        let new_heads = {
-            let own = self.log.lock_apps();
-            let heads = apps.iter().filter_map(|(_, state)| state.head.as_ref());
-            heads
-                .filter(|head| own.get_state(head.subject.app_id()).is_new_head(head))
-                .cloned()
-                .collect()
-        };
-        self.import_certificates(JobClass::Compute, new_heads)
-            .await?;
-
-        let mut records = Vec::new();
-        {
-            let own_apps = self.log.lock_apps();
-            for (app_id, state) in apps {
-                let added = list_new_records(own_apps.get_state(*app_id), state, kind);
-                // Only admitted apps count, which bounds the length of an answer.
-                let is_admitted = own_apps.contains_key(app_id) || state.grant.is_some();
-                if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
-                    return Err(PeerError::UnexpectedResponse);
-                }
-                records.extend(added);
-            }
-        }
-        if records.is_empty() {
-            return Ok(());
-        }
-        let network = self.network.clone();
-        let verify_records = move || {
-            let is_valid = records.iter().all(|record| match record {
-                Record::Grant(grant) => grant.verify(&network).is_ok(),
-                Record::Lock(lock) => lock.proposal.clone().verify(&network).is_ok(),
-                Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
-                Record::Round(round) => round.is_signed_by(round.app_id, network.id()),
-                Record::Mark(mark) => mark.is_signed_by(mark.round.app_id, network.id()),
-                Record::Intent(intent) => {
-                    intent.is_signed_by(intent.header.app_id, network.id(), None)
-                }
-                _ => false,
-            });
-            is_valid
-                .then_some(records)
-                .ok_or(PeerError::UnexpectedResponse)
-        };
-        let records = self
-            .environment
-            .run_job(JobClass::Compute, verify_records)
-            .await?;
-        self.log.append(&mut self.log.lock_apps(), &records)?;
-        Ok(())
-    }
-}
-
-/// The unverified grant, locks, intents and equivocation proof that `reported` adds to `own`.
-fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<Record> {
-    let grant = reported
-        .grant
-        .iter()
-        .filter(|grant| own.is_new_grant(grant));
-    let locks = own.list_adoptable_locks(&reported.locks, kind);
-    let equivocation = (reported.equivocation)
-        .filter(|proof| own.equivocation.is_none() && proof.is_fork_attempt());
-    (grant.cloned().map(Record::Grant))
-        .chain(locks.into_iter().map(Record::Lock))
-        .chain(own.list_intent_records(&reported.intents))
-        .chain(equivocation.map(Record::Equivocation))
-        .collect()
 }

@@ -168,11 +168,8 @@ impl Validator {
         }
     }
 
-    /// A validator whose own locks may be incomplete must not count toward a peer's catch-up (S10).
     pub(crate) fn answer_catch_up(&self, after: Option<AppId>) -> Result<Response, Refusal> {
-        if self.catch_up.borrow().has_lost_locks {
-            return Err(Refusal::CatchingUp);
-        }
+        self.check_has_locks()?;
         Ok(self.list_apps(after, true))
     }
 

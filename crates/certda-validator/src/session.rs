@@ -389,6 +389,7 @@ impl ValidatorSession {
                     | Request::ListApps { .. }
                     | Request::GetStatus
                     | Request::CatchUp { .. }
+                    | Request::GetIntents { .. }
                     | Request::GetAttestedHeaders { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
                 };
@@ -470,6 +471,7 @@ impl ValidatorSession {
                 self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
+                    Request::GetIntents { app_id } => validator.read_intents(app_id),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)
                     }

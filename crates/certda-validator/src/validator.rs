@@ -187,6 +187,7 @@ impl Validator {
         });
         let environment = &validator.environment;
         environment.spawn(validator.clone().run_catch_up());
+        environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_background_verification());
         environment.spawn(validator.clone().run_completion());
         environment.spawn(validator.clone().run_maintenance());

@@ -174,7 +174,11 @@ impl Validator {
         Ok(match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
-                super::is_covered(parameters, &status, blob.timestamp).then_some(Outcome::Resolved)
+                // Voters would refuse an invalid intent for ever, and a recovering peer would wait.
+                let is_invalid =
+                    || task.goal.is_intent() && blob.clone().verify(&self.network).is_err();
+                (super::is_covered(parameters, &status, blob.timestamp) || is_invalid())
+                    .then_some(Outcome::Resolved)
             }
             ProposalBody::State(state) => match self.locate_header(state.header()).await? {
                 Position::Resolved => Some(Outcome::Resolved),

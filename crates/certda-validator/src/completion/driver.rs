@@ -145,8 +145,10 @@ impl Validator {
         );
         let recent_windows = std::mem::take(&mut *self.completion.vote_windows.lock());
         schedule.update_vote_windows(recent_windows);
+        let awaited_until = *self.completion.awaited_until.lock();
         schedule.update_phases(
             self.admission.write_lag.compute_grace_extension(),
+            awaited_until,
             now,
             can_start,
         );

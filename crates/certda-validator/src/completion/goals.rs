@@ -1,7 +1,8 @@
 //! The certificates that a validator's unresolved votes need.
 
 use certda_core::{
-    AppState, Authorization, BlobId, LockKind, ProposalBody, StateHeader, StateProposal, Timestamp,
+    AppState, Authorization, BlobId, BlobProposal, LockKind, ProposalBody, StateHeader,
+    StateProposal, Timestamp,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,9 @@ pub(super) enum Goal {
     Blob(BlobId),
     /// A certificate that covers a vote in `earlier_blobs`.
     EarlierBlob(BlobId),
+    /// A certificate for the blob of an intent. A takeover may have to finish its header, so the blob
+    /// must outlast replaced disks. No vote stands behind it, so it hides no certificate.
+    IntentBlob(StateHeader),
 }
 
 /// The vote behind a goal.
@@ -33,7 +37,9 @@ pub(super) struct UnresolvedVote {
 impl Goal {
     pub fn blob_id(&self) -> BlobId {
         match self {
-            Self::State(header) | Self::HeaderBlob(header) => header.blob_id,
+            Self::State(header) | Self::HeaderBlob(header) | Self::IntentBlob(header) => {
+                header.blob_id
+            }
             Self::Blob(blob_id) | Self::EarlierBlob(blob_id) => *blob_id,
         }
     }
@@ -42,6 +48,11 @@ impl Goal {
         !matches!(self, Self::State(_))
     }
 
+    pub fn is_intent(&self) -> bool {
+        matches!(self, Self::IntentBlob(_))
+    }
+
+    /// That of an intent is unverified.
     pub fn find_body(&self, state: &AppState) -> Option<ProposalBody> {
         let find_proposal = |header| {
             let lock = state.locks.find_lock(header).map(|lock| &lock.proposal);
@@ -53,6 +64,11 @@ impl Goal {
             Self::Blob(blob_id) => ProposalBody::Blob(state.unresolved.blobs.get(blob_id)?.clone()),
             Self::EarlierBlob(blob_id) => {
                 ProposalBody::Blob(state.unresolved.earlier_blobs.get(blob_id)?.clone())
+            }
+            Self::IntentBlob(header) => {
+                let intent = state.intents.get_at_sequence(header.sequence);
+                let intent = intent.filter(|intent| intent.header == *header)?;
+                ProposalBody::Blob(BlobProposal::from_intent(intent)?)
             }
         })
     }
@@ -109,6 +125,17 @@ pub(super) fn list_goals(state: &AppState) -> Vec<(Goal, UnresolvedVote)> {
             is_limited: proposal.authorization != Authorization::Unsigned,
         };
         (goal, vote)
+    }));
+    goals.extend(state.intents.accepted.iter().filter_map(|intent| {
+        let vote = UnresolvedVote {
+            timestamp: intent.get_timestamp()?,
+            is_ancestor: false,
+            is_renewal: false,
+            // A confirmed or an adopted intent comes without a fragment.
+            is_own: false,
+            is_limited: false,
+        };
+        Some((Goal::IntentBlob(intent.header), vote))
     }));
     goals
 }

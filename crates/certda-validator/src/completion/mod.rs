@@ -47,6 +47,8 @@ pub(crate) struct CompletionState {
     repeated_votes: Mutex<BTreeMap<BlobId, Timestamp>>,
     /// Of the votes since the last scan. A vote is recorded here before it is appended to the log.
     pub vote_windows: Mutex<VoteWindows>,
+    /// A recovering peer has asked for the resolution of what this validator stored before then.
+    awaited_until: Mutex<Option<Instant>>,
     /// The prefixes that each peer listed during this validator's recovery and still lists, ascending.
     peer_undecided_blobs: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
     suspects: Suspects,
@@ -112,6 +114,7 @@ impl CompletionState {
             summary: Mutex::default(),
             repeated_votes: Mutex::default(),
             vote_windows: Mutex::default(),
+            awaited_until: Mutex::default(),
             peer_undecided_blobs: Mutex::default(),
             suspects: Suspects::default(),
             silent_peers: SilentPeers::default(),
@@ -164,6 +167,11 @@ impl CompletionState {
                 lost.contains(&blob_id) || summary.unreadable_fragments.contains(&blob_id)
             })
     }
+}
+
+/// The longest time after one validator's vote at which another can add to it.
+fn compute_closing_duration(parameters: &Parameters) -> Duration {
+    parameters.vote_window + 2 * parameters.clock_allowance
 }
 
 fn compute_transfer_timeout(byte_count: u64, bytes_per_second: u64) -> Duration {

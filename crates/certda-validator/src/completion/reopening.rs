@@ -47,6 +47,7 @@ impl Validator {
         let is_named = |header: &StateHeader| header.blob_id == blob_id;
         state.unresolved.blobs.contains_key(&blob_id)
             || state.locks.iter().any(|lock| is_named(lock.header()))
+            || (state.intents.accepted.iter()).any(|intent| is_named(&intent.header))
             || state.unresolved.ancestors.keys().any(is_named)
     }
 }

@@ -162,7 +162,7 @@ impl Schedule {
         let latest_before_start = (self.scanned_at.is_none())
             .then_some(wall_time + self.network.parameters().clock_allowance);
         let find_repetition = |goal: &Goal| match goal {
-            Goal::State(_) => None,
+            Goal::State(_) | Goal::IntentBlob(_) => None,
             _ => latest_before_start.or(repeated_votes.get(&goal.blob_id()).copied()),
         };
         loop {
@@ -185,7 +185,7 @@ impl Schedule {
 
     /// `recent` must be taken after the scan, so that it has every scanned vote.
     pub fn update_vote_windows(&mut self, recent: VoteWindows) {
-        let goals = self.apps.values().flat_map(BTreeMap::keys);
+        let goals = (self.apps.values().flat_map(BTreeMap::keys)).filter(|goal| !goal.is_intent());
         (self.vote_windows).update_windows(goals.map(Goal::blob_id), recent);
     }
 
@@ -253,10 +253,8 @@ impl Schedule {
         }
     }
 
-    /// The longest time after one validator's vote at which another can add to it.
     fn compute_closing_duration(&self) -> Duration {
-        let parameters = self.network.parameters();
-        parameters.vote_window + 2 * parameters.clock_allowance
+        super::compute_closing_duration(self.network.parameters())
     }
 
     /// How long other validators can still vote at `timestamp`.
@@ -308,11 +306,24 @@ impl Schedule {
     }
 
     /// Gives the votes that have become overdue their turn. `lag` extends the timeout.
-    pub fn update_phases(&mut self, lag: Duration, wall_time: Timestamp, can_start: bool) {
+    ///
+    /// An intent is overdue only once its vote window has closed, so that a backlog causes no
+    /// completions, unless a recovering peer waits for what this validator stored before `awaited_until`.
+    pub fn update_phases(
+        &mut self,
+        lag: Duration,
+        awaited_until: Option<Instant>,
+        wall_time: Timestamp,
+        can_start: bool,
+    ) {
         let (mut apps, now) = (std::mem::take(&mut self.apps), Instant::now());
         for (goal, entry) in apps.values_mut().flatten() {
+            let timeout = match goal.is_intent() && awaited_until <= entry.resolved_until {
+                true => self.compute_closing_duration().max(CERTIFICATE_TIMEOUT),
+                false => CERTIFICATE_TIMEOUT,
+            };
             let delay = match entry.phase {
-                Phase::Recent if now >= entry.seen_at + CERTIFICATE_TIMEOUT + lag => {
+                Phase::Recent if now >= entry.seen_at + timeout + lag => {
                     entry.rank = self.draw_rank(goal);
                     entry.is_backlog = wall_time < entry.vote.timestamp + self.compute_max_age();
                     let is_late = entry.rank >= EARLY_RANK_COUNT;

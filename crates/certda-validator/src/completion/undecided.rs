@@ -4,7 +4,7 @@
 //! deny the blob, and its loss stays on record, until the peers that listed it have resolved it.
 
 use super::CompletionState;
-use crate::tuning::UNDECIDED_REFRESH_INTERVAL;
+use crate::tuning::{SCAN_INTERVAL, UNDECIDED_REFRESH_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{
     BlobId, MAX_UNDECIDED_BLOB_COUNT, Refusal, Request, Response, ValidatorIndex, to_milliseconds,
@@ -51,6 +51,11 @@ impl CompletionState {
         })
     }
 
+    fn record_awaited_instant(&self, until: Option<Instant>) {
+        let mut latest = self.awaited_until.lock();
+        *latest = until.max(*latest);
+    }
+
     fn set_peer_undecided_blobs(&self, peer: ValidatorIndex, prefixes: Vec<u64>) {
         let mut peers = self.peer_undecided_blobs.lock();
         match prefixes.is_empty() {
@@ -66,11 +71,20 @@ impl Validator {
         includes_windows: bool,
         max_age_ms: Option<u64>,
     ) -> Result<Response, Refusal> {
+        let closing_duration = super::compute_closing_duration(self.network.parameters());
+        let awaited_until = max_age_ms.and_then(|max_age_ms| {
+            // An entry is dated by a scan, and the ages are rounded.
+            let latest =
+                Instant::now() + SCAN_INTERVAL + closing_duration * includes_windows.into();
+            latest.checked_sub(Duration::from_millis(max_age_ms))
+        });
+        self.completion.record_awaited_instant(awaited_until);
         let (age_ms, undecided_prefixes) = {
             let summary = self.completion.summary.lock();
-            let resolved_until = match includes_windows {
-                true => summary.windows_resolved_until,
-                false => summary.resolved_until,
+            let resolved_until = match (includes_windows, max_age_ms) {
+                (true, _) => summary.windows_resolved_until,
+                (false, Some(_)) => summary.resolved_until,
+                (false, None) => summary.votes_resolved_until,
             };
             let age = resolved_until.map_or(Duration::MAX, |until| until.elapsed());
             let age_ms = to_milliseconds(age).saturating_add(1);

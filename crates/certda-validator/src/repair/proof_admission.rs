@@ -64,7 +64,8 @@ impl Validator {
             Some(proposal) => self.verify_body(ProposalBody::Blob(proposal)).is_ok(),
             None => false,
         };
-        if !is_signed && !self.is_widely_admitted(blob_id, min_timestamp).await {
+        let request = Request::GetAdmission { blob_id };
+        if !is_signed && !self.has_correct_claimant(&request, min_timestamp).await {
             return Ok(false);
         }
         if proven_at.is_some() {
@@ -77,16 +78,6 @@ impl Validator {
         };
         admissions.0.lock().insert(proposer, admission);
         Ok(true)
-    }
-
-    async fn is_widely_admitted(&self, blob_id: BlobId, min_timestamp: Timestamp) -> bool {
-        // Earlier releases answer only the first poll.
-        let request = Request::GetAdmission { blob_id };
-        let (is_promised, is_admitted) = futures::join!(
-            self.is_promised_from(blob_id, min_timestamp),
-            self.has_correct_claimant(&request, min_timestamp),
-        );
-        is_promised || is_admitted
     }
 
     /// An unexpired, unverified proposal that names the blob.
@@ -112,11 +103,24 @@ impl Validator {
         let apps = self.log.lock_apps();
         let state = apps.get_state(app_id);
         let locks = state.locks.iter().map(|lock| &lock.proposal);
-        (locks.chain(state.unresolved.ancestors.values()))
+        let vote = (locks.chain(state.unresolved.ancestors.values()))
             .filter(|proposal| proposal.header().blob_id == blob_id)
             .map(|proposal| proposal.clone().into())
             .chain(state.unresolved.blobs.get(&blob_id).cloned())
-            .max_by_key(|proposal: &BlobProposal| proposal.timestamp)
+            .max_by_key(|proposal: &BlobProposal| proposal.timestamp);
+        let intent = (state.intents.accepted.iter())
+            .filter(|intent| intent.header.blob_id == blob_id)
+            .max_by_key(|intent| intent.get_timestamp())
+            .and_then(BlobProposal::from_intent);
+        drop(apps);
+        // A stored intent is unverified, and must not hide a valid proposal.
+        let intent = intent
+            .filter(|intent| {
+                vote.as_ref()
+                    .is_none_or(|vote| vote.timestamp < intent.timestamp)
+            })
+            .and_then(|intent| Some(intent.verify(&self.network).ok()?.into_inner()));
+        (intent.or(vote))
             .map(Response::BlobProposal)
             .ok_or(Refusal::MissingFragment { blob_id })
     }

@@ -13,7 +13,9 @@ use tokio::time::Instant;
 /// As of the last scan.
 #[derive(Default)]
 pub(in crate::completion) struct Summary {
-    /// Earlier votes are resolved or undecided.
+    /// Earlier votes are resolved or undecided. An audit waits for this, since an intent hides no write.
+    pub votes_resolved_until: Option<Instant>,
+    /// So are the blobs of earlier intents.
     pub resolved_until: Option<Instant>,
     /// So are the votes that can share a certificate with another validator's earlier vote, and no more can follow.
     pub windows_resolved_until: Option<Instant>,
@@ -37,7 +39,8 @@ impl Schedule {
         expiry_cutoff: Timestamp,
     ) {
         let resolution_timeout = self.compute_resolution_timeout();
-        (summary.resolved_until, summary.overdue_count) = (self.scanned_at, 0);
+        (summary.votes_resolved_until, summary.overdue_count) = (self.scanned_at, 0);
+        let mut intents_resolved_until = self.scanned_at;
         let closing_duration = self.compute_closing_duration();
         let find_earliest_opening =
             |voted_after: Option<Instant>| voted_after?.checked_sub(closing_duration);
@@ -51,9 +54,15 @@ impl Schedule {
                 (entries.iter()).filter(|(_, entry)| entry.vote.timestamp >= expiry_cutoff);
             for (goal, entry) in unexpired.clone().filter(|(goal, _)| goal.is_blob()) {
                 if entry.phase != Phase::Finished && !entry.is_given_up {
-                    summary.resolved_until = summary.resolved_until.min(entry.resolved_until);
-                    let opening = find_earliest_opening(entry.resolved_until)
-                        .max(self.vote_windows.get_opening(goal.blob_id()));
+                    let (resolved_until, window) = match goal.is_intent() {
+                        true => (&mut intents_resolved_until, None),
+                        false => (
+                            &mut summary.votes_resolved_until,
+                            self.vote_windows.get_opening(goal.blob_id()),
+                        ),
+                    };
+                    *resolved_until = entry.resolved_until.min(*resolved_until);
+                    let opening = find_earliest_opening(entry.resolved_until).max(window);
                     earliest_opening = earliest_opening.min(opening);
                 }
                 // Only its holders know an ancestor's header, so a peer waits for its state certificate too.
@@ -71,11 +80,13 @@ impl Schedule {
                         }
                         false => self.scanned_at,
                     };
-                    summary.resolved_until = summary.resolved_until.min(resolved_until);
+                    summary.votes_resolved_until = summary.votes_resolved_until.min(resolved_until);
                     earliest_opening = earliest_opening.min(find_earliest_opening(resolved_until));
                 }
-                summary.overdue_count +=
-                    u64::from(entry.phase != Phase::Recent && !entry.is_unreadable);
+                // An intent stays until its app's next write, whatever becomes of its blob.
+                let is_closed =
+                    entry.is_unreadable || (goal.is_intent() && entry.phase == Phase::Finished);
+                summary.overdue_count += u64::from(entry.phase != Phase::Recent && !is_closed);
                 (summary.unreadable_fragments).extend(entry.is_unreadable.then(|| goal.blob_id()));
             }
             // A catch-up copies a pending header, and no ancestor.
@@ -87,6 +98,7 @@ impl Schedule {
                 (summary.excess_counts).insert(app_id, u32::try_from(count).unwrap_or(u32::MAX));
             }
         }
+        summary.resolved_until = summary.votes_resolved_until.min(intents_resolved_until);
         summary.windows_resolved_until = earliest_opening;
     }
 

@@ -1,0 +1,194 @@
+//! Verifies and merges the heads, locks, rounds, marks and intents that one peer reports (S8, S18).
+
+use crate::peers::PeerError;
+use crate::validator::Validator;
+use certda_core::{
+    AppId, AppState, AppsPage, BootId, LockKind, Network, Record, Request, Response,
+    ValidatorIndex, WriterRound,
+};
+use certda_net::JobClass;
+use std::time::Duration;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+/// Under load a peer is always a few heads ahead, which their apps have sent to this validator too.
+/// A validator that votes gives those this long to be verified, instead of verifying them twice.
+const MERGE_DELAY_STEP: Duration = Duration::from_millis(500);
+const MAX_MERGE_DELAY_STEP_COUNT: usize = 6;
+
+impl Validator {
+    /// Merges the peer's apps after `after` durably, with locks of `kind`, and returns the boot id that they came from.
+    pub(crate) async fn merge_peer_state(
+        &self,
+        peer: ValidatorIndex,
+        mut after: Option<AppId>,
+        kind: LockKind,
+        merge_lock: &Mutex<()>,
+    ) -> Result<BootId, PeerError> {
+        let mut first_boot_id = None;
+        loop {
+            let page = self.fetch_apps_page(peer, after).await?;
+            let mut apps = page.apps.0;
+            let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
+            let is_ascending = [after]
+                .into_iter()
+                .chain(app_ids())
+                .is_sorted_by(|left, right| left < right);
+            let is_stalled = page.has_more && apps.is_empty();
+            if !is_ascending
+                || is_stalled
+                || *first_boot_id.get_or_insert(page.boot_id) != page.boot_id
+            {
+                return Err(PeerError::UnexpectedResponse);
+            }
+            after = app_ids().next_back().flatten();
+            let is_last_page = !page.has_more;
+            self.remove_known_apps(&mut apps, kind);
+            for _ in 0..MAX_MERGE_DELAY_STEP_COUNT {
+                if apps.is_empty() || !self.can_vote() {
+                    break;
+                }
+                sleep(MERGE_DELAY_STEP).await;
+                self.remove_known_apps(&mut apps, kind);
+            }
+            if !apps.is_empty() {
+                let _guard = merge_lock.lock().await;
+                self.merge_apps(&apps, kind).await?;
+            }
+            if is_last_page {
+                self.log.write(&[]).await?;
+                return Ok(page.boot_id);
+            }
+        }
+    }
+
+    /// The states have the peer's rounds, marks and intents too (S18).
+    async fn fetch_apps_page(
+        &self,
+        peer: ValidatorIndex,
+        after: Option<AppId>,
+    ) -> Result<AppsPage, PeerError> {
+        match self.call_peer(peer, &Request::CatchUp { after }).await? {
+            Response::AppsWithIntents { mut page, intents } => {
+                for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
+                    state.intents = intents;
+                }
+                Ok(page)
+            }
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    }
+
+    fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>, kind: LockKind) {
+        let own_apps = self.log.lock_apps();
+        apps.retain(|(app_id, state)| {
+            own_apps.get(app_id).is_none_or(|own| {
+                state
+                    .head
+                    .as_ref()
+                    .is_some_and(|head| own.is_new_head(head))
+                    || !list_new_records(own, state, kind).is_empty()
+            })
+        });
+        drop(own_apps);
+        apps.shrink_to_fit();
+    }
+
+    /// Verifies and adopts whatever `apps` adds to this validator's state.
+    pub(crate) async fn merge_apps(
+        &self,
+        apps: &[(AppId, AppState)],
+        kind: LockKind,
+    ) -> Result<(), PeerError> {
+        let new_heads = {
+            let own = self.log.lock_apps();
+            let heads = apps.iter().filter_map(|(_, state)| state.head.as_ref());
+            heads
+                .filter(|head| own.get_state(head.subject.app_id()).is_new_head(head))
+                .cloned()
+                .collect()
+        };
+        self.import_certificates(JobClass::Compute, new_heads)
+            .await?;
+
+        let mut additions = Vec::new();
+        {
+            let own_apps = self.log.lock_apps();
+            for (app_id, state) in apps {
+                let own = own_apps.get_state(*app_id);
+                let added = list_new_records(own, state, kind);
+                // Only admitted apps count, which bounds the length of an answer.
+                let is_admitted = own_apps.contains_key(app_id) || state.grant.is_some();
+                if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
+                    return Err(PeerError::UnexpectedResponse);
+                }
+                additions.extend((!added.is_empty()).then_some((own.intents.round, added)));
+            }
+        }
+        if additions.is_empty() {
+            return Ok(());
+        }
+        let network = self.network.clone();
+        let verify_records = move || {
+            let verify = |(round, added)| verify_app_records(&network, round, added);
+            (additions.into_iter().map(verify)).collect::<Option<Vec<_>>>()
+        };
+        let records = (self.environment.run_job(JobClass::Compute, verify_records)).await;
+        let records = records.ok_or(PeerError::UnexpectedResponse)?.concat();
+        self.log.append(&mut self.log.lock_apps(), &records)?;
+        Ok(())
+    }
+}
+
+/// The valid ones among one app's `records`, or `None` if no correct peer reports them. A correct
+/// peer does not check its intents, so the first invalid one only ends the adoption of that app's.
+fn verify_app_records(
+    network: &Network,
+    mut verified_round: Option<WriterRound>,
+    mut records: Vec<Record>,
+) -> Option<Vec<Record>> {
+    let (mut is_honest, mut has_invalid_intent) = (true, false);
+    records.retain(|record| {
+        is_honest = is_honest
+            && match record {
+                Record::Grant(grant) => grant.verify(network).is_ok(),
+                Record::Lock(lock) => lock.proposal.clone().verify(network).is_ok(),
+                Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
+                Record::Round(round) => {
+                    verified_round = Some(*round);
+                    round.is_signed_by(round.app_id, network.id())
+                }
+                Record::Mark(mark) => mark.is_signed_by(mark.round.app_id, network.id()),
+                Record::Intent(intent) => {
+                    has_invalid_intent = has_invalid_intent
+                        || !intent.is_signed_by(intent.header.app_id, network.id(), verified_round);
+                    return !has_invalid_intent;
+                }
+                _ => false,
+            };
+        true
+    });
+    is_honest.then_some(records)
+}
+
+/// The unverified grant, locks, intents and equivocation proof that `reported` adds to `own`.
+/// A prepared intent without its fragment helps no takeover, so it is adopted only after a loss.
+fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<Record> {
+    let grant = reported
+        .grant
+        .iter()
+        .filter(|grant| own.is_new_grant(grant));
+    let locks = own.list_adoptable_locks(&reported.locks, kind);
+    let equivocation = (reported.equivocation)
+        .filter(|proof| own.equivocation.is_none() && proof.is_fork_attempt());
+    let intent_records = own.list_intent_records(&reported.intents);
+    let is_adoptable = |record: &Record| match record {
+        Record::Intent(intent) => kind != LockKind::Restart || intent.is_confirmed(),
+        _ => true,
+    };
+    (grant.cloned().map(Record::Grant))
+        .chain(locks.into_iter().map(Record::Lock))
+        .chain(intent_records.into_iter().filter(is_adoptable))
+        .chain(equivocation.map(Record::Equivocation))
+        .collect()
+}
