@@ -1,14 +1,16 @@
-//! The migrations of `tests/vectors/store-v1` and `store-v2`, interrupted at every write.
+//! The migrations of `tests/vectors/store-v1` to `store-v3`, interrupted at every write.
 
-use crate::current_format::{check_fixture_content, copy_fixture};
 use crate::fixture::*;
 use crate::model::{check_store, check_usage};
 use crate::portable_disk::wrap_portable_disk;
 use crate::stored_formats::{Content, WRITE_TIME, check_content, copy_data_directory};
+use crate::{version_2, version_3};
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, OpenedStore, Store, StoreError, open_directory};
 use std::sync::Arc;
 use std::time::Duration;
+
+const CURRENT_VERSION: u16 = 4;
 
 fn load_version_1_disk() -> MemoryDisk {
     load_disk(&copy_data_directory())
@@ -51,6 +53,10 @@ fn read_index_version(disk: &MemoryDisk) -> u16 {
     read_version(&disk.list_index_entries().pop().unwrap().1)
 }
 
+fn read_versions(disk: &MemoryDisk) -> (u16, u16) {
+    (read_mark_version(disk), read_index_version(disk))
+}
+
 /// Opens the store, counts its blobs, and checkpoints the counters.
 fn run_migration(content: &Content, disk: &MemoryDisk) -> Result<(), StoreError> {
     let store = try_open_store(content, disk)?.store;
@@ -81,10 +87,10 @@ fn interrupt_migration(content: &Content, start: &MemoryDisk, check: impl Fn(&Me
 fn a_crash_at_any_write_of_the_migration_loses_nothing() {
     let content = Content::new();
     let write_count = interrupt_migration(&content, &load_version_1_disk(), |disk| {
-        // Version 1 checks the mark first, so it never meets any other part of version 3.
-        let has_new_part = read_index_version(disk) == 3
+        // Version 1 checks the mark first, so it never meets any other new part.
+        let has_new_part = read_index_version(disk) == CURRENT_VERSION
             || disk.get_file_content("segment-0000000004.log").is_some();
-        assert!(read_mark_version(disk) == 3 || !has_new_part);
+        assert!(read_mark_version(disk) == CURRENT_VERSION || !has_new_part);
 
         let opened = try_open_store(&content, disk).unwrap();
         assert_eq!(opened.lock_loss, None);
@@ -95,7 +101,7 @@ fn a_crash_at_any_write_of_the_migration_loses_nothing() {
             &content.chains,
             &content.list_intact_records(),
         );
-        assert_eq!((read_mark_version(disk), read_index_version(disk)), (3, 3));
+        assert_eq!(read_versions(disk), (CURRENT_VERSION, CURRENT_VERSION));
         assert!(
             disk.list_index_entries()
                 .iter()
@@ -105,27 +111,45 @@ fn a_crash_at_any_write_of_the_migration_loses_nothing() {
     assert!(write_count > 20, "{write_count}");
 }
 
-#[test]
-fn a_crash_at_any_write_of_the_migration_from_version_2_loses_nothing() {
-    let (content, start) = (Content::new(), load_disk(&copy_fixture()));
-    assert_eq!(
-        (read_mark_version(&start), read_index_version(&start)),
-        (2, 2)
-    );
+/// `new_segment_name` is the first segment that the fixture in `directory` lacks.
+fn check_interrupted_migration(
+    directory: &tempfile::TempDir,
+    version: u16,
+    new_segment_name: &str,
+    check_content: impl Fn(&Content, &OpenedStore),
+) {
+    let (content, start) = (Content::new(), load_disk(directory));
+    assert_eq!(read_versions(&start), (version, version));
     let write_count = interrupt_migration(&content, &start, |disk| {
-        // Version 2 checks the mark first, so it never meets any other part of version 3.
-        let has_new_part = read_index_version(disk) == 3
-            || disk.get_file_content("segment-0000000005.log").is_some();
-        assert!(read_mark_version(disk) == 3 || !has_new_part);
+        // An earlier release checks the mark first, so it never meets any other new part.
+        let has_new_part = read_index_version(disk) == CURRENT_VERSION
+            || disk.get_file_content(new_segment_name).is_some();
+        assert!(read_mark_version(disk) == CURRENT_VERSION || !has_new_part);
 
         let opened = try_open_store(&content, disk).unwrap();
         assert_eq!(opened.lock_loss, None);
-        let statistics = opened.store.get_statistics();
-        assert_eq!((statistics.is_restored, statistics.damage_count), (true, 0));
-        check_fixture_content(&content, &opened);
-        assert_eq!((read_mark_version(disk), read_index_version(disk)), (3, 3));
+        assert_eq!(opened.store.get_statistics().damage_count, 0);
+        check_content(&content, &opened);
+        assert_eq!(read_versions(disk), (CURRENT_VERSION, CURRENT_VERSION));
     });
     assert!(write_count > 20, "{write_count}");
+}
+
+#[test]
+fn a_crash_at_any_write_of_the_migration_from_version_2_loses_nothing() {
+    let (directory, name) = (version_2::copy_fixture(), "segment-0000000005.log");
+    check_interrupted_migration(&directory, 2, name, |content, opened| {
+        assert!(opened.store.get_statistics().is_restored);
+        version_2::check_fixture_content(content, opened);
+    });
+}
+
+#[test]
+fn a_crash_at_any_write_of_the_migration_from_version_3_loses_nothing() {
+    let (directory, name) = (version_3::copy_fixture(), "segment-0000000007.log");
+    check_interrupted_migration(&directory, 3, name, |content, opened| {
+        version_3::check_extended_content(content, opened, &[], &[]);
+    });
 }
 
 #[test]
@@ -214,7 +238,7 @@ fn a_full_disk_serves_reads_and_migrates_once_it_has_space() {
     disk.set_capacity(None);
     maintain_once(&store).unwrap();
     drop(store);
-    assert_eq!(read_index_version(&disk), 3);
+    assert_eq!(read_index_version(&disk), CURRENT_VERSION);
     let opened = try_open_store(&content, &disk).unwrap();
     assert_eq!(opened.lock_loss, None);
     check_content(&content, &opened);

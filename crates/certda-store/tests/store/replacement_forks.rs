@@ -19,11 +19,8 @@ fn sign_header(block: &Block, timestamp: Timestamp) -> StateProposal {
 fn create_siblings(network: &Network) -> (Block, StateProposal) {
     let [original, rival] = [100, 200].map(|size| Block::new(network, 1, None, size, START));
     let mut replacement = sign_header(&rival, DENIED_AT + INTERVAL);
-    replacement.denials = Some(Box::new(Denials {
-        subject: Denial {
-            app_id: rival.header.app_id,
-            sequence: 0,
-        },
+    replacement.kind = ProposalKind::ReplacementV3(Box::new(StoredDenials {
+        subject: (rival.header.app_id, 0),
         timestamp: DENIED_AT,
         signers: rival.signers.clone(),
         signature: BlsSignature::ZERO,

@@ -1,31 +1,29 @@
 //! Opens `tests/vectors/store-v3`: `store-v2` after its migration, and further records of every kind.
 //!
-//! Never replace the fixture of a released format. For a new version, keep these tests, give
-//! `write_fixture` a new path, and run `cargo test -p certda-store write_fixture -- --ignored`.
+//! Commit 3396b40 has the `write_fixture` that wrote it. Never replace it.
 
-use crate::current_format::{self, check_extended_content, create_new_chains};
 use crate::fixture::*;
 use crate::portable_disk::open_portable_disk;
 use crate::stored_formats::{Content, WRITE_TIME};
+use crate::version_2::{self, create_new_chains};
 use certda_core::*;
-use certda_store::open_directory;
+use certda_store::{OpenedStore, open_directory};
 use std::collections::BTreeSet;
-use std::{fs, path::Path, time::Duration};
+use std::fs;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/store-v3");
 const FRAME_HEADER_BYTES: usize = 29;
 const NEW_APPS: [u8; 2] = [5, 6];
 
-fn create_new_records(chain: &[Block]) -> Vec<Record> {
+pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
     let (header, timestamp) = (chain[8].header, chain[8].timestamp);
     let round = WriterRound {
         app_id: header.app_id,
         number: 2,
-        replacement_end: 3,
-        nonce: [4; 16],
+        nonce: (3, [4; 16]),
         signature: Ed25519Signature([0xe1; 64]),
     };
-    let mut records = current_format::create_new_records(chain);
+    let mut records = version_2::create_new_records(chain);
     records.extend([
         Record::AttestedHeader(AttestedHeader {
             proposal: chain[8].to_signed_header().into(),
@@ -49,7 +47,7 @@ fn create_new_records(chain: &[Block]) -> Vec<Record> {
         Record::Intent(Intent {
             round,
             header,
-            denials: None,
+            kind: IntentKind::OrdinaryV3,
             signature: Ed25519Signature([0xe3; 64]),
         }),
         Record::Round(WriterRound { number: 9, ..round }),
@@ -57,37 +55,7 @@ fn create_new_records(chain: &[Block]) -> Vec<Record> {
     records
 }
 
-#[test]
-#[ignore = "writes the fixture"]
-fn write_fixture() {
-    let is_new = !Path::new(FIXTURE_PATH).exists();
-    assert!(
-        is_new,
-        "FIXTURE_PATH must be new: a fixture is never overwritten"
-    );
-    let (content, directory) = (Content::new(), current_format::copy_fixture());
-    let open_store = || {
-        content
-            .open_store(open_portable_disk(directory.path()))
-            .store
-    };
-    // The expiry of this segment gives the app a state floor.
-    let expired_block = Block::new(&content.network, 1, None, 100, START);
-    commit_records(
-        &open_store(),
-        &[Record::Certificate(expired_block.to_certificate())],
-    );
-    let (store, chains) = (open_store(), create_new_chains(&content.network, NEW_APPS));
-    store.maintain_storage(WRITE_TIME, Duration::ZERO).unwrap();
-    commit_records(&store, &create_new_records(&chains[0]));
-    assert_eq!(store.scrub_segments(1), Ok(false));
-    store.clear_lock_loss(WRITE_TIME).unwrap();
-    commit_records(&store, &create_new_records(&chains[1]));
-    drop(store);
-    dircpy::copy_dir(directory.path(), FIXTURE_PATH).unwrap();
-}
-
-fn copy_fixture() -> tempfile::TempDir {
+pub fn copy_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     dircpy::copy_dir(FIXTURE_PATH, directory.path()).unwrap();
     directory
@@ -108,11 +76,34 @@ fn the_fixture_has_every_table_and_every_record_kind_of_version_3() {
     assert_eq!(tags, (0..=13).collect());
 }
 
+/// For the fixture after `later_records`, of `later_chains`, were appended.
+pub fn check_extended_content(
+    content: &Content,
+    opened: &OpenedStore,
+    later_chains: &[Vec<Block>],
+    later_records: &[Record],
+) {
+    let chains = create_new_chains(&content.network, NEW_APPS);
+    let mut records = Vec::from_iter(chains.iter().flat_map(|chain| create_new_records(chain)));
+    records.extend_from_slice(later_records);
+    let all_chains = [&chains[..], later_chains].concat();
+    version_2::check_extended_content(content, opened, &all_chains, &records);
+    for chain in &chains {
+        let app = &opened.apps[&chain[0].header.app_id];
+        assert_ne!(app.attested, AttestedHeaders::EMPTY);
+        assert_eq!(app.debt.map(|debt| debt.durations_ms), Some([7, 8]));
+        assert_eq!(app.intents.round.map(|round| round.number), Some(9));
+        assert!(matches!(&app.intents.accepted[..], [intent] if intent.is_confirmed()));
+        assert_eq!(
+            (app.fence, app.intents.mark),
+            (Some(chain[0].timestamp), None)
+        );
+    }
+}
+
 #[test]
 fn the_fixture_opens_whole_with_its_index_and_without() {
     let content = Content::new();
-    let chains = create_new_chains(&content.network, NEW_APPS);
-    let records = Vec::from_iter(chains.iter().flat_map(|chain| create_new_records(chain)));
     for has_index in [true, false] {
         let directory = copy_fixture();
         let disk = open_portable_disk(directory.path());
@@ -122,14 +113,7 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
         let opened = content.open_store(disk);
         assert_eq!(opened.lock_loss.is_none(), has_index);
         assert_eq!(opened.store.get_recovered_until(), WRITE_TIME);
-        check_extended_content(&content, &opened, &chains, &records);
-        for chain in &chains {
-            let app = &opened.apps[&chain[0].header.app_id];
-            assert_ne!(app.attested, AttestedHeaders::EMPTY);
-            assert_eq!(app.debt.map(|debt| debt.durations_ms), Some([7, 8]));
-            assert_eq!(app.intents.round.map(|round| round.number), Some(9));
-            assert_eq!(app.intents.accepted.len(), 1);
-        }
+        check_extended_content(&content, &opened, &[], &[]);
     }
 }
 

@@ -31,11 +31,8 @@ pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
     let create_lock = |proposal, kind| Record::Lock(Lock { proposal, kind });
     let create_proposal = |index: usize| StateProposal::from(chain[index].to_signed_header());
     let replacement = StateProposal {
-        denials: Some(Box::new(Denials {
-            subject: Denial {
-                app_id,
-                sequence: 9,
-            },
+        kind: ProposalKind::ReplacementV3(Box::new(StoredDenials {
+            subject: (app_id, 9),
             timestamp,
             signers: chain[0].signers.clone(),
             signature: BlsSignature([0xd4; 48]),
