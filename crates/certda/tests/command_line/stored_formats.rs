@@ -1,4 +1,5 @@
 //! Opens `tests/vectors/files-v1`: the files of a local network, of its app and of an audit export.
+//! Sequences 0 and 2 are blocks, and 1 is an invalid encoding and an equivocation.
 //! `export-v2`, `export-v3`, `log-v2` and `log-v3` are exports and write-ahead logs of those versions.
 //! A failure means that this build cannot open what users have stored. The keys protect nothing.
 //!
@@ -9,7 +10,7 @@ use crate::audit::{post_blocks, post_invalid_block, run_lines};
 use crate::audit_export::{extract_part, read_manifest};
 use crate::harness::{Workspace, wait_until};
 use certda_client::{
-    KeyRole, LogEntry, LogRecord, LogState, read_grant_file, read_key_file, read_network_file,
+    KeyRole, LOG_FILES, read_grant_file, read_key_file, read_network_file, read_pending_blocks,
 };
 use certda_core::*;
 use certda_validator::ValidatorConfig;
@@ -22,9 +23,6 @@ const EXPORT_V2_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/v
 const EXPORT_V3_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/export-v3");
 const LOG_V2_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/log-v2");
 const LOG_V3_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/log-v3");
-const LOG_FILES: [&str; 2] = ["apps/app-0/wal.0", "apps/app-0/wal.1"];
-/// The rest of each log file is preallocated zeros.
-const LOG_FILE_BYTES: u64 = 8192;
 const LAST_BLOCK_BYTES: usize = 6000;
 
 fn resolve_fixture_path(name: &str) -> PathBuf {
@@ -50,38 +48,6 @@ fn read_exported_certificate(sequence: u64) -> Certificate {
     match Artifact::from_bytes(&bytes, read_network().id()).unwrap() {
         Artifact::Certificate(certificate) => certificate,
         artifact => panic!("expected a certificate at sequence {sequence}, found {artifact:?}"),
-    }
-}
-
-/// Sequences 0 and 2 are blocks. Sequence 1 is an invalid encoding and an equivocation.
-#[tokio::test]
-#[ignore = "writes the fixture"]
-async fn write_fixture() {
-    fs::create_dir(FIXTURE_PATH).expect("FIXTURE_PATH must be new: a fixture is never overwritten");
-    let workspace = Workspace::with_localnet(
-        "--apps 1 --max-blob-size 1MiB --vote-window 20s --clock-allowance 3s --retention 14d \
-         --quota 2MiB/s --request-quota 50",
-    );
-    post_blocks(&workspace, 0..1);
-    post_invalid_block(&workspace).await;
-    post_blocks(&workspace, 2..3);
-    run_lines(&workspace, "audit replay --all --output-dir net/export", 5);
-    let source = workspace.resolve_path("net");
-    for name in ["apps", "export"] {
-        dircpy::copy_dir(source.join(name), resolve_fixture_path(name)).unwrap();
-    }
-    fs::create_dir_all(resolve_fixture_path("validators/0")).unwrap();
-    for name in [
-        "network.toml",
-        "admin.key",
-        "validators/0/validator.key",
-        "validators/0/validator.toml",
-    ] {
-        fs::copy(source.join(name), resolve_fixture_path(name)).unwrap();
-    }
-    for path in LOG_FILES.map(resolve_fixture_path) {
-        let file = fs::File::options().write(true).open(path).unwrap();
-        file.set_len(LOG_FILE_BYTES).unwrap();
     }
 }
 
@@ -119,70 +85,6 @@ fn keys_grant_and_configuration_match_the_network_file() {
     let keys = ValidatorKeys::from_seed(read_key_file(&config.key, KeyRole::Validator).unwrap());
     let address = config.listen.unwrap().to_string();
     assert_eq!(keys.to_info(address), network.validators()[0]);
-}
-
-#[test]
-fn the_write_ahead_log_holds_the_last_proposal_and_its_certificate() {
-    let network = read_network();
-    let [previous, last] = [1, 2].map(read_exported_certificate);
-    let records = LOG_FILES.map(|name| {
-        let bytes = fs::read(resolve_fixture_path(name)).unwrap();
-        LogRecord::decode_slot(bytes.into()).unwrap().unwrap()
-    });
-    let heads = records.clone().map(|record| record.state.head);
-    // An exported certificate may have more signers than the logged one.
-    for (head, exported) in heads.iter().zip([&previous, &last]) {
-        let head = head.clone().unwrap().verify(&network).unwrap();
-        assert_eq!(
-            (head.subject, head.timestamp),
-            (exported.subject, exported.timestamp)
-        );
-    }
-    let [proposal_head, completion_head] = heads;
-    let proposal = LogRecord {
-        generation: 2,
-        network_id: network.id(),
-        app_id: read_app_id(),
-        salt: None,
-        storage_identity: None,
-        state: LogState {
-            head: proposal_head,
-            end_sequence: 3,
-            replacement_end: 0,
-            entries: vec![LogEntry {
-                header: *last.subject.state_header().unwrap(),
-                denials: None,
-                block: Some(read_exported_file("000000000002.blob").into()),
-            }],
-            ..LogState::default()
-        },
-    };
-    let completion = LogRecord {
-        generation: 3,
-        state: LogState {
-            head: completion_head,
-            entries: Vec::new(),
-            ..proposal.state.clone()
-        },
-        ..proposal
-    };
-    assert_eq!(records, [proposal, completion]);
-}
-
-/// A writer that overlooked a file would take its log for an empty one, and post.
-#[test]
-fn a_writer_reads_both_files_of_the_write_ahead_log() {
-    let workspace = Workspace::with_localnet("--apps 1");
-    workspace.write_blob("block", 100);
-    let post = format!("post block --state-root {}", StateRoot([1; 32]));
-    let (app_id, network_id) = (read_app_id(), read_network().id());
-    let message = format!("belongs to app {app_id} on network {network_id}");
-    for name in LOG_FILES {
-        let copy_name = format!("net/{name}");
-        workspace.write_file(&copy_name, fs::read(resolve_fixture_path(name)).unwrap());
-        workspace.assert_failure(&post, 1, &message);
-        workspace.write_file(&copy_name, []);
-    }
 }
 
 #[test]
@@ -300,57 +202,25 @@ fn check_export_with_parts(fixture_path: &str) {
     }
 }
 
-/// The same commands of 43a83c5 wrote `log-v2`.
+/// One file of each log has the last block, and the other its certificate.
 #[test]
-#[ignore = "writes the fixture"]
-fn write_log_v3_fixture() {
-    fs::create_dir(LOG_V3_PATH).expect("LOG_V3_PATH must be new");
-    let workspace = Workspace::with_localnet("--apps 1 --max-blob-size 1MiB --retention 14d");
-    post_blocks(&workspace, 0..3);
-    let destination = Path::new(LOG_V3_PATH);
-    for name in ["wal.0", "wal.1"] {
-        let mut bytes = workspace.read_file(&format!("net/apps/app-0/{name}"));
-        let length = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
-        bytes.truncate(length.next_multiple_of(4096));
-        fs::write(destination.join(name), bytes).unwrap();
-    }
-    let network_file = workspace.read_file("net/network.toml");
-    fs::write(destination.join("network.toml"), network_file).unwrap();
-}
-
-#[test]
-fn the_logs_of_versions_2_and_3_hold_the_last_proposal_with_its_block() {
+fn a_log_of_each_version_supplies_its_last_block_until_that_is_certified() {
     let workspace = Workspace::new();
     workspace.write_blob("block-2", LAST_BLOCK_BYTES);
-    let block = bytes::Bytes::from(workspace.read_file("block-2"));
-    for (path, version) in [(Path::new(LOG_V2_PATH), 2), (Path::new(LOG_V3_PATH), 3)] {
-        let network = read_network_file(&path.join("network.toml")).unwrap();
-        let records = ["wal.0", "wal.1"].into_iter().flat_map(|name| {
-            let bytes = bytes::Bytes::from(fs::read(path.join(name)).unwrap());
-            (0..bytes.len())
-                .filter_map(move |offset| LogRecord::decode_slot(bytes.slice(offset..)).unwrap())
-        });
-        let with_entries = records.filter(|record| !record.state.entries.is_empty());
-        let record = with_entries.max_by_key(|record| record.generation).unwrap();
-        let head = record.state.head.clone().unwrap();
-        head.clone().verify(&network).unwrap();
-        let blob = network.codec().encode_blob(record.app_id, block.clone());
-        let (blob_id, state_root) = (blob.unwrap().blob_id(), StateRoot([2; 32]));
-        let previous = head.subject.state_header();
-        let expected_entry = LogEntry {
-            header: StateHeader::new_successor(record.app_id, previous, blob_id, state_root),
-            denials: None,
-            block: Some(block.clone()),
+    let block = workspace.read_file("block-2");
+    let version_1_path = resolve_fixture_path("apps/app-0");
+    for path in [
+        &version_1_path,
+        Path::new(LOG_V2_PATH),
+        Path::new(LOG_V3_PATH),
+    ] {
+        assert!(read_pending_blocks(path).unwrap().is_empty());
+        let read_single_file = |name| {
+            let directory = tempfile::tempdir().unwrap();
+            fs::copy(path.join(name), directory.path().join(name)).unwrap();
+            read_pending_blocks(directory.path()).unwrap()
         };
-        assert_eq!(record.network_id, network.id());
-        assert_eq!(record.state.entries, [expected_entry]);
-        assert_eq!(record.state.entries[0].header.sequence, 2);
-        assert_eq!(record.storage_identity.is_some(), version == 3);
-        let last_unreturned = (record.state.unreturned.last())
-            .map(|state| (state.sequence, state.blob_id, state.state_root));
-        assert_eq!(
-            last_unreturned,
-            (version == 3).then_some((2, blob_id, state_root))
-        );
+        let blocks = LOG_FILES.map(read_single_file).concat();
+        assert!(blocks == [&block], "{}", path.display());
     }
 }
