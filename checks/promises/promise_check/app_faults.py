@@ -1,4 +1,4 @@
-"""Checks of apps that hide states, pipeline writes, lose their directory or exceed their quota."""
+"""Checks of apps that hide states, pipeline writes, lose their gateway or exceed their quota."""
 
 import statistics
 from collections import defaultdict
@@ -75,7 +75,7 @@ def check_sequence_gaps(history: History) -> Iterator[Violation]:
             yield Violation("a gap although no earlier write had failed", call)
 
 
-def check_directory_losses(history: History) -> Iterator[Violation]:
+def check_takeovers(history: History) -> Iterator[Violation]:
     """An app continues from its key and grant, with other bytes too (S18)."""
     attempts = defaultdict(list)
     for call in history.get_calls("replacement_post", "restored_post"):

@@ -66,12 +66,12 @@ class AuditorHost:
             tasks.append(pool.submit(observer.audit_apps, app_ids, settings.end_ms))
         tasks += [pool.submit(self._sample_availability), pool.submit(self._sample_holders)]
         for index, behavior in zip(apps.abandoning, ABANDONING_BEHAVIORS, strict=True):
-            directory = settings.copy_app(index)
+            directory = settings.get_app_directory(index)
             tasks.append(pool.submit(self._dishonest.abandon_uploads, directory, behavior))
         attacks = []
         for offset_ms, index, behavior, blob_size in self._schedule_dishonest_apps():
             sleep_until(settings.start_ms + offset_ms)
-            arguments = settings.copy_app(index), behavior, blob_size
+            arguments = settings.get_app_directory(index), behavior, blob_size
             attacks.append(pool.submit(self._dishonest.run_app, *arguments))
         sleep_until(settled_ms)
         sample_count = FINAL_AVAILABILITY_SAMPLE_COUNT

@@ -41,7 +41,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     holders.check_sampled_holders,
     app_faults.check_publication,
     app_faults.check_sequence_gaps,
-    app_faults.check_directory_losses,
+    app_faults.check_takeovers,
     app_faults.check_overload,
     coverage.check_coverage,
 ]

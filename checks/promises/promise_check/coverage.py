@@ -9,7 +9,7 @@ from .records import ABANDONING_BEHAVIORS, HIDDEN_STATE_BEHAVIORS
 
 
 def count_failovers(history: History) -> dict[str, int]:
-    """Classifies the blocks of lost directories by how far their writes had advanced."""
+    """Classifies the blocks of killed writers by how far their writes had advanced."""
     is_acknowledged = {
         (call.app_id, call.sequence): bool(call.artifact) for call in history.get_calls("lost_post")
     }
@@ -26,7 +26,7 @@ def count_failovers(history: History) -> dict[str, int]:
 
 def count_workloads(history: History) -> dict[str, int]:
     window_sizes = Counter((write.app_id, write.scheduled_ms) for write in history.writes)
-    posts = history.get_calls("dishonest_post")
+    posts, kills = history.get_calls("dishonest_post"), history.get_calls("writer_kill")
     return {
         **{
             f"{behavior} uploads": sum(
@@ -39,7 +39,8 @@ def count_workloads(history: History) -> dict[str, int]:
             for behavior in sorted(HIDDEN_STATE_BEHAVIORS)
         },
         "pipelined writes": sum(size for size in window_sizes.values() if size > 1),
-        "directory losses": len(history.get_calls("directory_loss")),
+        "restarts of a killed writer": sum(call.detail == "restart" for call in kills),
+        "failovers to a standby": sum(call.detail == "failover" for call in kills),
         **count_failovers(history),
         "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
         "availability audits that exit with 0": sum(

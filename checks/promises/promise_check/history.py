@@ -18,7 +18,7 @@ from .records import Call
 STATE_POSTS = ("post_block", "post_state")
 POSTS = (*STATE_POSTS, "post_blob")
 OVERLOAD_POSTS = ("overload_blob", "overload_state")
-# Around a lost directory. A `replacement_post` has other bytes than the two others.
+# Around a killed writer. A `replacement_post` has other bytes than the two others.
 RESTORE_POSTS = ("lost_post", "replacement_post", "restored_post")
 BLOB_READS = ("get_block", "get_blob", "get_by_certificate", "replay_block")
 StateKey = tuple[str, int]

@@ -97,14 +97,14 @@ def check_progress(history: History) -> Iterator[Violation]:
 def is_restoring(history: History, app_id: str, start_ms: int, end_ms: int) -> bool:
     return any(
         call.app_id == app_id and call.start_ms <= end_ms and call.end_ms >= start_ms
-        for call in history.get_calls("directory_loss", "directory_recovery")
+        for call in history.get_calls("writer_kill", "takeover")
     )
 
 
 def measure_resumption(history: History, outage: Interval) -> Iterator[tuple[Call, int]]:
     """Yields each app's first write after `outage`, and its delay.
 
-    Overloading apps start later, and `check_directory_losses` times an app that is being restored.
+    Overloading apps start later, and `check_takeovers` times an app that is in a takeover.
     """
     overloading_apps = {call.app_id for call in history.get_calls("overload")}
     for app_id, writes in group_writes(history).items():

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from .directory_loss import DirectoryLossApp
+from .failover import FailoverApp
 from .gateway import Gateway
 from .overload import OverloadApp
 from .reader import Reader
@@ -38,7 +38,7 @@ class LoadHost:
         return gateway
 
     def _start_write_gateway(self, name: str, app_indexes: Sequence[int]) -> Gateway:
-        options = [f"--app-dir={self._settings.copy_app(index)}" for index in app_indexes]
+        options = [f"--app-dir={self._settings.get_app_directory(index)}" for index in app_indexes]
         return self._start_gateway(name, self._settings.network_file, *options)
 
     def _create_writer(self, gateway: Gateway, app_index: int, block_size: int) -> Writer:
@@ -70,30 +70,31 @@ class LoadHost:
         wait_for_tasks(samples)
 
     def record_app_faults(self) -> None:
-        """Runs the app that loses its directory, and those that exceed their quotas."""
-        apps = [self._create_directory_loss_app(), *self._create_overload_apps()]
+        """Runs the app whose gateways are killed, and those that exceed their quotas."""
+        apps = [self._create_failover_app(), *self._create_overload_apps()]
         wait_for_tasks([self._pool.submit(app) for app in apps])
         sleep_until(self._settings.end_ms)
         self._reader.read_all_unexpired()
 
-    def _create_directory_loss_app(self) -> Callable[[], None]:
-        settings, index = self._settings, self._settings.apps.restored[0]
+    def _create_failover_app(self) -> Callable[[], None]:
+        index = self._settings.apps.restored[0]
+        relays = dict(self._start_relayed_gateway(name, index) for name in ("first", "second"))
+        writer = self._create_writer(next(iter(relays)), index, SMALL_BLOCK_SIZE)
+        writer.reads_own_head = True
+        return FailoverApp(writer, relays, self._settings.network, self._log).post_blocks
+
+    def _start_relayed_gateway(self, name: str, app_index: int) -> tuple[Gateway, Relay]:
+        settings = self._settings
         relay, text = Relay(settings.network.addresses), settings.network_file.read_text()
         # Addresses are not part of the network id.
         relay_addresses = iter(relay.addresses)
         text = re.sub(
             r'(?m)^address = ".*"', lambda _: f'address = "{next(relay_addresses)}"', text
         )
-        network_file = settings.work_directory / "relayed-network.toml"
+        network_file = settings.work_directory / f"{name}-network.toml"
         network_file.write_text(text)
-        directory = settings.copy_app(index)
-        gateway = self._start_gateway("restored", network_file, f"--app-dir={directory}")
-        writer = self._create_writer(gateway, index, SMALL_BLOCK_SIZE)
-        writer.reads_own_head = True
-        original_directory = settings.get_app_directory(index)
-        return DirectoryLossApp(
-            writer, relay, settings.network, original_directory, directory, self._log
-        ).post_blocks
+        option = f"--app-dir={settings.get_app_directory(app_index)}"
+        return self._start_gateway(name, network_file, option), relay
 
     def _create_overload_apps(self) -> Iterator[Callable[[], None]]:
         """Each overload has one app in each flow."""

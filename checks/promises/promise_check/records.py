@@ -10,7 +10,7 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 
 RETRYABLE_OUTCOMES = frozenset(
-    {"connection_error", "outcome_unknown", "overloaded", "pending", "unavailable"}
+    {"connection_error", "outcome_unknown", "overloaded", "pending", "preempted", "unavailable"}
 )
 # A `replay` covers this many sequences, up to its own.
 REPLAY_BLOCK_COUNT = 20

@@ -1,7 +1,6 @@
 """The options that all recorders of a run share, and the apps that each workload uses."""
 
 import itertools
-import shutil
 import tomllib
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -83,12 +82,6 @@ class Settings:
 
     def read_app_ids(self, *ranges: range) -> list[str]:
         return [self.read_grant(index)["app_id"] for index in itertools.chain(*ranges)]
-
-    def copy_app(self, index: int) -> Path:
-        """Write-ahead logs belong on this host's own disk."""
-        destination = self.work_directory / "apps" / str(index)
-        shutil.copytree(self.get_app_directory(index), destination)
-        return destination
 
 
 def wait_for_tasks(tasks: list[Future[Any]]) -> None:

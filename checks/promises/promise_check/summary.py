@@ -100,8 +100,8 @@ def summarize_history(history: History) -> dict[str, object]:
             {"quota": call.size, "goodput": round(measure_goodput(history, call), 1)}
             for call in history.get_calls("overload")
         ],
-        "directory_recovery_ms": compute_percentiles(
-            [call.end_ms - call.start_ms for call in history.get_calls("directory_recovery")]
+        "takeover_ms": compute_percentiles(
+            [call.end_ms - call.start_ms for call in history.get_calls("takeover")]
         ),
         "final_holders": summarize_holders(history),
         "write_latency_ms": compute_percentiles(

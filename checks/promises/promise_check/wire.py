@@ -13,7 +13,11 @@ from dataclasses import dataclass, replace
 
 from .records import Call, CallLog, get_time_ms
 
-FRAME_HEADER = struct.Struct("<IQB")
+# The payload's length, the request id, the flags, the class, the app index and the epoch.
+REQUEST_HEADER = struct.Struct("<IQBBHI")
+RESPONSE_HEADER = struct.Struct("<IQ")
+READ_CLASS = 3
+HEARTBEAT_REQUEST_ID = 2**64 - 1
 # The message's tag, and a list of one item: `GetFragments` and `Fragments` both have tag 3.
 MESSAGE_PREFIX = struct.pack("<BI", 3, 1)
 FRAGMENT_PREFIX = MESSAGE_PREFIX + b"\0"
@@ -31,6 +35,10 @@ def verify_openssl_version(openssl: str) -> None:
     result = subprocess.run([openssl, "s_client", "-help"], capture_output=True, text=True)
     if RAW_PUBLIC_KEY_OPTION not in result.stdout + result.stderr:
         raise ValueError(f"{openssl} lacks {RAW_PUBLIC_KEY_OPTION}: expected OpenSSL 3.2 or later")
+
+
+def encode_read_header(request_id: int, payload_bytes: int) -> bytes:
+    return REQUEST_HEADER.pack(payload_bytes, request_id, 0, READ_CLASS, 0, 0)
 
 
 @dataclass
@@ -77,8 +85,8 @@ class FragmentClient:
         """Returns the payloads that arrive before the timeout, by their index in `blob_ids`."""
         command = ["timeout", str(CONNECTION_TIMEOUT_SECONDS), self.openssl, "s_client", "-brief"]
         command += ["-nocommands", RAW_PUBLIC_KEY_OPTION, "-connect", address]
-        command += ["-alpn", f"certda/2/{self.network_id}"]
-        payloads = {}
+        command += ["-alpn", f"certda/3/{self.network_id}"]
+        payloads: dict[int, bytes] = {}
         with (
             suppress(BrokenPipeError, struct.error),
             subprocess.Popen(
@@ -88,10 +96,13 @@ class FragmentClient:
             assert process.stdin and process.stdout
             for request_id, blob_id in enumerate(blob_ids):
                 request = MESSAGE_PREFIX + bytes.fromhex(blob_id)
-                process.stdin.write(FRAME_HEADER.pack(len(request), request_id, 0) + request)
+                process.stdin.write(encode_read_header(request_id, len(request)) + request)
             # Closing the input would end `s_client` before the responses arrive.
             process.stdin.flush()
-            for _ in blob_ids:
-                length, request_id, _ = FRAME_HEADER.unpack(process.stdout.read(FRAME_HEADER.size))
-                payloads[request_id] = process.stdout.read(min(length, MAX_RESPONSE_BYTES))
+            while len(payloads) < len(blob_ids):
+                header = process.stdout.read(RESPONSE_HEADER.size)
+                length, request_id = RESPONSE_HEADER.unpack(header)
+                payload = process.stdout.read(min(length, MAX_RESPONSE_BYTES))
+                if request_id != HEARTBEAT_REQUEST_ID:
+                    payloads[request_id] = payload
         return payloads

@@ -1,4 +1,4 @@
-"""The checks of hidden states, pipelines, lost directories and overload can each fail."""
+"""The checks of hidden states, pipelines, takeovers and overload can each fail."""
 
 from dataclasses import replace
 from typing import Any
@@ -44,13 +44,13 @@ HIDDEN = replace(WRITES[1], operation="dishonest_post", detail="hidden-chain")
 PUBLISHED = build_replay(55_000, "ok", 0, 1)
 GAP = build_failure(WRITES[1], "sequence_gap", start_ms=START_MS - 10, end_ms=START_MS + 2000)
 EARLIER_FAILURE = build_failure(WRITES[0], "connection_error", start_ms=START_MS - 10)
-LOSS = Call("directory_loss", app_id=APP_ID, sequence=0, size=1, start_ms=START_MS - 1000)
+LOSS = Call("writer_kill", app_id=APP_ID, sequence=0, size=1, start_ms=START_MS - 1000)
 REPLACEMENT = replace(WRITES[0], operation="replacement_post")
 RESTORED = replace(WRITES[1], operation="restored_post", sequence=0)
 REFUSED = [build_failure(REPLACEMENT, "unavailable"), RESTORED]
 CONFLICT = build_failure(REPLACEMENT, "conflict")
 LATE_WRITE = replace(WRITES[0], end_ms=OUTAGE[0].end_ms + 5001)
-RECOVERY = replace(LOSS, operation="directory_recovery", end_ms=LATE_WRITE.end_ms)
+RECOVERY = replace(LOSS, operation="takeover", end_ms=LATE_WRITE.end_ms)
 PENDING_HEAD = Call(
     "get_head", app_id=APP_ID, outcome="pending", start_ms=START_MS, end_ms=START_MS
 )
@@ -69,21 +69,21 @@ VIOLATING_CASES: list[Case] = [
         [*WRITES, EARLIER_FAILURE, replace(GAP, start_ms=WRITES[0].end_ms + 1)],
         [],
     ),
-    (app_faults.check_directory_losses, [LOSS, *REFUSED], []),
-    (app_faults.check_directory_losses, [replace(LOSS, size=4), *REFUSED], []),
-    (app_faults.check_directory_losses, [LOSS, REFUSED[0]], LIAR),
-    (app_faults.check_directory_losses, [LOSS, build_failure(RESTORED, "pending"), RESTORED], LIAR),
+    (app_faults.check_takeovers, [LOSS, *REFUSED], []),
+    (app_faults.check_takeovers, [replace(LOSS, size=4), *REFUSED], []),
+    (app_faults.check_takeovers, [LOSS, REFUSED[0]], LIAR),
+    (app_faults.check_takeovers, [LOSS, build_failure(RESTORED, "pending"), RESTORED], LIAR),
     (
-        app_faults.check_directory_losses,
+        app_faults.check_takeovers,
         [LOSS, build_failure(REPLACEMENT, "sequence_blocked"), RESTORED],
         OUTAGE,
     ),
     (
-        app_faults.check_directory_losses,
+        app_faults.check_takeovers,
         [LOSS, CONFLICT, build_failure(RESTORED, "conflict"), RESTORED],
         [],
     ),
-    (app_faults.check_directory_losses, [LOSS, CONFLICT, RESTORED], []),
+    (app_faults.check_takeovers, [LOSS, CONFLICT, RESTORED], []),
     (app_faults.check_overload, build_overload(state_count=17), []),
     (app_faults.check_overload, build_overload(drain_ms=30_001), []),
     (app_faults.check_overload, build_overload(latency_ms=1001), []),
@@ -106,10 +106,10 @@ VIOLATING_CASES: list[Case] = [
         [*WRITES, LOSS, RECOVERY, replace(PENDING_HEAD, end_ms=RECOVERY.end_ms + 2001)],
         LIAR,
     ),
-    (app_faults.check_directory_losses, [replace(LOSS, size=3), *REFUSED], LIAR),
+    (app_faults.check_takeovers, [replace(LOSS, size=3), *REFUSED], LIAR),
     (liveness.check_retrieval, [replace(WRITES[0], operation="overload_state")], []),
     (liveness.check_resumption, [LATE_WRITE, replace(RECOVERY, end_ms=START_MS)], OUTAGE),
-    (app_faults.check_directory_losses, [LOSS, *REFUSED], LIAR),
+    (app_faults.check_takeovers, [LOSS, *REFUSED], LIAR),
     (liveness.check_read_availability, [*WRITES, LOSS, RECOVERY, PENDING_HEAD], LIAR),
 ]
 PERMITTED_CASES: list[Case] = [
@@ -117,9 +117,9 @@ PERMITTED_CASES: list[Case] = [
     (app_faults.check_publication, [HIDDEN], OUTAGE),
     (app_faults.check_publication, [replace(HIDDEN, detail="rival-header")], []),
     (app_faults.check_sequence_gaps, [*WRITES, GAP, EARLIER_FAILURE], []),
-    (app_faults.check_directory_losses, [LOSS, REPLACEMENT], []),
+    (app_faults.check_takeovers, [LOSS, REPLACEMENT], []),
     (
-        app_faults.check_directory_losses,
+        app_faults.check_takeovers,
         [LOSS, CONFLICT, replace(RESTORED, start_ms=START_MS + 1, end_ms=START_MS + 10_000)],
         [],
     ),

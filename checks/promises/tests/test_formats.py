@@ -11,6 +11,7 @@ from blake3 import blake3
 from promise_check.artifacts import Verifier
 from promise_check.codec import Codec
 from promise_check.network import Network
+from promise_check.wire import encode_read_header
 
 VECTORS_DIRECTORY = Path(__file__).parents[3] / "tests" / "vectors"
 CERTIFICATE_VECTORS = json.loads((VECTORS_DIRECTORY / "certificates.json").read_text())
@@ -44,6 +45,15 @@ def test_equivocation_verdict(vector: dict[str, Any]) -> None:
 def test_blob_id(vector: dict[str, Any]) -> None:
     blob = blake3(struct.pack("<Q", vector["seed"])).digest(vector["size"])
     assert Codec(vector["n"]).compute_blob_id(CODEC_VECTORS["app_id"], blob) == vector["blob_id"]
+
+
+def test_request_header() -> None:
+    vectors = json.loads((VECTORS_DIRECTORY / "wire.json").read_text())
+    request, header = (
+        next(entry["bytes"] for entry in vectors[section] if entry["variant"] == "GetFragments")
+        for section in ("Request", "request_headers")
+    )
+    assert encode_read_header(0x0102030405060708, len(request) // 2).hex() == header
 
 
 @pytest.mark.parametrize("vector", CODEC_VECTORS["invalid"])

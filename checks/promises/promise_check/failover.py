@@ -1,80 +1,87 @@
-"""An honest app whose gateway is killed during a write, and restored from its key and grant."""
+"""An honest app whose gateway is killed during a write, and restarts or has a standby take over."""
 
 import itertools
 import random
-import shutil
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass, replace
-from pathlib import Path
 
+from .gateway import Gateway
 from .network import Network
 from .records import Call, CallLog, get_time_ms
 from .relay import Relay
 from .writer import DRAIN_TIMEOUT_MS, RETRY_DELAY_SECONDS, Writer
 
-BLOCKS_BETWEEN_LOSSES = 5
+BLOCKS_BETWEEN_KILLS = 5
 LOST_WINDOW_SIZES = (1, 4)
-# The round trips that reach every validator, so that the blob, the intent or the header is cut off.
+# The round trips that reach every validator. The next one is cut off: the prepared intent, the
+# signed header or the certificate. Beside a faulty validator, the confirmed intent comes second.
 PERMITTED_ROUND_TRIPS = (0, 1, 2)
+# Whether the standby takes over. The length is coprime with those of the other cycles.
+FAILOVER_CYCLE = (True, False, True, True, False, True, False)
 # How long the gateway may send before it is killed, unless its writes are acknowledged earlier.
 UPLOAD_SECONDS = 0.5
-# The last loss leaves this much of the load for its recovery.
+# The last kill leaves this much of the load for its recovery.
 FINAL_MARGIN_MS = 15_000
 
 
 @dataclass
-class DirectoryLossApp:
-    """`writer.gateway` holds only this app, in `app_directory`, and connects through `relay`."""
+class FailoverApp:
+    """Both gateways of `relays` hold only this app, and `writer.gateway` is the active one."""
 
     writer: Writer
-    relay: Relay
+    relays: dict[Gateway, Relay]
     network: Network
-    original_directory: Path
-    app_directory: Path
     log: CallLog
 
     def post_blocks(self) -> None:
         count, bound = self.network.validator_count, self.network.fault_bound
         data_count = count - 2 * bound
         holder_counts = itertools.cycle([1, data_count - 1, data_count, count - bound, count])
-        writer = self.writer
         round_trip_counts = itertools.cycle(PERMITTED_ROUND_TRIPS)
+        failovers = itertools.cycle(FAILOVER_CYCLE)
         for holder_count, window_size in zip(holder_counts, itertools.cycle(LOST_WINDOW_SIZES)):
-            sequence = writer.post_blocks(BLOCKS_BETWEEN_LOSSES)
-            if sequence is None or get_time_ms() > writer.end_ms - FINAL_MARGIN_MS:
+            sequence = self.writer.post_blocks(BLOCKS_BETWEEN_KILLS)
+            if sequence is None or get_time_ms() > self.writer.end_ms - FINAL_MARGIN_MS:
                 return
             sequences = range(sequence, sequence + window_size)
-            self.relay.permitted_round_trips = next(round_trip_counts)
-            if not self._lose_directory(sequences, holder_count):
+            self.relays[self.writer.gateway].permitted_round_trips = next(round_trip_counts)
+            if not self._kill_writer(sequences, holder_count, next(failovers)):
                 return
-            writer = replace(writer, first_sequence=sequences.stop, start_ms=get_time_ms())
+            self.writer = replace(
+                self.writer, first_sequence=sequences.stop, start_ms=get_time_ms()
+            )
 
-    def _lose_directory(self, sequences: range, holder_count: int) -> bool:
-        """Logs a `directory_loss` until the restart, and a `directory_recovery` from then on.
+    def _kill_writer(self, sequences: range, holder_count: int, is_failover: bool) -> bool:
+        """Logs a `writer_kill` until a gateway is available, and a `takeover` from then on.
 
         The `size` of both is `holder_count`. Returns whether all `sequences` have a state.
         """
         writer, indexes = self.writer, range(self.network.validator_count)
-        loss = Call("directory_loss", app_id=writer.app_id, sequence=sequences[0])
-        loss.size, loss.start_ms = holder_count, get_time_ms()
-        self.relay.reachable_indexes = random.sample(indexes, holder_count)
+        gateway, relay = writer.gateway, self.relays[writer.gateway]
+        kill = Call("writer_kill", app_id=writer.app_id, sequence=sequences[0], size=holder_count)
+        kill.detail, kill.start_ms = "failover" if is_failover else "restart", get_time_ms()
+        relay.reachable_indexes = random.sample(indexes, holder_count)
         with ThreadPoolExecutor(len(sequences)) as pool:
             posts = [pool.submit(self._send_block, "lost_post", item, 0) for item in sequences]
             wait(posts, UPLOAD_SECONDS)
-            writer.gateway.stop_process(signal.SIGKILL)
+            gateway.stop_process(signal.SIGKILL)
         threading.Thread(target=writer.reader.read_head, args=(writer.app_id,), daemon=True).start()
-        self.relay.reachable_indexes = indexes
-        shutil.rmtree(self.app_directory)
-        shutil.copytree(self.original_directory, self.app_directory)
-        writer.gateway.start_process()
-        self.log.append_call(loss)
-        recovery = replace(loss, operation="directory_recovery", start_ms=loss.end_ms, end_ms=0)
+        relay.reachable_indexes = indexes
+        if is_failover:
+            (standby,) = self.relays.keys() - {gateway}
+            self.writer = replace(writer, gateway=standby)
+        else:
+            gateway.start_process()
+        self.log.append_call(kill)
+        takeover = replace(kill, operation="takeover", start_ms=kill.end_ms, end_ms=0)
         is_recovered = all(self._recover_sequence(sequence) for sequence in sequences)
-        recovery.outcome = "ok" if is_recovered else "blocked"
-        self.log.append_call(recovery)
+        takeover.outcome = "ok" if is_recovered else "blocked"
+        self.log.append_call(takeover)
+        if is_failover:
+            gateway.start_process()
         return is_recovered
 
     def _recover_sequence(self, sequence: int) -> bool:
