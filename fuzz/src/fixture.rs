@@ -43,6 +43,8 @@ pub struct Fixture {
     pub blob_proposal: BlobProposal,
     /// Replaces the second block's header.
     pub replacement: StateProposal,
+    /// A mark after the first block, and a confirmed and a prepared intent for the next two.
+    pub intents: Intents,
 }
 
 impl Fixture {
@@ -79,11 +81,6 @@ impl Fixture {
             ..first.header
         };
         let certify = |subject| certify_subject(&network, subject, START);
-        let denial = Denial {
-            app_id,
-            sequence: 1,
-        };
-        let denials = Some(certify_subject(&network, denial, START));
         let SignedHeader {
             header, timestamp, ..
         } = blocks[1].signed_header;
@@ -108,8 +105,9 @@ impl Fixture {
                 network.id(),
                 replacing_header,
                 timestamp,
-                denials,
+                true,
             ),
+            intents: create_intents(&app_key, network.id(), &blocks),
             invalid_proof: invalid_proof.into_inner(),
             blocks,
             app_key,
@@ -148,10 +146,23 @@ impl Fixture {
     }
 
     pub fn check_state_proposal(&self, proposal: &StateProposal) {
-        if proposal.denials.is_none() {
+        if !proposal.is_replacement() {
             self.check_signed_header(proposal.signed_header);
         } else if proposal.clone().verify(&self.network).is_ok() {
-            assert_eq!(*proposal, self.replacement);
+            assert_eq!(proposal.signed_header, self.replacement.signed_header);
+        }
+    }
+
+    /// Only what the app signed may verify.
+    pub fn check_intents(&self, intents: &Intents) {
+        let (app_id, network_id) = (self.grant.app_id, self.network.id());
+        let round = (intents.round).filter(|round| round.is_signed_by(app_id, network_id));
+        assert!(round.is_none() || round == self.intents.round);
+        let mark = (intents.mark).filter(|mark| mark.is_signed_by(app_id, network_id));
+        assert!(mark.is_none() || mark == self.intents.mark);
+        for intent in &intents.accepted {
+            let is_signed = intent.is_signed_by(app_id, network_id, round);
+            assert_eq!(is_signed, self.intents.accepted.contains(intent));
         }
     }
 
@@ -188,6 +199,30 @@ pub fn decode_canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> O
     let value = decode(bytes).ok()?;
     assert_eq!(encode(&value), bytes);
     Some(value)
+}
+
+fn create_intents(key: &Ed25519SecretKey, network_id: NetworkId, blocks: &[Block]) -> Intents {
+    let round = WriterRound::sign(key, network_id, 1, Default::default());
+    let (timestamp, is_replacement) = (START, false);
+    let kinds = [
+        IntentKind::Confirmed {
+            timestamp,
+            is_replacement,
+        },
+        IntentKind::Prepared {
+            timestamp,
+            is_replacement,
+            fast_quorum: VALIDATOR_COUNT.into(),
+        },
+    ];
+    let sign_intent = |(block, kind): (&Block, _)| {
+        Intent::sign(key, network_id, round, block.signed_header.header, kind)
+    };
+    Intents {
+        round: Some(round),
+        accepted: blocks[1..].iter().zip(kinds).map(sign_intent).collect(),
+        mark: Some(Mark::sign(key, network_id, round, 1, 0)),
+    }
 }
 
 fn create_network(admin_key: Ed25519PublicKey) -> Arc<Network> {

@@ -23,14 +23,25 @@ pub fn check_input(input: &[u8]) {
         Some(Request::Complete(completion)) => {
             check_proposal(completion.timestamp, completion.proposal)
         }
-        Some(Request::Deny { denial, timestamp }) => {
-            let result =
-                create_app_state().handle_denial(denial, timestamp, network.parameters(), START);
-            assert!(result.is_err() || denial.sequence > 1);
+        Some(Request::PromiseRound(round)) => {
+            let round = Some(round);
+            FIXTURE.check_intents(&Intents {
+                round,
+                ..Intents::EMPTY
+            });
         }
-        Some(Request::AcceptIntent(intent)) => {
-            assert!(!intent.is_signed_by(FIXTURE.grant.app_id, network.id(), None));
-            let _ = create_app_state().handle_intent(&intent);
+        Some(Request::Prepare { intent, fragment }) => {
+            (fragment.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
+            check_intent(*intent);
+        }
+        Some(Request::ConfirmIntent(intent)) => check_intent(*intent),
+        Some(Request::AcceptMark { mark, head }) => {
+            (head.iter()).for_each(|head| FIXTURE.check_certificate(head));
+            let mut state = create_app_state();
+            if let Ok(accepted) = state.handle_mark(*mark) {
+                (accepted.record.iter()).for_each(|record| state.apply_record(record));
+                FIXTURE.check_intents(&state.intents);
+            }
         }
         Some(Request::SubmitCertificate { certificate, .. }) => {
             FIXTURE.check_certificate(&certificate)
@@ -69,6 +80,19 @@ fn create_app_state() -> AppState {
     state.apply_record(&Record::Certificate(FIXTURE.blocks[0].certificate.clone()));
     state.apply_record(&Record::Lock(FIXTURE.blocks[1].create_lock(LockKind::Own)));
     state
+}
+
+/// A validator stores an intent without checking its signature.
+fn check_intent(intent: Intent) {
+    let mut state = create_app_state();
+    if let Ok(accepted) = state.handle_intent(&intent) {
+        (accepted.record.iter()).for_each(|record| state.apply_record(record));
+    }
+    let accepted = vec![intent];
+    FIXTURE.check_intents(&Intents {
+        accepted,
+        ..Intents::EMPTY
+    });
 }
 
 fn check_proposal(timestamp: Timestamp, Proposal { body, fragment }: Proposal) {
@@ -121,12 +145,15 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             timestamp,
             receipts: None,
         })),
-        Request::Deny {
-            denial: Denial {
-                app_id,
-                sequence: 2,
-            },
-            timestamp,
+        Request::PromiseRound(FIXTURE.intents.round.unwrap()),
+        Request::ConfirmIntent(Box::new(FIXTURE.intents.accepted[0].clone())),
+        Request::Prepare {
+            intent: Box::new(FIXTURE.intents.accepted[1].clone()),
+            fragment: Some(FIXTURE.blocks[2].blob.get_fragment(VALIDATOR)),
+        },
+        Request::AcceptMark {
+            mark: Box::new(FIXTURE.intents.mark.unwrap()),
+            head: Some(FIXTURE.blocks[0].certificate.clone()),
         },
         Request::from_certificate(block.certificate.clone()),
         Request::GetFragments {
@@ -150,7 +177,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetCertificates { keys },
         Request::CatchUp { after: None },
-        Request::GetUnresolvedAge,
+        Request::GetUnresolvedAge {
+            includes_windows: true,
+            max_age_ms: Some(1),
+        },
         Request::GetPromises {
             blob_ids: blob_ids(),
         },

@@ -38,6 +38,7 @@ pub fn check_input(input: &[u8]) {
             }
         }
         Some(Response::Certificates(certificates)) => check_batch(certificates.0),
+        Some(Response::RoundPromise(promise)) => check_promise(*promise),
         _ => {}
     }
 }
@@ -53,6 +54,19 @@ fn check_app_state(state: &AppState) {
         .clone()
         .apply_head(&FIXTURE.blocks[0].signed_header.header);
     let _ = (state.equivocation).map(|proof| proof.verify(FIXTURE.network.id()));
+}
+
+/// A takeover decides on any promise, and adopts only a genuine head.
+fn check_promise(promise: RoundPromise) {
+    FIXTURE.check_intents(&promise.intents);
+    let thresholds = FIXTURE.network.thresholds();
+    let mut takeover = Takeover::new(FIXTURE.grant.app_id, thresholds, None);
+    let promise = takeover.verify_promise(&FIXTURE.network, promise);
+    for validator in thresholds.validator_indexes() {
+        takeover.add_promise(validator, promise.clone());
+    }
+    (takeover.head().iter()).for_each(|head| FIXTURE.check_certificate(head));
+    takeover.find_successor(takeover.head_header());
 }
 
 /// A batch gives the same verdicts as single checks.
@@ -141,6 +155,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             is_app_state_current: true,
             is_history_complete: true,
         })),
+        Response::RoundPromise(Box::new(RoundPromise {
+            intents: FIXTURE.intents.clone(),
+            ..app_state.create_round_promise()
+        })),
         Response::Apps(AppsPage {
             boot_id,
             apps: List(vec![(app_id, app_state)]),
@@ -157,7 +175,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             &block.certificate,
         )])),
         Response::Certificates(List(FIXTURE.list_certificates()[2..6].to_vec())),
-        Response::UnresolvedAge { age_ms: 1 },
+        Response::UnresolvedAge {
+            age_ms: 1,
+            undecided_prefixes: vec![2],
+        },
         Response::Promises(List(vec![None, Some(START)])),
         Response::Needs(List(vec![true, false])),
         Response::Repaired { attempted_count: 1 },
