@@ -175,6 +175,11 @@ impl Fixture {
                 self.check_state_proposal(state);
                 StateProposal::clone(state).into()
             }
+            // The signature of its round is not checked, but the intent's own covers it.
+            Authorization::Intent(intent) => {
+                assert!(self.intents.accepted.contains(intent));
+                BlobProposal::from_intent(intent).unwrap()
+            }
             _ => self.blob_proposal.clone(),
         };
         assert_eq!(*proposal, expected);

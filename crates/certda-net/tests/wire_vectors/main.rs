@@ -18,6 +18,8 @@ use variants::*;
 
 const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors/wire.json");
 
+const SPECIFICATION: &str = include_str!("../../../../docs/wire.md");
+
 struct Vectors {
     stored: Value,
     /// The sections that have been checked.
@@ -51,6 +53,17 @@ impl Vectors {
             list_tags::<T>(),
             "each variant of {section} needs a vector"
         );
+        // `Subject` is specified with the signed messages.
+        if section != "Subject" {
+            let rows = values
+                .iter()
+                .map(|value| (encode(value)[0], get_variant_name(value)));
+            assert_eq!(
+                list_specified_variants(section),
+                rows.collect(),
+                "docs/wire.md"
+            );
+        }
         let entries = values.iter().map(|value| {
             json!({ "variant": get_variant_name(value), "bytes": hex::encode(encode(value)) })
         });
@@ -104,6 +117,21 @@ impl Vectors {
         };
         assert_eq!(authentication.verify(&network, &binding), Ok(()));
     }
+}
+
+/// The tag and the name in each row of the specification's table for `type_name`.
+fn list_specified_variants(type_name: &str) -> BTreeSet<(u8, String)> {
+    let heading = format!("| Tag | `{type_name}` |");
+    let table = SPECIFICATION
+        .lines()
+        .skip_while(|line| !line.starts_with(&heading));
+    let parse_row = |row: &str| {
+        let cells = Vec::from_iter(row.split('|').map(|cell| cell.trim_matches([' ', '`'])));
+        (cells[1].parse().unwrap(), cells[2].to_owned())
+    };
+    (table.skip(2).take_while(|line| !line.is_empty()))
+        .map(parse_row)
+        .collect()
 }
 
 fn get_variant_name(value: &impl Debug) -> String {

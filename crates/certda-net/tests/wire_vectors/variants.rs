@@ -137,6 +137,7 @@ pub fn list_requests() -> Vec<Request> {
             body: blob_body,
             fragment: Some(create_fragment()),
         }),
+        Request::GetIntents { app_id: APP_ID },
     ]
 }
 
@@ -285,11 +286,12 @@ pub fn list_proposal_bodies() -> [ProposalBody; 2] {
     ]
 }
 
-pub fn list_authorizations() -> [Authorization; 3] {
+pub fn list_authorizations() -> [Authorization; 4] {
     [
         Authorization::Unsigned,
         Authorization::Blob(Ed25519Signature([0xe4; 64])),
         Authorization::State(Box::new(create_replacement())),
+        Authorization::Intent(Box::new(create_intent(CONFIRMED))),
     ]
 }
 
