@@ -79,6 +79,7 @@ impl AppState {
             head: self.head.clone(),
             intents: self.intents.clone(),
             locks: self.locks.clone(),
+            grant: self.grant.clone(),
         }
     }
 

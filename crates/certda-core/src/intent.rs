@@ -9,8 +9,8 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, LOCK_WINDOW, Locks, Mark,
-    NetworkId, StateHeader, StateRoot, StoredDenials, SubjectHash, Thresholds, Timestamp,
+    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, LOCK_WINDOW, Locks,
+    Mark, NetworkId, StateHeader, StateRoot, StoredDenials, SubjectHash, Thresholds, Timestamp,
     WriterRound, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -223,4 +223,6 @@ pub struct RoundPromise {
     pub head: Option<Certificate>,
     pub intents: Intents,
     pub locks: Locks,
+    /// The one that the validator enforces, which may be later than the writer's.
+    pub grant: Option<AppGrant>,
 }

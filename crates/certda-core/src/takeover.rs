@@ -236,6 +236,16 @@ impl Promises {
         }
     }
 
+    /// Whether a writer of this release has ended a takeover of the app.
+    pub fn has_mark(&self) -> bool {
+        self.intents.mark.is_some()
+    }
+
+    /// Whether a header at `sequence` or above is locked.
+    pub fn has_lock_from(&self, sequence: u64) -> bool {
+        (self.signed_headers.keys()).any(|header| header.sequence >= sequence)
+    }
+
     /// Whether a header above the head is locked without its intent. The choice among such headers
     /// improves with every further promise.
     pub fn has_lock_without_intent(&self) -> bool {

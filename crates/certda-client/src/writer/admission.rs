@@ -3,8 +3,8 @@
 //!
 //! See journal/writer-window.md.
 
-use super::WriteError;
-use certda_core::Quota;
+use super::error::WriteError;
+use certda_core::{LOCK_WINDOW, Quota};
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +19,7 @@ const BYTE_BURST: Duration = Duration::from_secs(6);
 const REQUEST_BURST: Duration = Duration::from_secs(3);
 /// A full window of states, and as many blobs for the next ones.
 #[expect(clippy::cast_possible_truncation, reason = "the window is small")]
-const MAX_CONCURRENCY: usize = 2 * super::chain::WINDOW_LENGTH as usize;
+const MAX_CONCURRENCY: usize = LOCK_WINDOW as usize;
 /// Half a window, so that the state of a blob does not wait for the window.
 const MAX_CONCURRENCY_NEAR_TIMEOUT: usize = MAX_CONCURRENCY / 4;
 /// Doubles to a full window within three writes.
@@ -35,6 +35,9 @@ const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 /// The concurrency limit does not bound a queue that many writers share: each takes it for its base latency.
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(7500);
 const MIN_BYTE_LIMIT: u64 = 64 << 10;
+
+/// The round trips of a state, after that of its blob.
+pub(super) const STATE_ROUND_TRIP_COUNT: u32 = 2;
 
 /// The write's sequence, and its index in the order of arrival.
 type ReservationKey = (Option<u64>, u64);
@@ -205,7 +208,6 @@ impl Admission {
         self: &Arc<Self>,
         upload_bytes: Option<u64>,
         sequence: Option<u64>,
-        block_round_trip_count: u32,
         deadline: Instant,
     ) -> Result<Reservation, WriteError> {
         let timeout = deadline.saturating_duration_since(Instant::now());
@@ -225,7 +227,8 @@ impl Admission {
             start_deadline: deadline - max_delay,
             arrived_at: Instant::now(),
             timeout,
-            block_round_trip_count,
+            // Those of a block in two calls, which is never faster than one.
+            block_round_trip_count: STATE_ROUND_TRIP_COUNT + u32::from(upload_bytes.is_some()),
         })
     }
 

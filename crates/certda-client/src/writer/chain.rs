@@ -1,317 +1,426 @@
-//! A writer's knowledge of its app's chain: the head, and the window of headers that follow it.
+//! One writer's view of its app's chain, as a state machine without I/O or time (S18).
 //!
-//! A header is signed only after it is synced to the log, and stays in the window until a
-//! certificate covers it. Every await point of `pipeline` and `recovery` leaves this true.
+//! Its inputs are [`Event`]s and new blocks, and its outputs are [`Step`]s:
+//!
+//! ```text
+//! Idle -> Promising -> Finishing -> Running
+//!          a quorum     the earlier   new blocks, and the mark
+//!          of promises  writers' headers
+//! ```
+//!
+//! Each header in the window is announced, then signed, then certified. Announcements overlap, but a
+//! header is signed only after all before it, in this round: a certificate of its predecessor is no
+//! substitute, since another writer may have signed another child of that.
 
-use super::WriteError;
-use super::admission::Permit;
-use super::blob_storage::BlobStorage;
-use super::context::Context;
-use super::dispersal::{Dispersal, Upload};
-use super::log::{LogEntry, LogState, WriteAheadLog};
-use super::state_post::{Call, CallId, CallQueue};
-use super::submission::start_submission;
-use super::unreturned::ReturnStatus;
-use super::vote_request::VoteRequests;
+use super::announcement::Announcement;
 use certda_core::{
-    Certificate, Denials, EncodedBlob, Intents, LOCK_WINDOW, StateHeader, StateProposal, Verified,
-    WriterRound,
+    AppId, BlobId, Candidate, Certificate, Promises, StateHeader, StateRoot, Successor, Timestamp,
+    ValidatorIndex, Verified, WriterRound,
 };
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// The most headers in flight. A validator's head lags, so its window is larger.
-pub(super) const WINDOW_LENGTH: u64 = LOCK_WINDOW / 2;
+/// The result of a step.
+pub(super) enum Event {
+    /// At least a quorum's. It replaces the earlier ones.
+    Promised(Box<Promises>),
+    CandidateStored {
+        header: StateHeader,
+        timestamp: Timestamp,
+    },
+    BlobAbsent {
+        header: StateHeader,
+        validators: BTreeSet<ValidatorIndex>,
+    },
+    Marked,
+    Announced {
+        sequence: u64,
+    },
+    Certified(Box<Verified<Certificate>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct MarkPlan {
+    pub round: WriterRound,
+    pub head: Option<Verified<Certificate>>,
+    pub next_sequence: u64,
+    pub replacement_end: u64,
+}
+
+/// What the chain's driver must do, in order.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    /// Submit a head that this writer has not obtained itself.
+    SubmitHead(Verified<Certificate>),
+    StoreCandidate {
+        header: StateHeader,
+        needs_offer: bool,
+    },
+    ConfirmCandidate {
+        announcement: Announcement,
+        timestamp: Timestamp,
+        /// That of the intent which made it a candidate.
+        earlier_round: Option<WriterRound>,
+    },
+    /// Cancel the takeover's remaining steps. Every header below `next_sequence` is certified.
+    EndTakeover {
+        next_sequence: u64,
+    },
+    SendMark(Box<MarkPlan>),
+    Sign {
+        header: StateHeader,
+        is_replacement: bool,
+        has_rival: bool,
+    },
+    /// The first header of the window has left it.
+    Release(Verified<Certificate>),
+}
+
+enum ChainState {
+    Idle,
+    Promising(WriterRound),
+    Finishing(Takeover),
+    Running(Session),
+}
+
+struct Takeover {
+    round: WriterRound,
+    promises: Box<Promises>,
+    /// For each header with a running or finished [`Step::StoreCandidate`].
+    blobs: BTreeMap<StateHeader, CandidateBlob>,
+    /// The candidate that follows the window.
+    awaited: Option<StateHeader>,
+}
+
+#[derive(Default)]
+struct CandidateBlob {
+    stored_at: Option<Timestamp>,
+    absent: BTreeSet<ValidatorIndex>,
+    needs_offer: bool,
+}
+
+struct Session {
+    mark: Box<MarkPlan>,
+    is_marked: bool,
+    /// The takeover has dropped a header that some validators may have locked.
+    has_rival: bool,
+}
+
+enum Stage {
+    Announcing,
+    Announced,
+    Signed,
+    Certified(Box<Verified<Certificate>>),
+}
+
+struct Entry {
+    header: StateHeader,
+    is_replacement: bool,
+    stage: Stage,
+}
 
 pub(super) struct Chain {
-    pub context: Arc<Context>,
-    pub queue: Arc<CallQueue>,
-    /// The unanswered calls, in their order of arrival.
-    pub calls: VecDeque<Call>,
-    pub log: WriteAheadLog,
-    pub is_log_loaded: bool,
-    /// The highest state certificate known.
-    pub head: Option<Verified<Certificate>>,
-    /// Consecutive headers, the first of which follows `head`.
-    pub window: VecDeque<Entry>,
-    /// A lost log may have signed headers without intents below this sequence, so new ones there are
-    /// replacements.
-    pub replacement_end: u64,
-    /// When the validators last confirmed `head`. `None` if they must be asked.
-    pub confirmed_at: Option<Instant>,
-    /// The validators' locks above `head`; of one sequence, the most widely locked first.
-    pub locks: Vec<StateProposal>,
-    /// The highest known round, the intents that the promises for `round` showed, and its own.
-    pub intents: Intents,
-    /// The latest round that a quorum has promised to this writer.
-    pub round: Option<WriterRound>,
-    /// The highest known round below `round`.
-    pub previous_round: Option<WriterRound>,
-    /// A validator outside the quorum of promises may have another writer's unsigned intent.
-    pub may_have_unseen_intent: bool,
-    /// A sequence needs a second intent, and a round permits only one.
-    pub is_round_used_up: bool,
-    /// A head that one validator has reported, and that the next view may lack.
-    pub reported_head: Option<Verified<Certificate>>,
-    pub contention: Contention,
+    app_id: AppId,
+    state: ChainState,
+    head: Option<Verified<Certificate>>,
+    /// Calls below this sequence may be answered: a quorum can certify those states again.
+    final_end: u64,
+    window: VecDeque<Entry>,
+    steps: VecDeque<Step>,
 }
 
-/// What recovery has found out about the next sequence.
-#[derive(Default)]
-pub(super) struct Contention {
-    /// It has chosen among the headers in `Chain::intents` and `Chain::locks`.
-    pub is_resolved: bool,
-    /// The locked header that it chose and could not retrieve.
-    pub lost_header: Option<StateHeader>,
-    /// More than `f` validators hold a lock on a rival of each.
-    pub refused_headers: BTreeSet<StateHeader>,
-    pub is_denial_refused: bool,
-}
-
-pub(super) struct Entry {
-    pub header: StateHeader,
-    /// Set for a replacement.
-    pub denials: Option<Denials>,
-    /// `None` for a certified blob that is neither in the log nor retrieved.
-    pub blob: Option<EncodedBlob>,
-    /// Set while `blob` is unloaded.
-    pub unloaded_size: Option<u64>,
-    pub upload: Upload,
-    /// A dispersal has offered the fragments to every validator.
-    pub is_uploaded: bool,
-    pub storage: BlobStorage,
-    /// When the chain first proposed the blob.
-    pub blob_proposed_at: Option<Instant>,
-    pub is_logged: bool,
-    /// A new header that has never been synced, and so has no signature.
-    pub is_discardable: bool,
-    /// `None` for a header that recovery has taken over. No new header follows it until it is certified.
-    pub permits: Option<(Permit, OwnedSemaphorePermit)>,
-    pub progress: Progress,
-}
-
-pub(super) enum Progress {
-    Unsent,
-    /// Its intent is in flight.
-    Announcing(VoteRequests),
-    /// It may be signed after the earlier entries.
-    Announced,
-    InFlight(VoteRequests),
-    /// Waits for the certificates of the earlier entries.
-    Certified(Box<(Dispersal, Verified<Certificate>)>),
-}
-
-impl Entry {
-    pub fn new(header: StateHeader, denials: Option<Denials>, blob: Option<EncodedBlob>) -> Self {
-        Self {
-            header,
-            denials,
-            blob,
-            unloaded_size: None,
-            upload: Upload::Eager,
-            is_uploaded: false,
-            storage: BlobStorage::Unknown,
-            blob_proposed_at: None,
-            is_logged: false,
-            is_discardable: false,
-            permits: None,
-            progress: Progress::Unsent,
-        }
-    }
-
-    /// For the next dispersal. The validators probably have the fragments of a header that recovery
-    /// has taken over.
-    pub fn take_upload(&mut self) -> Upload {
-        match std::mem::replace(&mut self.is_uploaded, true) || self.permits.is_none() {
-            true => Upload::OnRequest,
-            false => self.upload,
-        }
-    }
+fn get_next_sequence(previous: Option<&StateHeader>) -> u64 {
+    previous.map_or(0, |header| header.sequence.saturating_add(1))
 }
 
 impl Chain {
-    pub fn new(context: Arc<Context>, log: WriteAheadLog) -> Self {
+    pub fn new(app_id: AppId) -> Self {
         Self {
-            context,
-            queue: Arc::default(),
-            calls: VecDeque::new(),
-            log,
-            is_log_loaded: false,
+            app_id,
+            state: ChainState::Idle,
             head: None,
+            final_end: 0,
             window: VecDeque::new(),
-            replacement_end: 0,
-            confirmed_at: None,
-            locks: Vec::new(),
-            intents: Intents::EMPTY,
-            round: None,
-            previous_round: None,
-            may_have_unseen_intent: false,
-            is_round_used_up: false,
-            reported_head: None,
-            contention: Contention::default(),
+            steps: VecDeque::new(),
         }
     }
 
-    pub fn head_header(&self) -> Option<&StateHeader> {
+    pub fn head(&self) -> Option<&Verified<Certificate>> {
+        self.head.as_ref()
+    }
+
+    fn head_header(&self) -> Option<&StateHeader> {
         self.head.as_ref()?.subject.state_header()
     }
 
+    fn get_last_header(&self) -> Option<&StateHeader> {
+        (self.window.back().map(|entry| &entry.header)).or(self.head_header())
+    }
+
+    /// The sequence after the head.
     pub fn next_sequence(&self) -> u64 {
-        (self.head_header()).map_or(0, |header| header.sequence.saturating_add(1))
+        get_next_sequence(self.head_header())
     }
 
-    /// The sequence of the next new header.
+    /// The sequence after the window.
     pub fn end_sequence(&self) -> u64 {
-        (self.next_sequence()).saturating_add(self.window.len() as u64)
+        get_next_sequence(self.get_last_header())
     }
 
-    pub fn has_entry(&self, header: &StateHeader) -> bool {
-        self.window.iter().any(|entry| entry.header == *header)
+    pub fn final_end(&self) -> u64 {
+        self.final_end
     }
 
-    /// Takes over the new calls, and discards those whose callers have left.
-    pub fn receive_calls(&mut self) {
-        self.queue.state.send_if_modified(|state| {
-            self.calls.extend(state.new_calls.drain(..));
-            false
-        });
-        self.calls.retain(|call| !call.answer.is_closed());
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, ChainState::Idle)
     }
 
-    /// Removes the calls that `is_selected` accepts, and returns them in order.
-    pub fn take_calls(&mut self, is_selected: impl Fn(&Call) -> bool) -> VecDeque<Call> {
-        if !self.calls.iter().any(&is_selected) {
-            return VecDeque::new();
-        }
-        let selected;
-        (selected, self.calls) = self.calls.drain(..).partition(is_selected);
-        selected
+    pub fn is_window_empty(&self) -> bool {
+        self.window.is_empty()
     }
 
-    pub fn fail_calls(&mut self, error: &WriteError, is_selected: impl Fn(&Call) -> bool) {
-        for call in self.take_calls(is_selected) {
-            let _ = call.answer.send(Err(error.clone()));
-        }
+    /// Whether no header of an earlier round can take a sequence from the head on.
+    pub fn is_marked(&self) -> bool {
+        matches!(&self.state, ChainState::Running(session) if session.is_marked)
     }
 
-    /// Answers the calls whose sequences `head` covers.
-    pub fn answer_calls(&mut self) {
-        let next_sequence = self.next_sequence();
-        for call in self.take_calls(|call| call.sequence.is_some_and(|own| own < next_sequence)) {
-            let sequence = call.sequence.unwrap_or_default();
-            let head = self.head.clone().filter(|_| sequence + 1 == next_sequence);
-            let _ = call.answer.send(Ok((sequence, head)));
+    /// A later writer must learn of the replacements before it can meet one of their intents.
+    pub fn accepts_blocks(&self) -> bool {
+        matches!(&self.state, ChainState::Running(Session { mark, is_marked, .. })
+            if *is_marked || mark.next_sequence >= mark.replacement_end)
+    }
+
+    /// The header that a takeover can neither finish nor drop yet.
+    pub fn get_awaited_candidate(&self) -> Option<&StateHeader> {
+        match &self.state {
+            ChainState::Finishing(takeover) => takeover.awaited.as_ref(),
+            _ => None,
         }
     }
 
-    pub fn append_entry(&mut self, entry: Entry, call_id: CallId, status: ReturnStatus) {
-        (self.context.unreturned.lock()).insert_header(&entry.header, call_id, status);
-        self.window.push_back(entry);
+    /// Whether a block for `sequence` waits for no other block, or may be the one that a takeover needs.
+    pub fn can_use_block(&self, sequence: u64) -> bool {
+        match &self.state {
+            ChainState::Finishing(takeover) if takeover.awaited.is_none() => {
+                sequence < self.next_sequence()
+            }
+            _ => sequence <= self.end_sequence(),
+        }
     }
 
-    /// Discards headers that another one has superseded. Their calls keep their sequences.
-    pub fn clear_window(&mut self) {
-        (self.context.unreturned.lock()).truncate_records(self.next_sequence());
+    pub fn has_split_locks(&self) -> bool {
+        matches!(&self.state, ChainState::Finishing(takeover)
+            if takeover.promises.has_split_locks(self.head_header()))
+    }
+
+    pub fn poll_step(&mut self) -> Option<Step> {
+        self.steps.pop_front()
+    }
+
+    /// Forgets the round and the window. The caller cancels all steps.
+    pub fn reset(&mut self) {
+        self.state = ChainState::Idle;
         self.window.clear();
+        self.steps.clear();
     }
 
-    /// Returns and submits the certificates at the start of the window, in order.
-    pub fn release_certified_entries(&mut self) {
-        let is_certified = |entry: &Entry| matches!(entry.progress, Progress::Certified(_));
-        while self.window.front().is_some_and(is_certified) {
-            self.remove_first_entry();
+    /// For a caller that has cancelled all steps, because no call waits. Without a header in flight,
+    /// the round stays usable.
+    pub fn suspend(&mut self) {
+        match &self.state {
+            ChainState::Running(session) if self.window.is_empty() => {
+                let mark = (!session.is_marked).then(|| Step::SendMark(session.mark.clone()));
+                self.steps = mark.into_iter().collect();
+            }
+            _ => self.reset(),
         }
     }
 
-    /// The first entry is final, with a certificate of its own or as an ancestor of one.
-    pub fn remove_first_entry(&mut self) {
-        let progress = self.window.pop_front().map(|entry| entry.progress);
-        if let Some(Progress::Certified(certified)) = progress {
-            let (dispersal, certificate) = *certified;
-            start_submission(dispersal, &certificate);
-            let sequence = Some(self.next_sequence());
-            let calls = self.calls.iter().filter(|call| call.sequence == sequence);
-            for content in calls.filter_map(|call| call.content.as_ref()) {
-                content.is_dispersed.store(true, Ordering::Relaxed);
-            }
-            self.advance_head(certificate);
+    /// The caller collects the promises of `round`, starting from [`Self::head`].
+    pub fn begin_takeover(&mut self, round: WriterRound) {
+        self.reset();
+        self.state = ChainState::Promising(round);
+    }
+
+    /// Does nothing unless the window is empty and `head` is higher.
+    pub fn adopt_head(&mut self, head: &Verified<Certificate>) {
+        if self.window.is_empty()
+            && get_next_sequence(head.subject.state_header()) > self.next_sequence()
+        {
+            self.head = Some(head.clone());
+            self.steps.push_back(Step::SubmitHead(head.clone()));
         }
     }
 
-    pub fn advance_head(&mut self, certificate: Verified<Certificate>) {
-        self.head = Some(certificate);
-        let next_sequence = self.next_sequence();
-        (self.locks).retain(|lock| lock.header().sequence >= next_sequence);
-        self.intents.remove_below(next_sequence);
-        self.contention = Contention::default();
-        self.answer_calls();
-    }
-
-    /// Leaves the entries to recovery, once their dispersals have been dropped.
-    pub fn suspend_entries(&mut self) {
-        for entry in &mut self.window {
-            entry.permits = None;
-            if !matches!(entry.progress, Progress::Certified(_)) {
-                entry.progress = Progress::Unsent;
-            }
-            if let BlobStorage::InFlight(_) = entry.storage {
-                entry.storage = BlobStorage::Unknown;
-            }
-        }
-    }
-
-    /// Syncs the entries that are not logged yet with one write, and returns the end of them.
-    pub fn write_log(&self) -> impl Future<Output = Result<u64, WriteError>> + use<> {
-        // The validators keep a certified blob for the log, unless it can expire.
-        let can_expire = self.context.client.network.parameters().retention.is_some();
-        let create_log_entry = |entry: &Entry| LogEntry {
-            header: entry.header,
-            denials: entry.denials.clone(),
-            block: (entry.blob.as_ref())
-                .filter(|_| entry.upload == Upload::Eager || can_expire)
-                .map(EncodedBlob::bytes),
+    /// Returns the announcement that the caller must make, or `None` unless it [`Self::accepts_blocks`].
+    pub fn append_block(&mut self, blob_id: BlobId, state_root: StateRoot) -> Option<Announcement> {
+        let ChainState::Running(Session { mark, .. }) = &self.state else {
+            return None;
         };
-        let new_entries = self.window.iter().filter(|entry| !entry.is_logged);
-        let end_sequence = self.end_sequence();
-        let state = LogState {
-            head: self.head.as_deref().cloned(),
-            end_sequence,
-            replacement_end: self.replacement_end,
-            entries: new_entries.map(create_log_entry).collect(),
-            ..LogState::default()
+        let header =
+            StateHeader::new_successor(self.app_id, self.get_last_header(), blob_id, state_root);
+        let announcement = Announcement {
+            round: mark.round,
+            header,
+            is_replacement: header.sequence < mark.replacement_end,
         };
-        let log = self.log.clone();
-        async move { log.write_state(state).await.map(|()| end_sequence) }
+        self.accepts_blocks()
+            .then(|| self.append_entry(announcement))
     }
 
-    /// A failed write discards the new headers, or a block that the log cannot hold would block all others.
-    pub fn handle_log_result(&mut self, result: Result<u64, WriteError>) -> Result<(), WriteError> {
-        let end_sequence = result.inspect_err(|_| {
-            self.window.retain(|entry| !entry.is_discardable);
-            (self.context.unreturned.lock()).truncate_records(self.end_sequence());
-        })?;
-        let mut new_replacement = None;
-        for entry in (self.window.iter_mut()).filter(|own| own.header.sequence < end_sequence) {
-            if entry.is_discardable && entry.denials.is_some() {
-                new_replacement = Some(entry.header);
+    fn append_entry(&mut self, announcement: Announcement) -> Announcement {
+        self.window.push_back(Entry {
+            header: announcement.header,
+            is_replacement: announcement.is_replacement,
+            stage: Stage::Announcing,
+        });
+        announcement
+    }
+
+    pub fn handle_event(&mut self, event: Event) {
+        match (event, &mut self.state) {
+            (Event::Promised(promises), ChainState::Promising(round)) => {
+                self.state = ChainState::Finishing(Takeover {
+                    round: *round,
+                    promises,
+                    blobs: BTreeMap::new(),
+                    awaited: None,
+                });
             }
-            (entry.is_logged, entry.is_discardable) = (true, false);
+            (Event::Promised(promises), ChainState::Finishing(own)) => own.promises = promises,
+            (Event::CandidateStored { header, timestamp }, ChainState::Finishing(own)) => {
+                own.blobs.entry(header).or_default().stored_at = Some(timestamp);
+            }
+            (Event::BlobAbsent { header, validators }, ChainState::Finishing(own)) => {
+                own.blobs.entry(header).or_default().absent = validators;
+            }
+            (Event::Marked, ChainState::Running(session)) => {
+                session.is_marked = true;
+                self.final_end = self.final_end.max(session.mark.next_sequence);
+            }
+            (Event::Announced { sequence }, _) => self.set_stage(sequence, Stage::Announced),
+            (Event::Certified(certificate), _) => {
+                if let Some(header) = certificate.subject.state_header() {
+                    self.set_stage(header.sequence, Stage::Certified(certificate));
+                }
+            }
+            _ => {}
         }
-        if let Some(header) = new_replacement {
-            self.shorten_replacement_range(&header);
-        }
-        Ok(())
+        self.advance_window();
+        self.state = match std::mem::replace(&mut self.state, ChainState::Idle) {
+            ChainState::Finishing(takeover) => self.advance_takeover(takeover),
+            state => state,
+        };
     }
 
-    /// Records which states the callers have, so that after a restart the same content is a new
-    /// state. Between two posts, the next record makes this unnecessary.
-    pub async fn log_returned_head(&mut self) -> Result<(), WriteError> {
-        if self.is_log_loaded {
-            self.write_log().await?;
+    fn set_stage(&mut self, sequence: u64, stage: Stage) {
+        let mut entries = self.window.iter_mut();
+        if let Some(entry) = entries.find(|entry| entry.header.sequence == sequence) {
+            entry.stage = stage;
         }
-        Ok(())
+    }
+
+    fn advance_window(&mut self) {
+        let (is_running, has_rival) = match &self.state {
+            ChainState::Running(session) => (true, session.has_rival),
+            // The mark follows, and has a quorum store the last candidate's certificate.
+            _ => (false, false),
+        };
+        let entries = self.window.iter_mut();
+        for entry in entries.take_while(|entry| !matches!(entry.stage, Stage::Announcing)) {
+            if let Stage::Announced = entry.stage {
+                entry.stage = Stage::Signed;
+                self.steps.push_back(Step::Sign {
+                    header: entry.header,
+                    is_replacement: entry.is_replacement,
+                    has_rival,
+                });
+            }
+        }
+        while let Some(Entry {
+            stage: Stage::Certified(certificate),
+            ..
+        }) = (self.window).pop_front_if(|entry| matches!(entry.stage, Stage::Certified(_)))
+        {
+            self.head = Some(Verified::clone(&certificate));
+            self.steps.push_back(Step::Release(*certificate));
+            if is_running {
+                self.final_end = self.next_sequence();
+            }
+        }
+    }
+
+    /// Appends the candidates whose blobs are stored, and starts to store those after them. A sequence
+    /// counts as free only once the window is empty, so that late promises can still show a candidate.
+    fn advance_takeover(&mut self, mut takeover: Takeover) -> ChainState {
+        if let Some(head) = takeover.promises.head() {
+            self.adopt_head(head);
+        }
+        takeover.awaited = None;
+        let mut previous = self.get_last_header().copied();
+        loop {
+            let (candidate, needs_offer) = match takeover.promises.find_successor(previous.as_ref())
+            {
+                Successor::Candidate(candidate) => (candidate, false),
+                Successor::Dropped(candidate) => (candidate, true),
+                Successor::Free if takeover.awaited.is_none() && self.window.is_empty() => {
+                    return self.end_takeover(&takeover, false);
+                }
+                Successor::Free | Successor::Certified => return ChainState::Finishing(takeover),
+            };
+            let Candidate {
+                header,
+                is_replacement,
+                round: earlier_round,
+            } = candidate;
+            let blob = takeover.blobs.get(&header);
+            if blob.is_none_or(|blob| blob.needs_offer && !needs_offer) {
+                self.steps.push_back(Step::StoreCandidate {
+                    header,
+                    needs_offer,
+                });
+                takeover.blobs.entry(header).or_default().needs_offer = needs_offer;
+            }
+            let blob = &takeover.blobs[&header];
+            match blob.stored_at {
+                _ if takeover.awaited.is_some() => {}
+                Some(timestamp) => {
+                    let round = takeover.round;
+                    let announcement = self.append_entry(Announcement {
+                        round,
+                        header,
+                        is_replacement,
+                    });
+                    (self.steps).push_back(Step::ConfirmCandidate {
+                        announcement,
+                        timestamp,
+                        earlier_round,
+                    });
+                }
+                None if self.window.is_empty()
+                    && takeover.promises.is_lost(&header, &blob.absent) =>
+                {
+                    return self.end_takeover(&takeover, true);
+                }
+                None => takeover.awaited = Some(header),
+            }
+            previous = Some(header);
+        }
+    }
+
+    fn end_takeover(&mut self, takeover: &Takeover, has_lost_header: bool) -> ChainState {
+        let (promises, next_sequence) = (&takeover.promises, self.next_sequence());
+        let mark = Box::new(MarkPlan {
+            round: takeover.round,
+            head: self.head.clone(),
+            next_sequence,
+            replacement_end: promises.compute_replacement_end(next_sequence, has_lost_header),
+        });
+        self.steps.push_back(Step::EndTakeover { next_sequence });
+        self.steps.push_back(Step::SendMark(mark.clone()));
+        ChainState::Running(Session {
+            mark,
+            is_marked: false,
+            has_rival: has_lost_header || promises.has_lock_from(next_sequence),
+        })
     }
 }

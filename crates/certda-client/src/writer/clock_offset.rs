@@ -1,27 +1,27 @@
 //! The correction of a local clock that the validators reject.
 
-use super::context::Context;
-use crate::{ReadError, Reader};
-use certda_core::Timestamp;
-use std::sync::Arc;
+use crate::{Client, Reader};
+use certda_core::{Parameters, Timestamp, check_vote_window};
 use std::time::Duration;
 
-/// Most rounds reach a quorum sooner, so a validator with a wrong clock causes no samples.
+/// Most requests reach a quorum sooner, so a validator with a wrong clock causes no samples.
 const SAMPLE_DELAY: Duration = Duration::from_secs(1);
 
-/// The offset to the clocks of a quorum, for a round that too few refusals cannot correct.
-pub(super) async fn sample_clock_offset(context: Arc<Context>) -> Result<ClockOffset, ReadError> {
+/// The offset to the clocks of a quorum, for a request that too few refusals cannot correct.
+pub(super) async fn sample_clock_offset(
+    client: Client,
+    offset: ClockOffset,
+) -> Option<ClockOffset> {
     tokio::time::sleep(SAMPLE_DELAY).await;
-    let client = &context.client;
-    let validator_time = Reader::new(client.clone()).get_validator_time().await?;
+    let validator_time = Reader::new(client.clone())
+        .get_validator_time()
+        .await
+        .ok()?;
     // Faulty validators can lower a sample without bound. A correct one accepts the present offset,
     // or more than `f` would refuse it, and the others are within the allowance of that one.
-    let min_time = context.get_corrected_time() - client.network.parameters().clock_allowance;
-    let validator_time = validator_time.max(min_time);
-    Ok(ClockOffset::from_times(
-        client.environment.now(),
-        validator_time,
-    ))
+    let now = client.environment.now();
+    let min_time = offset.correct_time(now) - client.network.parameters().clock_allowance;
+    Some(ClockOffset::from_times(now, validator_time.max(min_time)))
 }
 
 /// Milliseconds from the local clock to the validators' clocks.
@@ -43,8 +43,22 @@ impl ClockOffset {
         Timestamp(local_time.0.saturating_add_signed(self.0))
     }
 
-    pub fn compute_distance(self, other: Self) -> Duration {
-        Duration::from_millis(self.0.abs_diff(other.0))
+    /// Whether a validator that refused a timestamp with this offset accepts one with `sample`.
+    pub fn is_improved_by(
+        self,
+        sample: Self,
+        mut reports: impl Iterator<Item = Self>,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> bool {
+        let is_accepted = |own: Self, report: Self| {
+            check_vote_window(parameters, own.correct_time(now), report.correct_time(now)).is_ok()
+        };
+        // A report omits the request's delay, so a refused offset may appear to be accepted.
+        let is_distant =
+            Duration::from_millis(self.0.abs_diff(sample.0)) > parameters.clock_allowance;
+        reports
+            .any(|report| is_accepted(sample, report) && (is_distant || !is_accepted(self, report)))
     }
 
     /// Moves only as far as more than `max_faulty` of `reports` agree, so never past the offset of

@@ -1,84 +1,62 @@
-//! What one writer's calls and background tasks share.
+//! What one writer's calls and steps share.
 
-use super::WriteError;
-use super::admission::{Admission, Reservation};
-use super::blob_cache::BlobCache;
+use super::admission::Admission;
 use super::clock_offset::ClockOffset;
-use super::expected_posts::ExpectedPosts;
-use super::grant_refresh::AppliedGrant;
-use super::send_order::ResponseTimes;
-use super::state_blobs::STATE_BLOB_BUDGET_BYTES;
+use super::collector::QuorumCollector;
+use super::error::WriteError;
+use super::observations::Observations;
+use super::retrieval::{BlobOffers, RetrievalBudget};
 use super::submission::Submissions;
-use super::takeover_budget::TakeoverBudget;
-use super::unreturned::UnreturnedStates;
-use super::vote_request::FIRST_BACKOFF;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, Thresholds, Timestamp, ValidatorIndex,
+    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, NetworkId, Thresholds, Timestamp,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 /// Up to this size, encoding holds an async thread for about 0.1 ms, and a job would add a thread switch.
 const MAX_INLINE_ENCODING_BYTES: usize = 16 << 10;
+const GRANT_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Context {
     pub client: Client,
     pub key: Ed25519SecretKey,
     pub app_id: AppId,
-    is_single_round_trip: AtomicBool,
-    pub applied_grant: Mutex<AppliedGrant>,
+    pub fast_quorum: AtomicUsize,
+    /// The serial number of the grant that `admission` follows, and when that was last read.
+    applied_grant: Mutex<(u64, Instant)>,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
+    pub clock_offset: Mutex<ClockOffset>,
     pub submissions: Submissions,
-    pub blob_cache: BlobCache,
-    pub state_blob_budget: Arc<Semaphore>,
-    /// Without one, a takeover holds a whole window.
-    pub takeover_budget: OnceLock<Box<dyn TakeoverBudget>>,
-    pub expected_posts: ExpectedPosts,
-    pub unreturned: Mutex<UnreturnedStates>,
-}
-
-/// What earlier dispersals showed about the validators. It affects only timing and cost.
-#[derive(Default)]
-pub(super) struct Observations {
-    /// Sent an invalid vote, and no valid one has been checked since.
-    pub suspects: BTreeSet<ValidatorIndex>,
-    /// Did not answer the last proposal within its grace period.
-    pub silent_validators: BTreeSet<ValidatorIndex>,
-    /// How long the last proposal took to reach its quorum.
-    pub quorum_latency: Duration,
-    pub response_times: ResponseTimes,
-    /// The last block's state was certified before the votes for its blob could become overdue.
-    pub was_last_block_prompt: bool,
-    /// Refused `StoreBlob` as malformed, as a validator of an earlier release does.
-    pub validators_without_store_blob: BTreeSet<ValidatorIndex>,
-    pub clock_offset: ClockOffset,
-    /// Later than the last denials, and no earlier than any lock seen.
-    pub min_timestamp: Timestamp,
+    pub offers: BlobOffers,
+    pub retrieval_budget: Mutex<Arc<dyn RetrievalBudget>>,
+    /// May hold the write-ahead log of an earlier release.
+    pub app_directory: OnceLock<PathBuf>,
+    /// The chain's requests in flight, each with its sequence. They explain a call's timeout.
+    requests: Mutex<Vec<(u64, Weak<Mutex<QuorumCollector>>)>>,
 }
 
 impl Context {
     pub fn new(client: Client, key: Ed25519SecretKey, grant: &AppGrant) -> Self {
         Self {
             app_id: key.app_id(),
-            is_single_round_trip: AtomicBool::new(false),
-            applied_grant: AppliedGrant::new(grant).into(),
+            fast_quorum: client.network.thresholds().validator_count().into(),
+            applied_grant: Mutex::new((grant.serial_number, Instant::now())),
             admission: Admission::new(grant.quota),
             observations: Mutex::default(),
-            submissions: Submissions::new(),
-            state_blob_budget: Arc::new(Semaphore::new(STATE_BLOB_BUDGET_BYTES as usize)),
-            blob_cache: BlobCache::new(client.environment.clone()),
-            takeover_budget: OnceLock::new(),
-            expected_posts: ExpectedPosts::default(),
-            unreturned: Mutex::default(),
+            clock_offset: Mutex::default(),
+            submissions: Submissions::new(client.clone()),
+            offers: BlobOffers::default(),
+            retrieval_budget: Mutex::new(super::retrieval::create_default_budget()),
+            app_directory: OnceLock::new(),
+            requests: Mutex::default(),
             client,
             key,
         }
@@ -88,71 +66,22 @@ impl Context {
         self.client.network.thresholds()
     }
 
-    pub fn is_single_round_trip(&self) -> bool {
-        self.is_single_round_trip.load(Ordering::Relaxed)
+    pub fn network_id(&self) -> NetworkId {
+        self.client.network.id()
     }
 
-    /// The round trips from the start of a state post to its certificate.
-    pub fn count_round_trips(&self, has_upload: bool) -> u32 {
-        match self.is_single_round_trip() {
-            true => 1,
-            false => 2 + u32::from(has_upload),
-        }
-    }
-
-    pub fn reserve_write(
-        &self,
-        upload_bytes: Option<u64>,
-        sequence: Option<u64>,
-        deadline: Instant,
-    ) -> Result<Reservation, WriteError> {
-        // Those of a block in two calls, which is never faster than one.
-        let round_trip_count = u32::from(upload_bytes.is_some()) + self.count_round_trips(false);
-        (self.admission).reserve_write(upload_bytes, sequence, round_trip_count, deadline)
-    }
-
-    pub fn set_single_round_trip(&self, is_enabled: bool) {
-        (self.is_single_round_trip).store(is_enabled, Ordering::Relaxed);
+    pub fn get_fast_quorum(&self) -> usize {
+        self.fast_quorum.load(Ordering::Relaxed)
     }
 
     /// The local clock, corrected by the validators' reports.
     pub fn get_corrected_time(&self) -> Timestamp {
-        let local_time = self.client.environment.now();
-        (self.observations.lock().clock_offset).correct_time(local_time)
-    }
-
-    /// A later timestamp was signed with a wrong clock, so no correct validator has accepted it.
-    fn get_max_timestamp(&self) -> Timestamp {
-        self.get_corrected_time() + self.client.network.parameters().clock_allowance
-    }
-
-    /// Signs nothing earlier than `timestamp` from now on, unless it is from a wrong clock.
-    pub fn raise_min_timestamp(&self, timestamp: Timestamp) {
-        if timestamp <= self.get_max_timestamp() {
-            let observations = &mut self.observations.lock();
-            observations.min_timestamp = observations.min_timestamp.max(timestamp);
-        }
-    }
-
-    /// The timestamp of a new signature. Discards a minimum that a clock correction has shown to be wrong.
-    pub fn select_timestamp(&self) -> Timestamp {
-        let (now, max_timestamp) = (self.get_corrected_time(), self.get_max_timestamp());
-        let min_timestamp = &mut self.observations.lock().min_timestamp;
-        if *min_timestamp > max_timestamp {
-            *min_timestamp = Timestamp::default();
-        }
-        now.max(*min_timestamp)
+        (self.clock_offset.lock()).correct_time(self.client.environment.now())
     }
 
     /// The deadline of a call that starts now. `sleep` caps a timeout that would overflow.
     pub fn compute_deadline(&self) -> Instant {
         sleep(self.client.timeout).deadline()
-    }
-
-    /// Until when answers to requests that are sent now may be counted together (S4).
-    pub fn compute_vote_deadline(&self) -> Instant {
-        let vote_window = self.client.network.parameters().vote_window;
-        sleep(FIRST_BACKOFF.max(vote_window / 4 * 3)).deadline()
     }
 
     /// A reader whose next call ends by `deadline`.
@@ -181,15 +110,71 @@ impl Context {
         }
     }
 
-    pub async fn encode_blob(&self, bytes: Bytes) -> Result<EncodedBlob, WriteError> {
+    /// Starts when it is first polled.
+    pub fn encode_blob(
+        &self,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<EncodedBlob, WriteError>> + use<> {
         let (size, is_small) = (bytes.len() as u64, bytes.len() <= MAX_INLINE_ENCODING_BYTES);
         let max_size = self.client.network.parameters().max_blob_bytes;
         let (codec, app_id) = (self.client.network.codec(), self.app_id);
-        let encode = move || codec.encode_blob(app_id, bytes);
-        let blob = match is_small {
-            true => encode(),
-            false => (self.client.environment.run_job(JobClass::Compute, encode)).await,
-        };
-        blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })
+        let environment = self.client.environment.clone();
+        async move {
+            let encode = move || codec.encode_blob(app_id, bytes);
+            let blob = match is_small {
+                true => encode(),
+                false => environment.run_job(JobClass::Compute, encode).await,
+            };
+            blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })
+        }
+    }
+
+    pub fn register_request(&self, sequence: u64, collector: &Arc<Mutex<QuorumCollector>>) {
+        let mut requests = self.requests.lock();
+        requests.retain(|(_, collector)| collector.strong_count() > 0);
+        requests.push((sequence, Arc::downgrade(collector)));
+    }
+
+    /// The request without a quorum that has the lowest sequence. Every call waits for it.
+    pub fn find_stalled_request(&self) -> Option<Arc<Mutex<QuorumCollector>>> {
+        let requests = self.requests.lock();
+        (requests.iter())
+            .filter_map(|(sequence, collector)| Some((sequence, collector.upgrade()?)))
+            .filter(|(_, own)| own.lock().accepted_count() < self.thresholds().quorum())
+            .min_by_key(|(sequence, _)| **sequence)
+            .map(|(_, collector)| collector)
+    }
+
+    /// Follows `grant`, if it is a later one of this app, and valid.
+    pub fn apply_grant(&self, grant: &AppGrant) {
+        let mut applied_grant = self.applied_grant.lock();
+        if grant.serial_number > applied_grant.0
+            && grant.app_id == self.app_id
+            && grant.verify(&self.client.network).is_ok()
+        {
+            *applied_grant = (grant.serial_number, Instant::now());
+            self.admission.set_quota(grant.quota);
+        }
+    }
+
+    /// A busy writer takes no new round, so it reads the grant again while its quota delays it.
+    pub fn start_grant_refresh(self: &Arc<Self>) {
+        {
+            let refreshed_at = &mut self.applied_grant.lock().1;
+            if refreshed_at.elapsed() < GRANT_REFRESH_INTERVAL
+                || !self.admission.is_quota_exhausted()
+            {
+                return;
+            }
+            *refreshed_at = Instant::now();
+        }
+        let context = self.clone();
+        self.client.environment.spawn(async move {
+            let reader = context.create_reader(Instant::now() + GRANT_REFRESH_INTERVAL);
+            let view = reader.get_app(context.app_id).await;
+            if let Some(grant) = view.ok().and_then(|view| view.grant) {
+                context.apply_grant(&grant);
+            }
+        });
     }
 }

@@ -2,8 +2,24 @@
 
 use crate::failures::format_failures;
 use crate::{FileError, ReadError};
-use certda_core::{AppId, StateHeader, Subject, ValidatorIndex};
-use std::path::PathBuf;
+use certda_core::{
+    AppId, Certificate, StateHeader, Subject, ValidatorIndex, Verified, WriterRound,
+};
+
+/// The `reason_code` of a header that validators refuse because of another one at its sequence.
+pub(super) const CONTENDED_REASON_CODE: &str = "locked";
+
+/// Why a request ended without its quorum.
+pub(super) enum Interruption {
+    /// Another writer has taken this round.
+    Preempted(Box<WriterRound>),
+    /// This head covers the request's sequence.
+    Superseded(Box<Verified<Certificate>>),
+    /// Validators lack their fragments, and the blob could not be read.
+    BlobUnavailable(WriteError),
+    /// More than `f` validators gave one final reason.
+    Failed(WriteError),
+}
 
 /// Why a write did not return a certificate.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -45,8 +61,8 @@ pub enum WriteError {
         quorum: usize,
         /// Each validator without a vote, and why.
         failures: Vec<(ValidatorIndex, String)>,
-        /// A header stays in the log, and is certified once that reason is gone. So the
-        /// outcome is unknown, and retrying the same call is safe.
+        /// Validators may have a header of this writer, and certify it once that reason is gone.
+        /// So the outcome is unknown, and retrying the same call is safe.
         is_pending: bool,
     },
     /// The timeout passed before the proposal was sent. Retrying the same call is safe.
@@ -85,7 +101,7 @@ pub enum WriteError {
     )]
     SequenceRequired {
         /// Of a state with equal content, whose certificate the app may have received. `None` if the
-        /// blob may be stored already, and the states that the writer has no record of are too many to search.
+        /// blob may be stored already, and the states of other writers are too many to search.
         equal_sequence: Option<u64>,
         /// The sequence that a new state would get.
         next_sequence: u64,
@@ -109,47 +125,40 @@ pub enum WriteError {
         /// The check that failed.
         cause: String,
     },
-    /// Another writer has the app directory open.
-    #[error("{}: the app directory is locked by another writer", path.display())]
-    DirectoryLocked {
-        /// The app directory.
-        path: PathBuf,
+    /// The value is below `q` or above `n`.
+    #[error("fast_quorum is {fast_quorum}, expected {min} to {max} on this network")]
+    InvalidFastQuorum {
+        /// The value that was given.
+        fast_quorum: usize,
+        /// The network's quorum.
+        min: usize,
+        /// Its number of validators.
+        max: usize,
     },
-    /// A header of a lost log can be neither finished nor replaced yet. Retrying is safe.
+    /// Another writer of the app took over during the call. Retrying it is safe, and takes over again.
+    #[error("outcome unknown, retry later: another writer of the app has taken over")]
+    Preempted,
+    /// A header of an earlier writer can be neither finished nor dropped yet. Retrying is safe.
     #[error(
-        "the app has signed a header at sequence {} with blob_id {} and state_root {}, whose blob \
-         is neither in the write-ahead log nor retrievable, and replacing it needs denials from a \
-         quorum of validators that have not locked it ({cause}); wait until more validators \
-         answer, post the same bytes again, or restore the app directory that signed it",
+        "an earlier writer may have signed a header at sequence {} with blob_id {} and state_root \
+         {}, and too few validators hold its blob ({cause}); wait until more validators answer, or \
+         post the same bytes again",
         header.sequence, header.blob_id, header.state_root
     )]
     PendingUnrecoverable {
-        /// The signed header.
+        /// The header.
         header: Box<StateHeader>,
-        /// Why its blob could not be retrieved.
+        /// Why its blob is not stored.
         cause: ReadError,
     },
-    /// Two writers with one key have split the validators' locks.
+    /// The app's key has signed rival headers, which have split the validators' locks.
     #[error(
         "validators have locked different headers at sequence {sequence}, and none reaches a \
-         quorum: the app's key was used by more than one writer"
+         quorum: the app's key has signed rival headers"
     )]
     Equivocated {
         /// The sequence at which no header reaches a quorum.
         sequence: u64,
-    },
-    /// A write or sync of the write-ahead log failed. Its record may still be on the disk, so the
-    /// outcome is unknown. Retrying the same call is safe.
-    #[error("outcome unknown, retry once the write-ahead log is writable: {cause}")]
-    LogWrite {
-        /// The I/O error.
-        cause: String,
-    },
-    /// The write-ahead log could not be read or used.
-    #[error("write-ahead log: {cause}")]
-    Log {
-        /// The I/O or format error.
-        cause: String,
     },
     /// A read that the write depends on failed.
     #[error(transparent)]
@@ -160,7 +169,7 @@ pub enum WriteError {
 }
 
 impl WriteError {
-    /// For the error of a header that stays in the window.
+    /// For the error of a header that validators may have.
     pub(super) fn mark_pending(mut self) -> Self {
         if let Self::Refused { is_pending, .. } = &mut self {
             *is_pending = true;
@@ -177,7 +186,7 @@ impl WriteError {
                     is_pending: true,
                     ..
                 }
-                | Self::LogWrite { .. }
+                | Self::Preempted
                 | Self::Timeout { .. }
                 | Self::Overloaded { .. }
                 | Self::Read(ReadError::Unavailable { .. } | ReadError::Pending)
@@ -192,8 +201,8 @@ fn describe_possible_retry(equal_sequence: Option<u64>) -> String {
             "an earlier post had the same blob and state root, and the app may have received its \
              certificate; for a retry, pass sequence {sequence}"
         ),
-        None => "its blob may be stored, and the app's log lacks earlier posts that it may \
-                 repeat; synchronize the app if none of them awaits a retry"
+        None => "its blob may be stored, and it may repeat one of over 1,024 states of earlier \
+                 writers; synchronize the app if none of them awaits a retry"
             .to_owned(),
     }
 }

@@ -40,6 +40,10 @@ impl ExpectedPosts {
         }
     }
 
+    pub fn is_announced(&self, sequence: u64) -> bool {
+        self.0.lock().announced_counts.contains_key(&sequence)
+    }
+
     pub fn is_expected(&self, sequence: u64) -> bool {
         let state = self.0.lock();
         state.announced_counts.contains_key(&sequence)

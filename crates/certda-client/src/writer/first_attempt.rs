@@ -1,78 +1,82 @@
-//! Searches for the state that a call without a sequence may repeat: in the writer's records, and in
-//! the part of the chain whose records were lost or evicted.
+//! Searches for the state that a call without a sequence may repeat: in the writer's history, and in
+//! the part of the chain that other processes have written.
 
-use super::WriteError;
 use super::context::Context;
-use super::state_post::Content;
-use super::unreturned::{FirstAttempt, StateContent, get_content};
+use super::error::WriteError;
+use super::history::{FirstAttempt, PostHistory, StateContent};
 use crate::ReadError;
 use crate::reader::{StateRange, retry_read};
+use certda_core::{BlobId, StateHeader};
+use parking_lot::Mutex;
+use std::ops::Range;
 use tokio::time::Instant;
 
-/// One response holds at most this many certificates.
-const MAX_SEARCHED_STATE_COUNT: u64 = 1024;
-
-/// `None` if the call at `call_index` is a new state.
+/// `None` if the call at `call_index` is a new state. `next_sequence` follows the head.
 pub(super) async fn find_first_attempt(
     context: &Context,
-    call_index: u64,
-    content: Content,
+    history: &Mutex<PostHistory>,
+    (call_index, content): (u64, StateContent),
+    next_sequence: u64,
     deadline: Instant,
 ) -> Result<Option<FirstAttempt>, WriteError> {
-    let unreturned = &context.unreturned;
-    let unrecorded_end = unreturned.lock().get_unrecorded_end();
-    if unrecorded_end == 0 && !(unreturned.lock()).has_ended_post(call_index, content.state_root) {
-        return Ok(None);
+    let find_known = || (history.lock()).find_first_attempt(call_index, content, next_sequence);
+    if let Some(first_attempt) = find_known() {
+        return Ok(Some(first_attempt));
     }
-    let content = (content.blob.await?.blob_id(), content.state_root);
-    let first_attempt = unreturned.lock().find_first_attempt(call_index, content);
-    match first_attempt {
-        None if unrecorded_end > 0 => {
-            search_chain(context, content, unrecorded_end, deadline).await
+    let ranges = history.lock().list_unsearched_ranges();
+    let Some(ranges) = ranges else {
+        let is_new = is_blob_denied(context, content.0, deadline).await?;
+        return Ok((!is_new).then_some(FirstAttempt::Possible { sequence: None }));
+    };
+    for range in ranges {
+        match read_headers(context, range.clone(), deadline).await {
+            Ok(headers) => history.lock().record_search(&range, &headers),
+            // A state that cannot be read yet delays no block that is provably new.
+            Err(_) if is_blob_denied(context, content.0, deadline).await? => return Ok(None),
+            Err(error) => return Err(error.into()),
         }
-        _ => Ok(first_attempt),
     }
+    Ok(find_known())
 }
 
-/// Searches the unexpired states below `end_sequence`.
-async fn search_chain(
+async fn is_blob_denied(
     context: &Context,
-    content: StateContent,
-    end_sequence: u64,
+    blob_id: BlobId,
     deadline: Instant,
-) -> Result<Option<FirstAttempt>, WriteError> {
-    let reader = context.create_lookup_reader(deadline);
-    let mut lookup_result = reader.get_blob(content.0).await.map(drop);
-    let is_searchable = end_sequence <= MAX_SEARCHED_STATE_COUNT;
-    if !is_searchable && matches!(lookup_result, Err(ReadError::Unavailable { .. })) {
+) -> Result<bool, ReadError> {
+    let create_reader = || context.create_lookup_reader(deadline);
+    let mut result = create_reader().get_blob(blob_id).await.map(drop);
+    if matches!(result, Err(ReadError::Unavailable { .. })) {
         // An outage is retryable. A partly uploaded blob stays undecided although a quorum answers.
-        let reader = context.create_lookup_reader(deadline);
-        reader.get_app(context.app_id).await?;
-        lookup_result = reader.get_blob(content.0).await.map(drop);
+        create_reader().get_app(context.app_id).await?;
+        result = create_reader().get_blob(blob_id).await.map(drop);
     }
-    if let Err(ReadError::NotFound) = lookup_result {
-        return Ok(None);
-    }
-    if !is_searchable {
-        return Ok(Some(FirstAttempt::Possible { sequence: None }));
-    }
-    let reader = context.create_reader(deadline);
-    let (mut from, mut equal_sequence) = (0, None);
-    while from < end_sequence {
-        let count = u16::try_from(end_sequence - from).unwrap_or(u16::MAX);
+    Ok(matches!(result, Err(ReadError::NotFound)))
+}
+
+/// Omits the expired states. Takes at most half of the time until `deadline`.
+async fn read_headers(
+    context: &Context,
+    mut range: Range<u64>,
+    deadline: Instant,
+) -> Result<Vec<StateHeader>, ReadError> {
+    let deadline = deadline - deadline.saturating_duration_since(Instant::now()) / 2;
+    let (reader, mut headers) = (context.create_reader(deadline), Vec::new());
+    while !range.is_empty() {
+        let (from, count) = (
+            range.start,
+            u16::try_from(range.end - range.start).unwrap_or(u16::MAX),
+        );
         let read = |attempt| reader.read_states(context.app_id, from, count, attempt);
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        match retry_read(timeout, read).await? {
+        match retry_read(deadline.saturating_duration_since(Instant::now()), read).await? {
             StateRange::Certified(states) => {
-                let mut headers = states.iter().filter_map(|own| own.subject.state_header());
-                let equal_header = headers.rfind(|header| get_content(header) == content);
-                equal_sequence = equal_header.map(|own| own.sequence).or(equal_sequence);
-                from += states.len() as u64;
+                headers.extend(states.iter().filter_map(|own| own.subject.state_header()));
+                range.start += states.len() as u64;
             }
-            StateRange::Expired { last_sequence, .. } => from = last_sequence.saturating_add(1),
+            StateRange::Expired { last_sequence, .. } => {
+                range.start = last_sequence.saturating_add(1)
+            }
         }
     }
-    Ok(equal_sequence.map(|sequence| FirstAttempt::Possible {
-        sequence: Some(sequence),
-    }))
+    Ok(headers)
 }

@@ -4,9 +4,10 @@
 //! it has received the fragments and certificates before it.
 
 use super::context::Context;
-use certda_core::Request;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use super::exchange::Exchange;
+use certda_core::{Certificate, Request};
+use futures::future::join_all;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,37 +18,46 @@ const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Bounds the delay that faulty validators can cause by answering one at a time.
 const TIMEOUT_AFTER_QUORUM: Duration = Duration::from_secs(3);
 
-pub(super) async fn flush_submissions(context: &Context, mut deadline: Instant) {
+pub(super) async fn flush_submissions(context: &Arc<Context>, deadline: Instant) {
     let _ = timeout_at(deadline, context.submissions.finish_background_tasks()).await;
-    let certificates = context.submissions.take_unacknowledged_certificates();
-    let requests: Vec<_> = (certificates.into_iter().map(Request::from_certificate)).collect();
-    let thresholds = context.thresholds();
-    let mut answers: FuturesUnordered<_> = (thresholds.validator_indexes())
-        .map(|validator| {
-            let call = |request| context.client.transport.call(validator, request);
-            let calls: Vec<_> = requests.iter().map(call).collect();
-            futures::future::try_join_all(calls).map(move |_| validator)
-        })
-        .collect();
+    let certificates = context
+        .submissions
+        .take_unacknowledged_certificates()
+        .into_iter();
+    join_all(certificates.map(|own| await_acknowledgements(context, own, deadline))).await;
+}
 
-    let (silent_validators, quorum_latency) = {
-        let observations = context.observations.lock();
-        let silent_validators = observations.silent_validators.clone();
-        (silent_validators, observations.quorum_latency)
-    };
-    let mut responsive_count = answers.len() - silent_validators.len();
+async fn await_acknowledgements(
+    context: &Arc<Context>,
+    certificate: Certificate,
+    mut deadline: Instant,
+) {
+    let mut exchange = Exchange::from_request(context, Request::from_certificate(certificate));
+    exchange.limit_retries();
+    let (mut previous_count, mut idle_deadline) = (usize::MAX, deadline);
     loop {
-        let idle_timeout = match responsive_count {
-            0 => (2 * quorum_latency).clamp(MIN_IDLE_TIMEOUT, MAX_IDLE_TIMEOUT),
-            _ => MAX_IDLE_TIMEOUT,
-        };
-        let answer = timeout_at(deadline.min(Instant::now() + idle_timeout), answers.next());
-        let Ok(Some(validator)) = answer.await else {
+        let (now, unanswered) = (Instant::now(), exchange.collector().list_unanswered());
+        if unanswered.len() < previous_count {
+            let observations = context.observations.lock();
+            let is_silent = |validator| observations.silent_validators.contains(validator);
+            idle_deadline = now
+                + match unanswered.iter().all(is_silent) {
+                    true => {
+                        (2 * observations.quorum_latency).clamp(MIN_IDLE_TIMEOUT, MAX_IDLE_TIMEOUT)
+                    }
+                    false => MAX_IDLE_TIMEOUT,
+                };
+            previous_count = unanswered.len();
+        }
+        if unanswered.len() <= context.thresholds().max_faulty() {
+            deadline = deadline.min(now + TIMEOUT_AFTER_QUORUM);
+        }
+        let wake_at = deadline.min(idle_deadline);
+        if unanswered.is_empty()
+            || now >= wake_at
+            || exchange.receive_responses(0, Some(wake_at)).await.is_err()
+        {
             return;
-        };
-        responsive_count -= usize::from(!silent_validators.contains(&validator));
-        if answers.len() == thresholds.max_faulty() {
-            deadline = deadline.min(Instant::now() + TIMEOUT_AFTER_QUORUM);
         }
     }
 }

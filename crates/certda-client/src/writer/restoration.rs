@@ -1,13 +1,14 @@
 //! A repeated post has an earlier certificate as its result. Its caller may discard the block then,
 //! so the post first makes sure that the validators still have it.
 
-use super::WriteError;
+use super::ballot::certify_blob;
 use super::context::Context;
-use super::dispersal::{Upload, certify_blob};
-use super::holders::has_quorum_of_holders;
-use super::state_post::LazyBlob;
+use super::error::WriteError;
+use super::exchange::{Exchange, Fragments};
+use super::observations::compute_grace_period;
+use super::retrieval::LazyBlob;
 use crate::FetchOutcome;
-use certda_core::{Certificate, EncodedBlob, Verified};
+use certda_core::{BlobId, Certificate, EncodedBlob, List, Request, Response, Verified};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,12 +21,10 @@ pub(super) async fn read_final_state(
     deadline: Instant,
 ) -> Result<Verified<Certificate>, WriteError> {
     let reader = context.create_reader(deadline);
-    let mut read = std::pin::pin!(reader.get_state(context.app_id, sequence));
+    let mut read = Box::pin(reader.get_state(context.app_id, sequence));
     let restoration = Box::pin(async {
         sleep_until(Context::compute_lookup_deadline(deadline)).await;
-        restore_blob(context, blob?.await.ok()?, deadline)
-            .await
-            .ok()
+        (restore_blob(context, blob?.await.ok()?, deadline).await).ok()
     });
     Ok(tokio::select! {
         biased;
@@ -47,9 +46,32 @@ pub(super) async fn restore_blob(
     if let [FetchOutcome::Fragments(_)] = reader.fetch_fragments(&blob_ids, 0, &[]).await[..] {
         return Ok(());
     }
-    let reservation = context.reserve_write(Some(blob.header().size), None, deadline)?;
+    let reservation =
+        (context.admission).reserve_write(Some(blob.header().size), None, deadline)?;
     let _permit = reservation.acquire_permit(1).await?;
     drop(reservation);
-    let result = certify_blob(context, blob, Upload::OnRequest, deadline).await;
+    let result = certify_blob(context, blob, Fragments::OnRequest, deadline).await;
     result.map(drop).map_err(WriteError::mark_pending)
+}
+
+/// Whether `q` validators, and so `k` correct ones, report a fragment. None is transferred.
+async fn has_quorum_of_holders(context: &Arc<Context>, blob_id: BlobId, deadline: Instant) -> bool {
+    let (quorum, blob_ids) = (context.thresholds().quorum(), List(vec![blob_id]));
+    let mut exchange = Exchange::from_request(context, Request::GetPromises { blob_ids });
+    exchange.limit_retries();
+    let (mut holder_count, mut deadline) = (0, Context::compute_lookup_deadline(deadline));
+    while holder_count < quorum
+        && holder_count + exchange.collector().list_unanswered().len() >= quorum
+        && Instant::now() < deadline
+        && let Ok(responses) = exchange.receive_responses(quorum, Some(deadline)).await
+    {
+        let holders = responses.iter().filter(|(_, response)| {
+            matches!(response, Response::Promises(own) if matches!(own.0[..], [Some(_), ..]))
+        });
+        holder_count += holders.count();
+        if exchange.collector().accepted_count() >= quorum {
+            deadline = deadline.min(Instant::now() + compute_grace_period(exchange.get_elapsed()));
+        }
+    }
+    holder_count >= quorum
 }

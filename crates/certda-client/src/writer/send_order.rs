@@ -10,15 +10,19 @@ use std::time::Duration;
 /// Smaller differences between response times are noise, and leave validators in index order.
 const RESOLUTION_MS: u128 = 16;
 
-/// How long each validator takes to vote.
+/// How long each validator takes to answer.
 #[derive(Default)]
 pub(super) struct ResponseTimes(BTreeMap<ValidatorIndex, Duration>);
 
 impl ResponseTimes {
     /// Follows a decrease at once and an increase slowly, so that it tracks distance, not queues.
-    pub fn record_vote(&mut self, validator: ValidatorIndex, response_time: Duration) {
+    pub fn record_response(&mut self, validator: ValidatorIndex, response_time: Duration) {
         let estimate = self.0.entry(validator).or_insert(response_time);
         *estimate = response_time.min((*estimate * 7 + response_time) / 8);
+    }
+
+    pub fn get_estimate(&self, validator: ValidatorIndex) -> Option<Duration> {
+        self.0.get(&validator).copied()
     }
 
     /// A validator that has failed is not expected in the quorum until it votes again.
@@ -57,7 +61,7 @@ mod tests {
     fn the_most_distant_member_of_the_quorum_is_first() {
         let mut times = ResponseTimes::default();
         for (index, time_ms) in (0..).zip([2, 230, 60, 1, 120, 170, 60]) {
-            times.record_vote(ValidatorIndex(index), Duration::from_millis(time_ms));
+            times.record_response(ValidatorIndex(index), Duration::from_millis(time_ms));
         }
         let sort_without = |silent_index| {
             let mut validators = [0, 1, 2, 3, 4, 5, 6].map(ValidatorIndex);

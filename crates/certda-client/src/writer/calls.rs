@@ -1,0 +1,195 @@
+//! The calls that wait for the chain: whose turn it is, and when each one's time is up.
+
+use super::admission::Reservation;
+use super::error::WriteError;
+use super::retrieval::LazyBlob;
+use certda_core::{BlobId, Certificate, LOCK_WINDOW, StateRoot, Verified};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// The most headers in flight. Validators accept twice as many above their heads, which lag.
+pub(super) const WINDOW_LENGTH: u64 = LOCK_WINDOW / 2;
+/// How long a call waits for the call with the sequence that the window needs next.
+const GAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(super) enum BlobSource {
+    Block { blob: LazyBlob, size: u64 },
+    Certified(Box<Verified<Certificate>>),
+}
+
+impl BlobSource {
+    /// The bytes that the write uploads.
+    pub fn get_size(&self) -> Option<u64> {
+        match self {
+            Self::Block { size, .. } => Some(*size),
+            Self::Certified(_) => None,
+        }
+    }
+
+    pub async fn get_blob_id(&self) -> Result<BlobId, WriteError> {
+        match self {
+            Self::Block { blob, .. } => Ok(blob.clone().await?.blob_id()),
+            Self::Certified(certificate) => Ok(certificate.subject.blob_id()),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Post {
+    pub source: BlobSource,
+    pub state_root: StateRoot,
+    /// `None` once the call has started.
+    pub reservation: Option<Arc<Reservation>>,
+}
+
+pub(super) enum CallKind {
+    Post(Post),
+    Synchronize,
+    WaitForTurn,
+}
+
+pub(super) struct Answer {
+    /// The call's sequence, which is final, or the next one for `synchronize`.
+    pub sequence: u64,
+    /// Of that sequence, if the chain has it.
+    pub certificate: Option<Verified<Certificate>>,
+    /// The writer collected its votes while the call waited.
+    pub is_new: bool,
+}
+
+pub(super) struct Call {
+    /// Counts the calls in their order of arrival.
+    pub index: u64,
+    pub kind: CallKind,
+    pub requested_sequence: Option<u64>,
+    /// The requested sequence, or the one that the chain has assigned.
+    pub sequence: Option<u64>,
+    pub arrived_at: Instant,
+    pub deadline: Instant,
+    /// A quorum has accepted the writer's round while this call waited.
+    pub has_held_round: bool,
+    pub answer: oneshot::Sender<Result<Answer, WriteError>>,
+}
+
+/// The window needs `sequence`, and no call has it.
+#[derive(Clone, Copy)]
+pub(super) struct Gap {
+    pub sequence: u64,
+    /// When the window last grew.
+    pub since: Instant,
+    /// A post of `sequence` is being received, or will probably be retried.
+    pub is_expected: bool,
+}
+
+/// In their order of arrival.
+#[derive(Default)]
+pub(super) struct Calls(pub VecDeque<Call>);
+
+fn create_predecessor_error(sequence: u64) -> WriteError {
+    let cause = format!("the post of sequence {sequence} is delayed or awaits its retry");
+    WriteError::Overloaded { cause }
+}
+
+impl Calls {
+    /// The first call that can take `end_sequence`. `synchronize` takes its turn like a post.
+    pub fn find_next_call(&self, end_sequence: u64) -> Option<&Call> {
+        self.0
+            .iter()
+            .find(|call| call.sequence.is_none_or(|own| own == end_sequence))
+    }
+
+    pub fn find_call(&mut self, index: u64) -> Option<&mut Call> {
+        self.0.iter_mut().find(|call| call.index == index)
+    }
+
+    /// Ends the calls for which `create_answer` has a result.
+    pub fn answer_calls(
+        &mut self,
+        mut create_answer: impl FnMut(&Call) -> Option<Result<Answer, WriteError>>,
+    ) {
+        let mut position = 0;
+        while let Some(call) = self.0.get(position) {
+            match create_answer(call) {
+                Some(answer) => {
+                    if let Some(call) = self.0.remove(position) {
+                        let _ = call.answer.send(answer);
+                    }
+                }
+                None => position += 1,
+            }
+        }
+    }
+
+    pub fn fail_calls(&mut self, error: &WriteError, is_failed: impl Fn(&Call) -> bool) {
+        self.answer_calls(|call| is_failed(call).then(|| Err(error.clone())));
+    }
+
+    /// Ends the calls that wait for `failed_sequence`, so that their retries arrive together. If each
+    /// failed in its turn, the chain would advance only at the rate of their first arrivals.
+    pub fn refuse_later_calls(&mut self, failed_sequence: Option<u64>) {
+        if let Some(sequence) = failed_sequence
+            && self.0.iter().all(|call| call.sequence != failed_sequence)
+        {
+            let error = create_predecessor_error(sequence);
+            self.fail_calls(&error, |call| call.sequence > failed_sequence);
+        }
+    }
+
+    /// Beyond this sequence, more than a window of calls is missing.
+    fn compute_max_sequence(&self, gap: Gap) -> u64 {
+        (gap.sequence.saturating_add(WINDOW_LENGTH)).saturating_add(self.0.len() as u64)
+    }
+
+    /// When the wait of `call` for the missing sequence ends. `None` if it does not wait for that.
+    pub fn find_gap_expiry(&self, call: &Call, gap: Gap) -> Option<Instant> {
+        let sequence = call.sequence.filter(|own| *own > gap.sequence)?;
+        let since = match sequence <= self.compute_max_sequence(gap) {
+            true => call.arrived_at.max(gap.since),
+            false => call.arrived_at,
+        };
+        Some(since + GAP_TIMEOUT.min((call.deadline - call.arrived_at) / 2))
+    }
+
+    /// Fails the calls whose time is up, and returns when that of the next one is.
+    pub fn expire_calls(
+        &mut self,
+        now: Instant,
+        end_sequence: u64,
+        gap: Option<Gap>,
+        create_timeout_error: impl Fn() -> WriteError,
+    ) -> Option<Instant> {
+        let get_expiry = |calls: &Self, call: &Call| {
+            let gap_expiry = gap.and_then(|gap| calls.find_gap_expiry(call, gap));
+            gap_expiry.map_or(call.deadline, |expiry| expiry.min(call.deadline))
+        };
+        let expired = self.0.iter().filter(|call| get_expiry(self, call) <= now);
+        let expired: Vec<_> = expired.map(|call| call.index).collect();
+        let max_sequence = gap.map(|gap| self.compute_max_sequence(gap));
+        let mut timed_out_sequence = None;
+        self.answer_calls(|call| {
+            expired.contains(&call.index).then_some(())?;
+            Some(Err(
+                match gap.zip(call.sequence).filter(|_| call.deadline > now) {
+                    Some((gap, sequence)) if !gap.is_expected || Some(sequence) > max_sequence => {
+                        WriteError::SequenceGap {
+                            sequence,
+                            next_sequence: gap.sequence,
+                        }
+                    }
+                    Some((gap, _)) => create_predecessor_error(gap.sequence),
+                    None => {
+                        let sequence = call.sequence.filter(|own| *own >= end_sequence);
+                        timed_out_sequence = sequence.into_iter().chain(timed_out_sequence).min();
+                        create_timeout_error()
+                    }
+                },
+            ))
+        });
+        self.refuse_later_calls(timed_out_sequence);
+        self.0.iter().map(|call| get_expiry(self, call)).min()
+    }
+}

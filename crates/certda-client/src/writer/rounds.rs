@@ -1,0 +1,79 @@
+//! Numbers a writer's rounds, and delays them while other writers of its app are active.
+
+use super::collector::FIRST_BACKOFF;
+use super::context::Context;
+use certda_core::WriterRound;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A takeover and one block take about this many round trips.
+const BACKOFF_ROUND_TRIP_COUNT: u32 = 4;
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+pub(super) struct RoundSchedule {
+    /// Identifies this writer in all of its rounds.
+    nonce: [u8; 16],
+    min_number: u64,
+    /// The interruptions since this writer's last block.
+    failure_count: u32,
+    earliest_time: Instant,
+    random: fastrand::Rng,
+}
+
+impl RoundSchedule {
+    pub fn new(context: &Context) -> Self {
+        let seed = context.client.environment.generate_seed();
+        Self {
+            nonce: std::array::from_fn(|index| seed[index]),
+            min_number: 0,
+            failure_count: 0,
+            earliest_time: Instant::now(),
+            random: fastrand::Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|index| {
+                seed[16 + index]
+            }))),
+        }
+    }
+
+    /// The clock is a guess at a number above the other writers'. A wrong one costs a round trip.
+    pub fn sign_next_round(&mut self, context: &Context) -> WriterRound {
+        let number = self.min_number.max(context.get_corrected_time().0);
+        self.min_number = number.saturating_add(1);
+        WriterRound::sign(&context.key, context.network_id(), number, (0, self.nonce))
+    }
+
+    pub fn is_own_round(&self, round: &WriterRound) -> bool {
+        round.nonce.1 == self.nonce
+    }
+
+    pub fn get_earliest_time(&self) -> Instant {
+        self.earliest_time
+    }
+
+    pub fn record_progress(&mut self) {
+        self.failure_count = 0;
+    }
+
+    /// Without `is_contended`, the other writer may have stopped long ago, so a stale round and a wrong
+    /// guess are both followed by a round at once.
+    pub fn handle_preemption(
+        &mut self,
+        context: &Context,
+        round: &WriterRound,
+        is_contended: bool,
+    ) {
+        self.min_number = self.min_number.max(round.number.saturating_add(1));
+        match is_contended || self.failure_count > 1 {
+            true => self.delay_next_round(context),
+            false => self.failure_count += 1,
+        }
+    }
+
+    pub fn delay_next_round(&mut self, context: &Context) {
+        let latency = context.observations.lock().quorum_latency;
+        let unit = FIRST_BACKOFF.max(BACKOFF_ROUND_TRIP_COUNT * latency);
+        let limit = unit.saturating_mul(2_u32.saturating_pow(self.failure_count));
+        let limit = limit.min(MAX_BACKOFF.max(unit));
+        self.earliest_time = Instant::now() + limit * self.random.u32(256..=1024) / 1024;
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+}
