@@ -6,7 +6,7 @@
 use certda_client::core::{
     AppId, Credential, Request, Response, StateRoot, ValidatorIndex, encode,
 };
-use certda_client::{Client, LOG_FILES, Writer, read_network_file};
+use certda_client::{Client, Writer, read_network_file};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use std::{fs, process::Command};
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_millis(800);
 const STATE_ROOT: StateRoot = StateRoot([7; 32]);
 const ALL: u8 = 0b1111;
+const LOG_FILES: [&str; 2] = ["wal.0", "wal.1"];
 
 const SCENARIOS: &[&str] = &[
     "empty",
@@ -29,17 +30,20 @@ const SCENARIOS: &[&str] = &[
     "locked-2",
     "locked-3",
     "hidden-certificate",
-    "window-1",
-    "window-2",
     "stale-log-1",
     "stale-log-2",
-    "fence",
-    "pending-replacement",
-    "certified-replacement",
     "lost-directory",
     "lost-blob",
 ];
-/// Only for a release with intents. Before them, every app wrote in one round trip.
+/// From commit 43a83c5 on.
+const WINDOW_AND_REPLACEMENT_SCENARIOS: &[&str] = &[
+    "window-1",
+    "window-2",
+    "fence",
+    "pending-replacement",
+    "certified-replacement",
+];
+/// From commit 3396b40 on. Before it, every app wrote in one round trip.
 const INTENT_SCENARIOS: &[&str] = &["intent-1", "intent-4", "cancellation", "single-round-trip"];
 
 /// For each kind of request, a bitmap of the validators that receive it.
@@ -344,9 +348,10 @@ impl App {
             }
         }
         let lock_counts = Vec::from_iter(states.iter().map(|state| state.locks.len()));
-        let locks = states.iter().flat_map(|state| state.locks.iter());
-        let replacement_count = locks.filter(|lock| lock.proposal.denials.is_some()).count();
-        let fence_count = states.iter().filter(|state| state.fence.is_some()).count();
+        // The first release lacks these fields.
+        let count_fields = |text| format!("{states:?}").matches(text).count();
+        let (replacement_count, fence_count) =
+            (count_fields("denials: Some"), count_fields("fence: Some"));
         println!(
             "{}: locks {lock_counts:?}, fences {fence_count}",
             self.scenario
@@ -391,16 +396,22 @@ fn run_certda(arguments: &str) {
 
 #[tokio::main]
 async fn main() {
-    let has_intents = std::env::args().nth(1).unwrap() != "43a83c5";
-    let intent_scenarios = INTENT_SCENARIOS.iter().filter(|_| has_intents);
-    let scenarios = Vec::from_iter(SCENARIOS.iter().chain(intent_scenarios));
+    let commit = std::env::args().nth(1).unwrap();
+    let has_intents = commit == "3396b40";
+    let mut scenarios = SCENARIOS.to_vec();
+    if commit != "8c8d821" {
+        scenarios.extend(WINDOW_AND_REPLACEMENT_SCENARIOS);
+    }
+    if has_intents {
+        scenarios.extend(INTENT_SCENARIOS);
+    }
     let app_count = scenarios.len();
     run_certda(&format!(
         "localnet up --dir net --base-port 16600 --apps {app_count}"
     ));
 
     let open_app =
-        |(index, scenario): (usize, &&'static str)| App::open(index, scenario, has_intents);
+        |(index, scenario): (usize, &'static str)| App::open(index, scenario, has_intents);
     let mut apps = join_all(scenarios.into_iter().enumerate().map(open_app)).await;
     run_certda("audit replay --all --output-dir export --network net/network.toml");
     join_all(apps.iter_mut().map(App::run_early_steps)).await;
