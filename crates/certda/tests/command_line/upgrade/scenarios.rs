@@ -17,8 +17,6 @@ struct App {
     pending: Vec<String>,
     /// The validators that have locked the pending headers.
     lock_count: u32,
-    /// A block in a stale log, at the sequence of the first pending one.
-    logged_rival: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +45,8 @@ fn continue_chain(workspace: &Workspace, app: &App) -> Vec<String> {
     (0..sequence).map(read_block).collect()
 }
 
-fn check_app(workspace: &Workspace, app: &App) {
+/// Continues the chain, and returns the blocks that now follow the acknowledged ones.
+fn finish_pending_blocks(workspace: &Workspace, app: &App) -> Vec<String> {
     let chain = continue_chain(workspace, app);
     let acknowledged = Vec::from_iter(app.acknowledged.iter().map(|block| block.block.clone()));
     assert!(chain.starts_with(&acknowledged), "{chain:?}");
@@ -61,27 +60,51 @@ fn check_app(workspace: &Workspace, app: &App) {
         let state = serde_json::from_slice(&output.stdout).unwrap();
         assert_eq!(get_text(&state, "header_hash"), last.header_hash);
     }
-    let finished = &chain[acknowledged.len()..];
-    let is_expected = match app.scenario.as_str() {
-        // Only one fragment of the blob is left.
-        "lost-blob" => finished.is_empty(),
-        // A quorum can omit the only validator that knows the signed header.
-        "stale-log-1" => finished == app.pending || finished == app.logged_rival.as_slice(),
-        _ => finished == app.pending,
-    };
-    assert!(is_expected, "{} locks, and {finished:?}", app.lock_count);
+    chain[acknowledged.len()..].to_vec()
 }
 
-fn check_release(commit: &str) {
-    let workspace = start_fixture(&format!("networks/{commit}"));
+/// Calls `check` for all apps concurrently, and returns their count.
+fn check_apps(workspace: &Workspace, check: impl Fn(&App) + Sync) -> usize {
     let apps: Vec<App> = serde_json::from_slice(&workspace.read_file("expectations.json")).unwrap();
-    assert_exit_code(&workspace.run_command("audit verify-export export"), 0);
     std::thread::scope(|scope| {
         for app in &apps {
-            let thread = std::thread::Builder::new().name(format!("{commit} {}", app.scenario));
-            (thread.spawn_scoped(scope, || check_app(&workspace, app))).unwrap();
+            let thread = std::thread::Builder::new().name(app.scenario.clone());
+            (thread.spawn_scoped(scope, || check(app))).unwrap();
         }
     });
+    apps.len()
+}
+
+/// Whether a locked header has one fragment and no log. Before 3396b40, a header came with its blob.
+fn has_lost_blob(commit: &str, app: &App) -> bool {
+    match app.scenario.as_str() {
+        "lost-blob" | "fence" | "pending-replacement" => true,
+        "stale-log-1" => commit != "3396b40",
+        _ => false,
+    }
+}
+
+/// The blocks that are finished if the writer hears of every header.
+fn list_finishable_blocks<'a>(commit: &str, app: &'a App) -> &'a [String] {
+    let is_lost = has_lost_blob(commit, app) && app.lock_count < 2;
+    match is_lost || app.scenario == "unsent" {
+        true => &[],
+        false => &app.pending,
+    }
+}
+
+fn check_whole_network(commit: &str, expected_app_count: usize) {
+    let workspace = start_fixture(&format!("networks/{commit}"));
+    assert_exit_code(&workspace.run_command("audit verify-export export"), 0);
+    let app_count = check_apps(&workspace, |app| {
+        let finished = finish_pending_blocks(&workspace, app);
+        // A quorum can omit the only validator that knows a header.
+        let may_be_omitted = app.lock_count == 1 || app.scenario == "intent-1";
+        if !(may_be_omitted && finished.is_empty()) {
+            assert_eq!(finished, list_finishable_blocks(commit, app));
+        }
+    });
+    assert_eq!(app_count, expected_app_count);
     workspace.wait_until_ready();
 
     // An equivocation finding gives another exit code.
@@ -90,12 +113,49 @@ fn check_release(commit: &str) {
     assert_exit_code(&workspace.run_command("audit verify-export export"), 0);
 }
 
+/// Every quorum then has each validator with a single lock, whose bytes only the app's log has.
+fn check_without_last_validator(commit: &str) {
+    let workspace = start_fixture(&format!("networks/{commit}"));
+    workspace.run_json("localnet kill --dir net 3");
+    // To drop a header, a writer needs a quorum that has not locked it.
+    for is_blob_lost in [false, true] {
+        check_apps(&workspace, |app| {
+            if has_lost_blob(commit, app) == is_blob_lost {
+                let finished = finish_pending_blocks(&workspace, app);
+                assert_eq!(finished, list_finishable_blocks(commit, app));
+            }
+        });
+        workspace.run_json("localnet up --dir net");
+    }
+    workspace.run_json("audit replay --all");
+}
+
+#[test]
+fn every_chain_of_release_8c8d821_continues() {
+    check_whole_network("8c8d821", 11);
+}
+
+#[test]
+fn a_log_of_release_8c8d821_finishes_reported_headers_beside_a_stopped_validator() {
+    check_without_last_validator("8c8d821");
+}
+
 #[test]
 fn every_chain_of_release_43a83c5_continues() {
-    check_release("43a83c5");
+    check_whole_network("43a83c5", 16);
+}
+
+#[test]
+fn a_log_of_release_43a83c5_finishes_reported_headers_beside_a_stopped_validator() {
+    check_without_last_validator("43a83c5");
 }
 
 #[test]
 fn every_chain_of_release_3396b40_continues() {
-    check_release("3396b40");
+    check_whole_network("3396b40", 20);
+}
+
+#[test]
+fn a_log_of_release_3396b40_finishes_reported_headers_beside_a_stopped_validator() {
+    check_without_last_validator("3396b40");
 }
