@@ -59,7 +59,13 @@ fn create_new_records(chain: &[Block]) -> Vec<Record> {
     let mut records = version_3::create_new_records(chain);
     records.push(Record::Mark(create_mark(chain)));
     records.extend(create_intents(chain).map(Record::Intent));
+    let [confirmed, mut omitted] = create_intents(chain);
+    omitted.header = chain[11].header;
     records.extend([
+        Record::Intent(omitted.clone()),
+        Record::IntentOmission(omitted),
+        // Kept beside the unsigned vote for the same blob.
+        Record::BlobVote(BlobProposal::from_intent(&confirmed).unwrap()),
         Record::Lock(Lock {
             proposal: create_replacement(&chain[8]),
             kind: LockKind::Own,
@@ -95,7 +101,7 @@ fn the_fixture_has_every_record_kind_of_version_4() {
     let mut tags = BTreeSet::from_iter(records.iter().map(|record| encode(record)[0]));
     // `LockV1` is in the segments of version 1.
     tags.insert(2);
-    assert_eq!(tags, (0..=15).collect());
+    assert_eq!(tags, (0..=16).collect());
 }
 
 #[test]
@@ -122,6 +128,9 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
             );
             assert_eq!(app.intents.accepted, create_intents(chain));
             assert_eq!(app.locks[0].proposal.kind, ProposalKind::Replacement);
+            let has_intent =
+                |vote: &BlobProposal| matches!(vote.authorization, Authorization::Intent(_));
+            assert!(app.unresolved.earlier_blobs.values().any(has_intent));
             assert_eq!(app.unresolved.renewals.len(), 1);
         }
     }
