@@ -30,6 +30,7 @@ impl Validator {
             head: state.head.clone(),
             intents: state.intents.clone(),
             locks: Locks::EMPTY,
+            grant: None,
         })))
     }
 
