@@ -34,6 +34,7 @@ mod takeover;
 
 pub use error::WriteError;
 pub use expected_posts::AnnouncedPost;
+pub use legacy_log::{LOG_FILES, read_pending_blocks};
 pub use retrieval::{MemoryGuard, RetrievalBudget};
 
 use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
