@@ -281,7 +281,7 @@ fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
     for validator in network.thresholds().validator_indexes() {
         submit_certificate(validator, &first);
         let response = call_validator(workspace, validator, |_, key| {
-            let proposal = StateProposal::sign(key, network.id(), header, timestamp, None);
+            let proposal = StateProposal::sign(key, network.id(), header, timestamp, false);
             Request::Propose(Proposal {
                 body: ProposalBody::State(proposal),
                 fragment: Some(blob.get_fragment(validator)),

@@ -250,6 +250,7 @@ fn output_flags_never_overwrite_a_secret_key() {
 fn output_flags_never_overwrite_an_input_of_the_command() {
     let workspace = Workspace::with_localnet("");
     workspace.write_blob("blob", 100);
+    workspace.write_file("net/apps/app-0/wal.0", "the log of an earlier release");
     let future_log_path = "net/apps/app-0/../app-0/wal.1";
     let command = format!("post blob --certificate {future_log_path}");
     workspace.assert_failure(&command, 1, "also an input");

@@ -36,7 +36,7 @@ fn post_without_submission(workspace: &Workspace, vote_count: u16) -> bool {
         })
         .unwrap();
         let response = call_validator(workspace, validator, |_, key| {
-            let proposal = StateProposal::sign(key, network.id(), header, timestamp, None);
+            let proposal = StateProposal::sign(key, network.id(), header, timestamp, false);
             Request::Propose(Proposal {
                 body: ProposalBody::State(proposal),
                 fragment: Some(blob.get_fragment(validator)),

@@ -1,7 +1,8 @@
-//! An app's state chain: idempotent posts, conflicts, the two-call flow, and a shared directory.
+//! An app's state chain: idempotent posts, conflicts, the two-call flow, and several writers.
 
 use crate::harness::{Workspace, assert_exit_code, format_root, get_text};
 use serde_json::Value;
+use std::collections::BTreeSet;
 
 #[test]
 fn repeated_sequence_returns_the_same_state_or_a_conflict() {
@@ -59,7 +60,7 @@ fn two_calls_certify_a_blob_and_then_its_state() {
 }
 
 #[test]
-fn processes_that_share_an_app_directory_never_fork_its_chain() {
+fn concurrent_posts_of_one_app_each_get_one_state() {
     let workspace = Workspace::with_localnet("");
     let root = format_root(1);
     let names = ["a", "b", "c", "d", "e", "f"];
@@ -73,39 +74,92 @@ fn processes_that_share_an_app_directory_never_fork_its_chain() {
     let outputs = children.map(|child| child.wait_with_output().unwrap());
 
     let app_id = workspace.get_app_id();
-    let mut certified_count = 0;
-    for (name, output) in names.iter().zip(outputs) {
-        if output.status.success() {
-            let state: Value = serde_json::from_slice(&output.stdout).unwrap();
-            workspace.assert_retrieves(
-                &format!("--app-id {app_id} --sequence {}", state["sequence"]),
-                name,
-            );
-            certified_count += 1;
-        } else {
+    let mut sequences = BTreeSet::new();
+    for (name, mut output) in names.iter().zip(outputs) {
+        let post = format!("post {name} --state-root {root} --json");
+        if !output.status.success() {
             assert_exit_code(&output, 3);
-            assert!(String::from_utf8_lossy(&output.stderr).contains("another"));
+            output = workspace.run_command(&post);
         }
+        // The interrupted post was certified after all, and the error names its sequence.
+        if !output.status.success() {
+            assert_exit_code(&output, 1);
+            let message = String::from_utf8(output.stderr).unwrap();
+            let (_, advice) = message.split_once("repeat the command with ").unwrap();
+            let (option, _) = advice.split_once('.').unwrap();
+            output = workspace.run_command(&format!("{post} {option}"));
+        }
+        assert_exit_code(&output, 0);
+        let state: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let sequence = state["sequence"].as_u64().unwrap();
+        workspace.assert_retrieves(&format!("--app-id {app_id} --sequence {sequence}"), name);
+        sequences.insert(sequence);
     }
-    assert!(certified_count > 0);
-    let next = workspace.run_json(&format!("post a --state-root {root}"));
-    assert_eq!(next["sequence"], certified_count);
+    assert_eq!(sequences, (0..6).collect());
+    assert_eq!(workspace.run_json("synchronize")["next_sequence"], 6);
 }
 
 #[test]
-fn synchronize_makes_equal_content_a_new_state_after_a_lost_log() {
+fn equal_content_without_a_sequence_names_the_options_for_a_retry_and_a_new_state() {
     let workspace = Workspace::with_localnet("");
     workspace.write_blob("block", 1000);
     let [first_post, second_post] =
         [1, 2].map(|root| format!("post block --state-root {}", format_root(root)));
-    workspace.run_json(&first_post);
+    let first = workspace.run_json(&first_post);
     workspace.run_json(&second_post);
-    for name in certda_client::LOG_FILES {
-        std::fs::remove_file(workspace.resolve_path("net/apps/app-0").join(name)).unwrap();
-    }
-    workspace.assert_failure(&first_post, 1, "for a retry, pass sequence 0");
+    let advice = "To get that state's certificate, repeat the command with --sequence 0. \
+                  To add a new state, repeat it with --sequence 2";
+    workspace.assert_failure(&first_post, 1, advice);
+    // Another process's `synchronize` does not show that the post is no retry.
     assert_eq!(workspace.run_json("synchronize")["next_sequence"], 2);
-    assert_eq!(workspace.run_json(&first_post)["sequence"], 2);
+    workspace.assert_failure(&first_post, 1, advice);
+    let retry = workspace.run_json(&format!("{first_post} --sequence 0"));
+    assert_eq!(retry["header_hash"], first["header_hash"]);
+    let third = workspace.run_json(&format!("{first_post} --sequence 2"));
+    assert_eq!(third["sequence"], 2);
+}
+
+#[test]
+fn a_post_needs_only_the_key_and_the_grant_and_writes_no_file() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_blob("block", 1000);
+    std::fs::create_dir(workspace.resolve_path("standby")).unwrap();
+    for name in ["app.key", "grant.toml"] {
+        let bytes = workspace.read_file(&format!("net/apps/app-0/{name}"));
+        workspace.write_file(&format!("standby/{name}"), bytes);
+    }
+    for (sequence, directory) in (0..).zip(["standby", "net/apps/app-0", "standby"]) {
+        let root = format_root(sequence);
+        let post = format!("post block --state-root {root} --app-dir {directory}");
+        assert_eq!(workspace.run_json(&post)["sequence"], sequence);
+    }
+    let entries = workspace.resolve_path("standby").read_dir().unwrap();
+    assert_eq!(entries.count(), 2);
+}
+
+#[test]
+fn fast_quorum_ranges_from_the_quorum_to_all_validators() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_blob("block", 1000);
+    workspace.run_json("localnet kill --dir net 3");
+    let post = format!("post block --state-root {}", format_root(1));
+    let bench = "bench --apps-dir net/apps --first-app 1 --size 1KiB --duration 1s";
+    for fast_quorum in [0, 2, 5] {
+        for command in [&post, bench] {
+            let command = format!("{command} --fast-quorum {fast_quorum}");
+            workspace.assert_failure(&command, 2, "--fast-quorum");
+        }
+    }
+    for (sequence, fast_quorum) in [(0, 3), (1, 4)] {
+        let state = workspace.run_json(&format!(
+            "{post} --sequence {sequence} --fast-quorum {fast_quorum}"
+        ));
+        assert_eq!(state["sequence"], sequence);
+    }
+    assert_eq!(
+        workspace.run_json(&format!("{bench} --fast-quorum 3"))["certified"],
+        1
+    );
 }
 
 #[test]
@@ -121,7 +175,7 @@ fn the_repeat_of_a_post_that_could_not_print_its_certificate_is_no_new_state() {
         .unwrap();
     assert_exit_code(&output, 1);
     for _ in 0..2 {
-        workspace.assert_failure(&post, 1, "for a retry, pass sequence 0");
+        workspace.assert_failure(&post, 1, "repeat the command with --sequence 0.");
     }
     assert!(String::from_utf8_lossy(&output.stderr).contains("--sequence 0"));
     assert_eq!(
