@@ -211,7 +211,7 @@ async fn census_reports_rival_headers_as_the_result_of_their_app() {
         let network = ScriptedNetwork::new(4);
         network.append_block(network.add_app().app_id(), 10);
         let key = network.add_app();
-        let app_id = key.app_id();
+        let (app_id, sequence) = (key.app_id(), 0);
         let rival = network.create_header(app_id, network.lock_chain(0..2, &key, 1)[0].blob_id);
         let timestamp = network.sign_header(&key, rival).timestamp() + Duration::from_millis(1);
         let (network_id, is_replacement) = (network.network.id(), !has_equivocation);

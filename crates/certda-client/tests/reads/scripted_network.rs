@@ -193,7 +193,7 @@ impl ScriptedNetwork {
     }
 
     pub fn sign_header(&self, key: &Ed25519SecretKey, header: StateHeader) -> StateProposal {
-        StateProposal::sign(key, self.network.id(), header, self.get_time(0), None)
+        StateProposal::sign(key, self.network.id(), header, self.get_time(0), false)
     }
 
     pub fn lock_header(&self, range: Range<usize>, key: &Ed25519SecretKey, header: StateHeader) {

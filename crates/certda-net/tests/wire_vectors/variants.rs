@@ -202,6 +202,7 @@ pub fn list_responses() -> Vec<Response> {
             head: Some(create_certificate()),
             intents: create_intents(),
             locks: create_app_state().locks,
+            grant: Some(create_grant()),
         })),
         Response::AppsWithIntents {
             page: AppsPage {
