@@ -1,80 +1,53 @@
 //! Who may write. Reads are public.
 
-use crate::StartError;
 use crate::error::{ApiError, Reason};
+use crate::token_file::Token;
 use axum::http::{HeaderMap, header};
 use axum_extra::headers::authorization::{Basic, Bearer};
 use axum_extra::headers::{Authorization, HeaderMapExt, Host};
-use certda_client::{APP_TOKEN_FILE, FileError, NO_TOKEN};
+use certda_client::{APP_TOKEN_FILE, NO_TOKEN};
+use parking_lot::RwLock;
 use std::net::IpAddr;
 
-const MIN_TOKEN_LENGTH: usize = 16;
 const PROXY_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-ip"];
-
-/// The secret that authorizes writes. Only its hash is kept: `blake3::Hash` compares in constant
-/// time, and hashing hides the token's length.
-#[derive(Clone)]
-pub struct BearerToken(blake3::Hash);
-
-impl BearerToken {
-    /// Ignores a byte order mark and outer whitespace, which editors add to a token file.
-    pub fn parse(text: &str) -> Result<Self, StartError> {
-        let token = text.trim_start_matches('\u{feff}').trim();
-        if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(StartError::InvalidToken {
-                min_length: MIN_TOKEN_LENGTH,
-            });
-        }
-        Ok(Self(blake3::hash(token.as_bytes())))
-    }
-}
-
-/// The content of an app directory's token file.
-#[derive(Clone)]
-pub enum AppToken {
-    Absent,
-    Valid(BearerToken),
-    /// Requires a token like a valid one, and matches none.
-    Unusable(FileError),
-}
 
 pub struct WriteAccess {
     /// Authorizes the writes of every app.
-    pub gateway_token: Option<BearerToken>,
+    pub gateway_token: RwLock<Token>,
     pub is_loopback: bool,
 }
 
 impl WriteAccess {
+    pub fn has_gateway_token(&self) -> bool {
+        !matches!(*self.gateway_token.read(), Token::Disabled)
+    }
+
     /// Whether nobody can write for an app with `app_token`, because no token is configured.
-    pub fn lacks_token(&self, app_token: &AppToken) -> bool {
-        !self.is_loopback && !self.has_token(app_token)
+    pub fn lacks_token(&self, app_token: &Token) -> bool {
+        !self.is_loopback
+            && !self.has_gateway_token()
+            && matches!(app_token, Token::Disabled | Token::Missing)
     }
 
-    /// Whether every local program can write for an app with `app_token`.
-    pub fn is_open(&self, app_token: &AppToken) -> bool {
-        self.is_loopback && !self.has_token(app_token)
-    }
-
-    fn has_token(&self, app_token: &AppToken) -> bool {
-        self.gateway_token.is_some() || !matches!(app_token, AppToken::Absent)
-    }
-
-    pub fn authorize_write(
-        &self,
-        app_token: &AppToken,
-        headers: &HeaderMap,
-    ) -> Result<(), ApiError> {
-        if self.is_open(app_token) {
+    pub fn authorize_write(&self, app_token: &Token, headers: &HeaderMap) -> Result<(), ApiError> {
+        let gateway_token = self.gateway_token.read();
+        let tokens = [&*gateway_token, app_token];
+        if self.is_loopback && matches!(tokens, [Token::Disabled, Token::Disabled]) {
             return check_local_program(headers);
         }
         let presented_hash = hash_presented_token(headers)?;
-        let is_presented = |token: &BearerToken| presented_hash == Some(token.0);
-        if self.gateway_token.as_ref().is_some_and(is_presented)
-            || matches!(app_token, AppToken::Valid(token) if is_presented(token))
-        {
+        if (tokens.iter()).any(|token| token.matches_hash(presented_hash)) {
             return Ok(());
         }
-        if matches!(app_token, AppToken::Unusable(_)) && self.gateway_token.is_none() {
+        if (tokens.iter()).any(|token| matches!(token, Token::Unreadable(_))) {
+            return Err(Reason::Unavailable.with_message(
+                "the gateway cannot read a token file, and has logged the cause; retry later",
+            ));
+        }
+        if matches!(
+            tokens,
+            [Token::Disabled, Token::Missing | Token::Invalid(_)]
+        ) {
             return Err(Reason::Unauthorized.with_message(format!(
                 "the app's {APP_TOKEN_FILE} is missing or invalid: it must hold a token or `{NO_TOKEN}`"
             )));
@@ -133,10 +106,10 @@ mod tests {
         headers.insert(header::HOST, "localhost".parse().unwrap());
         for (is_loopback, expected) in [(true, Ok(())), (false, Err(Reason::Unauthorized))] {
             let access = WriteAccess {
-                gateway_token: None,
+                gateway_token: Token::Disabled.into(),
                 is_loopback,
             };
-            let result = access.authorize_write(&AppToken::Absent, &headers);
+            let result = access.authorize_write(&Token::Disabled, &headers);
             assert_eq!(result.map_err(|error| error.reason), expected);
         }
     }

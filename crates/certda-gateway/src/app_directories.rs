@@ -1,16 +1,13 @@
 //! Finds the app directories, and reads what identifies each one and authorizes its writes.
 
-use crate::access::AppToken;
-use crate::{APP_TOKEN_FILE, BearerToken, StartError};
-use certda_client::{APP_KEY_FILE, FileError, KeyRole, NO_TOKEN, read_key_file};
+use crate::token_file::{Token, read_app_token};
+use crate::{APP_TOKEN_FILE, StartError};
+use certda_client::{APP_KEY_FILE, FileError, KeyRole, read_key_file};
 use certda_core::{AppId, Ed25519SecretKey};
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-
-const MAX_TOKEN_FILE_BYTES: u64 = 64 << 10;
 
 /// Where a gateway finds its apps. Without any, it is read-only.
 #[derive(Clone, Default)]
@@ -31,8 +28,7 @@ pub struct DirectoryIdentity {
 pub struct AppDirectory {
     pub has_key_file: bool,
     pub identity: Result<DirectoryIdentity, FileError>,
-    pub has_token_file: bool,
-    pub token: AppToken,
+    pub token: Token,
 }
 
 pub type Listing = BTreeMap<PathBuf, AppDirectory>;
@@ -59,19 +55,10 @@ impl AppSources {
 }
 
 fn read_directory(path: &Path) -> AppDirectory {
-    let identity = read_identity(path);
-    let token_path = path.join(APP_TOKEN_FILE);
-    // Only a listing proves the absence: opening the file fails alike if the directory was moved.
-    let is_listed = list_children(path).map(|children| children.contains(&token_path));
     AppDirectory {
         has_key_file: has_key_file(path),
-        identity,
-        has_token_file: matches!(is_listed, Ok(true)),
-        token: match is_listed {
-            Ok(true) => read_token(&token_path),
-            Ok(false) => AppToken::Absent,
-            Err(error) => AppToken::Unusable(FileError::new(path, error)),
-        },
+        identity: read_identity(path),
+        token: read_app_token(&path.join(APP_TOKEN_FILE)),
     }
 }
 
@@ -109,21 +96,6 @@ fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
     })
 }
 
-fn read_token(path: &Path) -> AppToken {
-    if let Err(error) = refuse_special_file(path) {
-        return AppToken::Unusable(error);
-    }
-    let read_file = |file| io::read_to_string(io::Read::take(file, MAX_TOKEN_FILE_BYTES));
-    let is_no_token =
-        |text: &str| (text.trim_start_matches('\u{feff}').trim()).eq_ignore_ascii_case(NO_TOKEN);
-    let result = match File::open(path).and_then(read_file) {
-        Ok(text) if is_no_token(&text) => return AppToken::Absent,
-        Ok(text) => BearerToken::parse(&text).map_err(|error| FileError::new(path, error)),
-        Err(error) => Err(FileError::new(path, error)),
-    };
-    result.map_or_else(AppToken::Unusable, AppToken::Valid)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -131,6 +103,6 @@ mod tests {
     #[test]
     fn the_token_of_a_directory_that_was_moved_matches_nothing() {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("moved-app");
-        assert!(matches!(read_directory(&path).token, AppToken::Unusable(_)));
+        assert!(matches!(read_directory(&path).token, Token::Missing));
     }
 }

@@ -1,47 +1,34 @@
-//! Keeps the held apps equal to the app directories. A directory that cannot be opened gets a
-//! warning and is tried again at every scan; it does not affect the others.
+//! Keeps the held apps equal to the app directories, and the tokens equal to their files. A directory
+//! that cannot be opened gets a warning and is tried again at every scan; it does not affect the others.
 
-use crate::access::AppToken;
 use crate::app_directories::{
     AppDirectory, AppSources, DirectoryIdentity, Listing, refuse_special_file,
 };
 use crate::context::GatewayContext;
-use crate::held_apps::{HeldApp, RecentBlobSizes, UnloadedLog};
-use crate::synchronization::serve_synchronizations;
-use crate::synchronization_limit::SynchronizationLimit;
-use crate::takeover_budget::AppTakeoverBudget;
-use crate::token_guard::TokenGuard;
+use crate::held_apps::HeldApp;
+use crate::retrieval_budget::AppRetrievalBudget;
+use crate::token_file::{Token, read_gateway_token};
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
-use certda_client::{APP_GRANT_FILE, FileError, LOG_FILES, WriteError, Writer};
+use certda_client::{APP_GRANT_FILE, FileError, NO_TOKEN, WriteError, Writer};
 use certda_core::AppId;
 use certda_net::JobClass;
-use futures::StreamExt;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// Opening a directory that another process has locked takes the writer's whole lock timeout.
-const MAX_CONCURRENT_OPENS: usize = 16;
-
-/// An app, and its requests for a synchronization.
-type OpenedApp = (HeldApp, mpsc::Receiver<()>);
 
 pub struct AppScanner {
     context: Arc<GatewayContext>,
     sources: AppSources,
-    token_guard: TokenGuard,
+    token_file: Option<PathBuf>,
     held_directories: BTreeMap<PathBuf, DirectoryIdentity>,
     /// The previous scan's, so that a lasting problem is logged once.
     warnings: BTreeSet<String>,
     /// The first scan may add hundreds of apps, so only later additions are logged.
     is_first_scan: bool,
-    synchronizations: JoinSet<()>,
-    synchronization_limit: Arc<SynchronizationLimit>,
 }
 
 impl AppScanner {
@@ -54,14 +41,12 @@ impl AppScanner {
         let mut scanner = Self {
             context,
             sources: config.apps.clone(),
-            token_guard: TokenGuard::default(),
+            token_file: config.token_file.clone(),
             held_directories: BTreeMap::new(),
             warnings: BTreeSet::new(),
             is_first_scan: true,
-            synchronizations: JoinSet::new(),
-            synchronization_limit: Arc::default(),
         };
-        let (listing, listing_error) = scanner.list_directories().await;
+        let (listing, listing_error) = scanner.read_files().await;
         if let Some(error) = listing_error {
             return Err(error);
         }
@@ -89,41 +74,33 @@ impl AppScanner {
         self.is_first_scan = false;
         loop {
             tokio::time::sleep(SCAN_INTERVAL).await;
-            while self.synchronizations.try_join_next().is_some() {}
-            let (listing, listing_error) = self.list_directories().await;
+            let (listing, listing_error) = self.read_files().await;
             let errors = self.apply_listing(&listing).await;
             self.log_warnings(&listing, listing_error, &errors);
         }
     }
 
-    async fn list_directories(&mut self) -> (Listing, Option<StartError>) {
+    /// Replaces the gateway's token, and lists the app directories.
+    async fn read_files(&self) -> (Listing, Option<StartError>) {
+        let (context, token_file) = (self.context.clone(), self.token_file.clone());
         let sources = self.sources.clone();
         let held_paths = self.held_directories.keys().cloned().collect();
-        let result = tokio::task::spawn_blocking(move || sources.list_directories(held_paths));
-        let (mut listing, error) =
-            (result.await).expect("listing the app directories does not panic");
-        if self.context.access.is_open(&AppToken::Absent) {
-            self.token_guard.check_listing(&mut listing);
-        }
-        (listing, error)
+        let job = tokio::task::spawn_blocking(move || {
+            if let Some(token) = token_file.as_deref().map(read_gateway_token) {
+                *context.access.gateway_token.write() = token;
+            }
+            sources.list_directories(held_paths)
+        });
+        (job.await).expect("listing the app directories does not panic")
     }
 
     /// Returns an error for each directory that is not held.
     async fn apply_listing(&mut self, listing: &Listing) -> Vec<StartError> {
         self.update_held_apps(listing);
-        let mut opens = Vec::new();
+        let mut errors = Vec::new();
         for (path, directory) in listing {
             if !self.held_directories.contains_key(path) {
-                let duplicate_app_id = self.find_duplicate_app_id(listing, directory);
-                opens.push(open_app(&self.context, path, directory, duplicate_app_id));
-            }
-        }
-        let opens = futures::stream::iter(opens).buffered(MAX_CONCURRENT_OPENS);
-        let mut errors = Vec::new();
-        for result in opens.collect::<Vec<_>>().await {
-            match result {
-                Ok((path, identity, app)) => self.add_app(path, identity, app),
-                Err(error) => errors.push(error),
+                errors.extend(self.add_app(listing, path, directory).await.err());
             }
         }
         // The default is chosen once, so a batcher never posts with another app's key and quota.
@@ -158,7 +135,7 @@ impl AppScanner {
         });
     }
 
-    /// Only the operator knows which of two copies has the current write-ahead log.
+    /// Only the operator knows which of two copies has the current token and grant.
     fn find_duplicate_app_id(&self, listing: &Listing, directory: &AppDirectory) -> Option<AppId> {
         let get_app_id = |other: &AppDirectory| Some(other.identity.as_ref().ok()?.app_id);
         let app_id = get_app_id(directory)?;
@@ -166,15 +143,27 @@ impl AppScanner {
         (copies.count() > 1 || self.context.apps.get_app(app_id).is_some()).then_some(app_id)
     }
 
-    fn add_app(&mut self, path: PathBuf, identity: DirectoryIdentity, (app, requests): OpenedApp) {
+    async fn add_app(
+        &mut self,
+        listing: &Listing,
+        path: &Path,
+        directory: &AppDirectory,
+    ) -> Result<(), StartError> {
+        if let Some(app_id) = self.find_duplicate_app_id(listing, directory) {
+            let directory = path.to_owned();
+            return Err(StartError::DuplicateApp { directory, app_id });
+        }
+        let result = open_app(&self.context, path, directory).await;
+        let (identity, app) = result.map_err(|cause| StartError::OpenApp {
+            directory: path.to_owned(),
+            cause: Box::new(cause),
+        })?;
         if !self.is_first_scan {
             tracing::info!(app_id = %identity.app_id, directory = %path.display(), "added the app");
         }
-        let (app, limit) = (Arc::new(app), self.synchronization_limit.clone());
-        let (context, weak_app) = (self.context.clone(), Arc::downgrade(&app));
-        (self.synchronizations).spawn(serve_synchronizations(context, weak_app, requests, limit));
-        self.context.apps.insert_app(app);
-        self.held_directories.insert(path, identity);
+        self.context.apps.insert_app(Arc::new(app));
+        self.held_directories.insert(path.to_owned(), identity);
+        Ok(())
     }
 
     fn log_warnings(
@@ -185,16 +174,26 @@ impl AppScanner {
     ) {
         let describe_error = |error| format!("{error}; that app is not served");
         let mut warnings: BTreeSet<_> = errors.iter().map(describe_error).collect();
+        let access = &self.context.access;
+        if let Token::Invalid(error) | Token::Unreadable(error) = &*access.gateway_token.read() {
+            warnings.insert(format!("{error}; the gateway's token is not accepted"));
+        }
         for (path, directory) in listing {
-            if let AppToken::Unusable(error) = &directory.token {
-                warnings.insert(format!("{error}; the app's token is not accepted"));
-            } else if self.context.access.lacks_token(&directory.token) {
-                let path = path.join(APP_TOKEN_FILE);
-                warnings.insert(format!(
+            let path = path.join(APP_TOKEN_FILE);
+            warnings.extend(match &directory.token {
+                Token::Invalid(error) | Token::Unreadable(error) => {
+                    Some(format!("{error}; the app's token is not accepted"))
+                }
+                token if access.lacks_token(token) => Some(format!(
                     "{} has no token, so the app's writes are refused",
                     path.display()
-                ));
-            }
+                )),
+                Token::Missing if !access.has_gateway_token() => Some(format!(
+                    "{} does not exist, so the app's writes are refused; it must hold a token or `{NO_TOKEN}`",
+                    path.display()
+                )),
+                _ => None,
+            });
         }
         if let Some(error) = listing_error {
             warnings.insert(error.to_string());
@@ -223,48 +222,30 @@ async fn open_app(
     context: &GatewayContext,
     path: &Path,
     directory: &AppDirectory,
-    duplicate_app_id: Option<AppId>,
-) -> Result<(PathBuf, DirectoryIdentity, OpenedApp), StartError> {
-    if let Some(app_id) = duplicate_app_id {
-        let directory = path.to_owned();
-        return Err(StartError::DuplicateApp { directory, app_id });
+) -> Result<(DirectoryIdentity, HeldApp), WriteError> {
+    let identity = directory.identity.clone()?;
+    let grant_path = path.join(APP_GRANT_FILE);
+    let check_grant = move || refuse_special_file(&grant_path);
+    (context
+        .client
+        .environment
+        .run_job(JobClass::Commit, check_grant))
+    .await?;
+    let mut writer = Writer::open(context.client.clone(), path).await?;
+    // The listed token is that of the listed key.
+    if writer.app_id() != identity.app_id {
+        return Err(FileError::new(path, "the key was replaced during the scan").into());
     }
-    let open = async {
-        let identity = directory.identity.clone()?;
-        let environment = &context.client.environment;
-        let grant_path = path.join(APP_GRANT_FILE);
-        let check_grant = move || refuse_special_file(&grant_path);
-        environment.run_job(JobClass::Commit, check_grant).await?;
-        let writer = Writer::open(context.client.clone(), path).await?;
-        // The listed token is that of the listed key.
-        if writer.app_id() != identity.app_id {
-            return Err(FileError::new(path, "the key was replaced during the scan").into());
-        }
-        let log_paths = LOG_FILES.map(|name| path.join(name));
-        let get_size = |path: PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
-        let find_max_size = move || log_paths.map(get_size).into_iter().fold(0, u64::max);
-        let log_bytes = environment.run_job(JobClass::Commit, find_max_size).await;
-        let (synchronization_requests, requests) = mpsc::channel(1);
-        let share = context.write_budget.create_app_share();
-        let classes = context.write_budget.get_takeover_classes(&share);
-        let takeover_budget = AppTakeoverBudget::new(context, identity.app_id, classes);
-        let app = HeldApp {
-            writer: writer.with_takeover_budget(takeover_budget),
-            token: Mutex::new(directory.token.clone()),
-            share,
-            blob_sizes: RecentBlobSizes::default(),
-            order: Arc::default(),
-            unloaded_log: (log_bytes > 0)
-                .then_some(UnloadedLog::Unread(log_bytes))
-                .into(),
-            is_stalled: false.into(),
-            pending_reservations: Mutex::default(),
-            synchronization_requests,
-        };
-        Ok((path.to_owned(), identity, (app, requests)))
+    if let Some(fast_quorum) = context.fast_quorum {
+        writer = writer.with_fast_quorum(fast_quorum)?;
+    }
+    let share = context.write_budget.create_app_share();
+    let classes = context.write_budget.get_retrieval_classes(&share);
+    let retrieval_budget = AppRetrievalBudget::new(context, identity.app_id, classes);
+    let app = HeldApp {
+        writer: writer.with_retrieval_budget(retrieval_budget),
+        token: Mutex::new(directory.token.clone()),
+        share,
     };
-    open.await.map_err(|cause: WriteError| StartError::OpenApp {
-        directory: path.to_owned(),
-        cause: Box::new(cause),
-    })
+    Ok((identity, app))
 }

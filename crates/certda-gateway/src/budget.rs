@@ -39,10 +39,6 @@ impl ByteBudget {
         (u64::from(self.capacity_units) - self.units.available_permits() as u64) * UNIT_BYTES
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.units.available_permits() <= self.capacity_units as usize / 2
-    }
-
     /// Waits up to `timeout` for `size` bytes, in arrival order.
     pub async fn reserve(&self, size: u64, timeout: Duration) -> Result<Reservation, ApiError> {
         let result = tokio::time::timeout(timeout, self.wait_for_bytes(size)).await;

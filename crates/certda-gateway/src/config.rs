@@ -19,6 +19,10 @@ pub struct GatewayConfig {
     pub apps: AppSources,
     /// Authorizes the writes of every app. Off loopback, an app needs this or its own [`APP_TOKEN_FILE`].
     pub token: Option<BearerToken>,
+    /// Replaces `token` at every scan, so a rotation needs no restart.
+    pub token_file: Option<PathBuf>,
+    /// See [`Writer::with_fast_quorum`](certda_client::Writer::with_fast_quorum). Applies to every app.
+    pub fast_quorum: Option<usize>,
     /// The app that posts Alt-DA payloads. A gateway that holds exactly one app defaults to it.
     pub alt_da_app: Option<AppId>,
     /// The second byte of Alt-DA commitments.
@@ -35,6 +39,8 @@ impl Default for GatewayConfig {
             listen: DEFAULT_LISTEN_ADDRESS,
             apps: AppSources::default(),
             token: None,
+            token_file: None,
+            fast_quorum: None,
             alt_da_app: None,
             alt_da_layer: DEFAULT_ALT_DA_LAYER,
             network_id: None,
@@ -87,6 +93,12 @@ pub enum StartError {
         max_memory_bytes: u64,
         min_memory_bytes: u64,
         max_connections: usize,
+    },
+    #[error("fast quorum is {fast_quorum}, expected {quorum} to {validator_count}")]
+    InvalidFastQuorum {
+        fast_quorum: usize,
+        quorum: usize,
+        validator_count: usize,
     },
     #[error("expected network id {expected}, but the network file has {found}")]
     WrongNetwork {

@@ -10,7 +10,10 @@ use crate::memory::{BudgetCapacities, LOOKUP_BYTES, MAX_READ_CALL_COUNT};
 use crate::metrics::Metrics;
 use crate::read_budget::{READ_QUEUE_TIMEOUT, ReadBudget};
 use crate::read_overload::OverloadMonitor;
+use crate::readiness::QuorumProbe;
 use crate::status::StatusCache;
+use crate::token_file::Token;
+use crate::waiting_writes::WaitingWrites;
 use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
@@ -29,6 +32,8 @@ use tokio_util::task::TaskTracker;
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 /// `max_connections` divided by this is the number of reads that may wait for a state.
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
+/// `max_connections` divided by this is the number of writes that may wait for an earlier sequence.
+const CONNECTIONS_PER_WAITING_WRITE: usize = 2;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
 
@@ -44,6 +49,8 @@ pub struct GatewayContext {
     /// Whether the operator has named the network id apart from the network file.
     pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
+    pub fast_quorum: Option<usize>,
+    pub waiting_writes: WaitingWrites,
     pub write_budget: WriteBudget,
     pub read_budget: Arc<ReadBudget>,
     /// Apart from `read_budget`, where a lookup would queue behind every waiting blob read.
@@ -54,6 +61,7 @@ pub struct GatewayContext {
     pub write_tasks: TaskTracker,
     pub metrics: Metrics,
     pub status: StatusCache,
+    pub quorum_probe: QuorumProbe,
     pub access: WriteAccess,
     state_waits: Arc<Semaphore>,
     app_listings: Arc<Semaphore>,
@@ -88,6 +96,20 @@ impl GatewayContext {
             return Err(StartError::WrongNetwork { expected, found });
         }
 
+        let quorum = client.network.thresholds().quorum();
+        let validator_count = client.network.validators().len();
+        if let Some(fast_quorum) = config.fast_quorum
+            && !(quorum..=validator_count).contains(&fast_quorum)
+        {
+            return Err(StartError::InvalidFastQuorum {
+                fast_quorum,
+                quorum,
+                validator_count,
+            });
+        }
+
+        let max_connections = config.limits.max_connections;
+        let gateway_token = config.token.clone().map_or(Token::Disabled, Token::Valid);
         let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
         let read_pool = create_bounded_pool(&client.network, MAX_READ_CALL_COUNT);
@@ -105,6 +127,10 @@ impl GatewayContext {
             alt_da_layer: config.alt_da_layer,
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
+            fast_quorum: config.fast_quorum,
+            waiting_writes: WaitingWrites::new(
+                max_connections.div_ceil(CONNECTIONS_PER_WAITING_WRITE),
+            ),
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
             read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),
             lookup_budget: ByteBudget::new("lookup", capacities.lookup_bytes),
@@ -113,16 +139,13 @@ impl GatewayContext {
             write_tasks: TaskTracker::new(),
             metrics: Metrics::new(),
             status: StatusCache::default(),
+            quorum_probe: QuorumProbe::default(),
             access: WriteAccess {
-                gateway_token: config.token.clone(),
+                gateway_token: gateway_token.into(),
                 is_loopback: config.listen.ip().is_loopback(),
             },
             state_waits: Semaphore::new(
-                (config
-                    .limits
-                    .max_connections
-                    .div_ceil(CONNECTIONS_PER_STATE_WAIT))
-                .min(Semaphore::MAX_PERMITS),
+                (max_connections.div_ceil(CONNECTIONS_PER_STATE_WAIT)).min(Semaphore::MAX_PERMITS),
             )
             .into(),
             app_listings: Arc::new(Semaphore::new(MAX_APP_LISTING_COUNT)),

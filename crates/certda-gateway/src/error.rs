@@ -34,6 +34,7 @@ pub enum Reason {
     Pending,
     Unavailable,
     OutcomeUnknown,
+    Preempted,
     RefusedByValidators,
 }
 
@@ -72,6 +73,7 @@ impl Reason {
             Self::Pending
             | Self::Unavailable
             | Self::OutcomeUnknown
+            | Self::Preempted
             | Self::RefusedByValidators => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
@@ -146,10 +148,7 @@ impl From<WriteError> for ApiError {
             WriteError::NoQuorum { .. } | WriteError::Timeout { .. } => {
                 Reason::OutcomeUnknown.with_message(error)
             }
-            WriteError::LogWrite { .. } => {
-                tracing::error!(%error, "cannot write an app's log");
-                Reason::OutcomeUnknown.with_message(error)
-            }
+            WriteError::Preempted { .. } => Reason::Preempted.with_message(error),
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
             WriteError::SequenceGap { next_sequence, .. } => Self {

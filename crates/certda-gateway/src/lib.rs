@@ -2,8 +2,11 @@
 //!
 //! A [`Gateway`] is a client of the network that holds zero or more apps' keys. It verifies every
 //! certificate and blob that it returns. A request passes through `server` (connection limits),
-//! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `sequence_order`,
+//! a handler in `routes`, and for a write `write_steps`: `access` (who may write), `waiting_writes`,
 //! `request_body` and `write_budget`. `memory` sizes the budgets, and `app_scanner` adds and removes the apps.
+//!
+//! A gateway stores nothing, so any number of them may hold one app. It takes an app's round, which
+//! preempts the others, only for an authorized write or synchronization.
 
 mod access;
 mod app_directories;
@@ -22,25 +25,24 @@ mod memory;
 mod metrics;
 mod read_budget;
 mod read_overload;
+mod readiness;
 mod request_body;
+mod retrieval_budget;
 mod routes;
-mod sequence_order;
 mod server;
 mod status;
-mod synchronization;
-mod synchronization_limit;
-mod takeover_budget;
-mod token_guard;
+mod token_file;
 mod transfer_deadline;
+mod waiting_writes;
 mod write_budget;
 mod write_steps;
 
-pub use access::BearerToken;
 pub use app_directories::AppSources;
 pub use certda_client::APP_TOKEN_FILE;
 pub use config::*;
 pub use routes::generate_openapi;
 pub use server::Gateway;
+pub use token_file::BearerToken;
 
 // The parsers of request headers and paths, for the fuzz targets.
 #[doc(hidden)]

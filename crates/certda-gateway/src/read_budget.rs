@@ -5,7 +5,6 @@
 
 use crate::budget::{ByteBudget, Reservation};
 use crate::error::{ApiError, Reason};
-use crate::held_apps::RecentBlobSizes;
 use crate::memory::{BudgetCapacities, LOOKUP_BYTES};
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use bytes::Bytes;
@@ -13,15 +12,16 @@ use certda_client::{MemoryGuard, Reader};
 use certda_core::BlobId;
 use certda_net::ConnectionOwner;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 /// How long a read waits for its budget before it is refused.
 pub const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RECENT_BLOB_COUNT: usize = 256;
 /// How long a large read waits in its address's turn before it preempts. This limits the repeated
 /// reads that one address causes.
 const LARGE_PREEMPTION_DELAY: Duration = Duration::from_secs(1);
@@ -38,14 +38,31 @@ pub struct ReadBudget {
     address_queues: Mutex<BTreeMap<(ConnectionOwner, bool), Weak<AddressQueue>>>,
     /// The size of each holder that can be preempted, oldest first. Dropping the sender does that.
     preemptible_holders: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
-    /// Held with the one block that takeovers may keep in this budget.
-    takeover_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held with the one block that writers may keep in this budget.
+    writer_lock: Arc<tokio::sync::Mutex<()>>,
     /// What a read of unknown size reserves.
     min_size: u64,
     max_blob_bytes: u64,
     /// Further reads of these blobs wait for memory before they request fragments, which would
     /// delay the reads that have memory.
     large_sizes: RecentBlobSizes,
+}
+
+/// Newest first.
+#[derive(Default)]
+struct RecentBlobSizes(Mutex<VecDeque<(BlobId, u64)>>);
+
+impl RecentBlobSizes {
+    fn record_size(&self, blob_id: BlobId, size: u64) {
+        let mut sizes = self.0.lock();
+        sizes.retain(|(other, _)| *other != blob_id);
+        sizes.truncate(MAX_RECENT_BLOB_COUNT - 1);
+        sizes.push_front((blob_id, size));
+    }
+
+    fn find_size(&self, blob_id: BlobId) -> Option<u64> {
+        (self.0.lock().iter()).find_map(|(other, size)| (*other == blob_id).then_some(*size))
+    }
 }
 
 pub struct ReadReservation {
@@ -61,7 +78,7 @@ impl ReadBudget {
             retry_share: ByteBudget::new("retried read", capacities.large_read_bytes / 2),
             address_queues: Mutex::default(),
             preemptible_holders: Mutex::default(),
-            takeover_lock: Arc::default(),
+            writer_lock: Arc::default(),
             min_size: LOOKUP_BYTES.min(max_blob_bytes),
             max_blob_bytes,
             large_sizes: RecentBlobSizes::default(),
@@ -134,34 +151,10 @@ impl ReadBudget {
         Some((bytes, reservation.lock().take_bytes()))
     }
 
-    /// Waits for `size` bytes for a pending block of a lost log.
-    pub async fn reserve_takeover(&self, source: ConnectionOwner, size: u64) -> MemoryGuard {
-        let lock = self.takeover_lock.clone().lock_owned().await;
+    /// Waits for `size` bytes for a blob that a writer retrieves.
+    pub async fn reserve_for_writer(&self, source: ConnectionOwner, size: u64) -> MemoryGuard {
+        let lock = self.writer_lock.clone().lock_owned().await;
         Box::new((self.wait_for_memory(source, size).await, lock))
-    }
-
-    /// Retrieves one fragment of `blob_id`, and returns an upper bound of its size.
-    pub async fn fetch_size(
-        &self,
-        reader: &Reader,
-        source: ConnectionOwner,
-        blob_id: BlobId,
-    ) -> Option<u64> {
-        let reservation = self.reserve(source, self.min_size).await.ok()?;
-        let (sender, mut sizes) = mpsc::channel(1);
-        let reader = reader
-            .with_permit(reservation)
-            .with_reservation(move |size| {
-                if size > 0 {
-                    let _ = sender.try_send(size);
-                }
-                size == 0
-            });
-        tokio::select! {
-            biased;
-            size = sizes.recv() => size,
-            result = reader.get_blob(blob_id) => result.ok().map(|bytes| bytes.len() as u64),
-        }
     }
 
     /// Records and returns the size that a read has reported, or returns the recorded one for 0.

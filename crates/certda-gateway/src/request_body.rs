@@ -1,11 +1,10 @@
 //! Receives a request body, if it is whole and unaltered, within its size limit, its deadline and the write budget.
 
-use crate::body_digest::{check_digests, list_digest_trailers, parse_digests};
+use crate::body_digest::{DeclaredDigest, check_digests, list_digest_trailers, parse_digests};
 use crate::error::{ApiError, Reason};
-use crate::sequence_order::OrderedWrite;
 use crate::transfer_deadline::{MIN_BYTES_PER_SECOND, TransferDeadline};
 use crate::write_budget::{AppShare, MAX_SMALL_BODY_BYTES, WriteBudget, WriteKind};
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{Version, header};
 use bytes::Bytes;
@@ -67,77 +66,99 @@ fn check_body_is_whole(request: &Request) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
-/// largest size of its class, and returns the excess at its end. The reservation lasts until the last
-/// slice of the result is dropped, so it also covers the writer's cache, window and background uploads.
-pub async fn receive_body(
-    request: Request,
-    kind: WriteKind,
-    max_size: u64,
-    budget: &WriteBudget,
-    share: Option<&AppShare>,
-    client_timeout: Duration,
-    ordered_write: Option<&OrderedWrite>,
-) -> Result<Bytes, ApiError> {
-    check_body_is_whole(&request)?;
-    let mut digests = parse_digests(request.headers())?;
-    let mut missing_trailers = list_digest_trailers(request.headers());
-    let check_size = |size: u64| match size <= max_size {
+fn check_size(size: u64, max_size: u64) -> Result<u64, ApiError> {
+    match size <= max_size {
         true => Ok(size),
         false => Err(Reason::BodyTooLarge.with_message(format!(
             "a body of at least {size} bytes exceeds the limit of {max_size} bytes"
         ))),
-    };
-    let mut body = request.into_body();
-    let declared_size = body.size_hint().exact().map(check_size).transpose()?;
-    let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
-    let mut reservations = budget.reserve_body(share, kind, reserved_size).await?;
-    let record_reservation = || ordered_write.inspect(|write| write.record_reservation());
-    if declared_size.is_some() {
-        record_reservation();
     }
-    let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
-    let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
+}
 
-    let mut deadline = TransferDeadline::start(client_timeout);
-    while let Some(frame) = tokio::time::timeout_at(deadline.get_expiry(), body.frame())
-        .await
-        .map_err(|_| {
-            Reason::RequestTimeout.with_message(format!(
-                "the body fell {client_timeout:?} behind the minimum rate of {MIN_BYTES_PER_SECOND} bytes per second"
-            ))
-        })?
-    {
-        // A client whose connection broke gets no response.
-        let frame = frame.map_err(|error| {
-            let mut error = Reason::InvalidRequest.with_message(format!("incomplete body: {error}"));
-            error.is_retryable = true;
-            error
-        })?;
-        if let Some(trailers) = frame.trailers_ref() {
-            digests.extend(parse_digests(trailers)?);
-            missing_trailers.retain(|name| !trailers.contains_key(name));
-        }
-        let chunk = frame.into_data().unwrap_or_default();
-        if check_size((bytes.len() + chunk.len()) as u64)? > reserved_size {
-            reserved_size = max_size;
-            reservations = budget.promote_body(share, kind, reserved_size).await?;
-            // The wait for the budget does not count against the client.
-            deadline = TransferDeadline::start(client_timeout);
-        }
-        deadline.record_progress(chunk.len());
-        bytes.extend_from_slice(&chunk);
+/// The unread body of a request whose headers are acceptable.
+pub struct RequestBody {
+    body: Body,
+    declared_size: Option<u64>,
+    max_size: u64,
+    digests: Vec<DeclaredDigest>,
+    missing_trailers: Vec<String>,
+}
+
+impl RequestBody {
+    /// Precedes every wait, so a request that its headers rule out takes no round.
+    pub fn from_request(request: Request, max_size: u64) -> Result<Self, ApiError> {
+        check_body_is_whole(&request)?;
+        let declared_size = request.body().size_hint().exact();
+        Ok(Self {
+            digests: parse_digests(request.headers())?,
+            missing_trailers: list_digest_trailers(request.headers()),
+            declared_size: (declared_size.map(|size| check_size(size, max_size))).transpose()?,
+            max_size,
+            body: request.into_body(),
+        })
     }
-    if let Some(name) = missing_trailers.first() {
-        return Err(Reason::InvalidRequest.with_message(format!(
-            "the announced trailer {name:.100} is missing; a proxy may drop trailers, so send it as a header"
-        )));
+
+    /// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
+    /// largest size of its class, and returns the excess at its end. The reservation lasts until the last
+    /// slice of the result is dropped, so it also covers the writer's window and background uploads.
+    pub async fn receive_bytes(
+        self,
+        kind: WriteKind,
+        budget: &WriteBudget,
+        share: Option<&AppShare>,
+        client_timeout: Duration,
+    ) -> Result<Bytes, ApiError> {
+        let Self {
+            mut body,
+            declared_size,
+            max_size,
+            mut digests,
+            mut missing_trailers,
+        } = self;
+        let mut reserved_size = declared_size.unwrap_or(MAX_SMALL_BODY_BYTES.min(max_size));
+        let mut reservations = budget.reserve_body(share, kind, reserved_size).await?;
+        let capacity = declared_size.and_then(|size| usize::try_from(size).ok());
+        let mut bytes = Vec::with_capacity(capacity.unwrap_or(0));
+
+        let mut deadline = TransferDeadline::start(client_timeout);
+        while let Some(frame) = tokio::time::timeout_at(deadline.get_expiry(), body.frame())
+            .await
+            .map_err(|_| {
+                Reason::RequestTimeout.with_message(format!(
+                    "the body fell {client_timeout:?} behind the minimum rate of {MIN_BYTES_PER_SECOND} bytes per second"
+                ))
+            })?
+        {
+            // A client whose connection broke gets no response.
+            let frame = frame.map_err(|error| {
+                let mut error = Reason::InvalidRequest.with_message(format!("incomplete body: {error}"));
+                error.is_retryable = true;
+                error
+            })?;
+            if let Some(trailers) = frame.trailers_ref() {
+                digests.extend(parse_digests(trailers)?);
+                missing_trailers.retain(|name| !trailers.contains_key(name));
+            }
+            let chunk = frame.into_data().unwrap_or_default();
+            if check_size((bytes.len() + chunk.len()) as u64, max_size)? > reserved_size {
+                reserved_size = max_size;
+                reservations = budget.promote_body(share, kind, reserved_size).await?;
+                // The wait for the budget does not count against the client.
+                deadline = TransferDeadline::start(client_timeout);
+            }
+            deadline.record_progress(chunk.len());
+            bytes.extend_from_slice(&chunk);
+        }
+        if let Some(name) = missing_trailers.first() {
+            return Err(Reason::InvalidRequest.with_message(format!(
+                "the announced trailer {name:.100} is missing; a proxy may drop trailers, so send it as a header"
+            )));
+        }
+        bytes.shrink_to_fit();
+        let reservations = reservations.into_iter();
+        let bytes = reservations.fold(bytes.into(), |bytes, reservation| {
+            reservation.attach_to(bytes)
+        });
+        check_digests(bytes, digests).await
     }
-    bytes.shrink_to_fit();
-    record_reservation();
-    let reservations = reservations.into_iter();
-    let bytes = reservations.fold(bytes.into(), |bytes, reservation| {
-        reservation.attach_to(bytes)
-    });
-    check_digests(bytes, digests).await
 }

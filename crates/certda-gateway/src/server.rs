@@ -5,8 +5,7 @@ use crate::context::GatewayContext;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::transfer_deadline::DeadlineStream;
-use crate::write_steps::serve_cache_evictions;
-use crate::{GatewayConfig, StartError};
+use crate::{GatewayConfig, GatewayLimits, StartError};
 use axum::Router;
 use axum::serve::Listener;
 use certda_client::{Client, Writer};
@@ -31,14 +30,12 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Bounds a connection's read buffer, and with it the size of a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The locked directory and the two files of the write-ahead log.
-const DESCRIPTORS_PER_APP: usize = 3;
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
 const SPARE_DESCRIPTORS: usize = 64;
 
-/// A gateway that has locked its app directories and bound its address.
+/// A gateway that has read its app directories and bound its address.
 pub struct Gateway {
     context: Arc<GatewayContext>,
     scanner: AppScanner,
@@ -48,18 +45,11 @@ pub struct Gateway {
 
 impl Gateway {
     /// Succeeds whether or not the validators are reachable.
-    pub async fn bind(client: Client, config: GatewayConfig) -> Result<Self, StartError> {
+    pub async fn bind(client: Client, mut config: GatewayConfig) -> Result<Self, StartError> {
+        lower_connection_limit(&mut config.limits, client.network.validators().len());
         let listen = config.listen;
         let context = Arc::new(GatewayContext::new(client, &config)?);
         let scanner = AppScanner::start(context.clone(), &config).await?;
-        let max_connections = compute_connection_limit(&context);
-        if max_connections < config.limits.max_connections {
-            tracing::warn!(
-                descriptor_limit = config.limits.max_descriptors,
-                max_connections,
-                "the limit on open descriptors lowers --max-connections"
-            );
-        }
         let (listener, address) =
             bind_listener(listen).map_err(|cause| StartError::Listen { listen, cause })?;
         Ok(Self {
@@ -86,7 +76,6 @@ impl Gateway {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
-        background_tasks.spawn(serve_cache_evictions(context.clone()));
         background_tasks.spawn(self.scanner.run_scans());
 
         let router = create_router(context.clone());
@@ -95,7 +84,7 @@ impl Gateway {
         let mut connections = JoinSet::new();
         let mut shutdown = pin!(shutdown);
         loop {
-            let has_room = connections.len() < compute_connection_limit(&context);
+            let has_room = connections.len() < context.limits.max_connections;
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
@@ -148,12 +137,17 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAdd
 }
 
 /// Lowers `max_connections` so that HTTP clients cannot take the descriptors that a write needs.
-fn compute_connection_limit(context: &GatewayContext) -> usize {
-    let reserved_count = SPARE_DESCRIPTORS
-        + DESCRIPTORS_PER_VALIDATOR * context.client.network.validators().len()
-        + DESCRIPTORS_PER_APP * context.apps.count_apps();
-    let free_count = (context.limits.max_descriptors).saturating_sub(reserved_count);
-    free_count.max(1).min(context.limits.max_connections)
+fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
+    let reserved_count = SPARE_DESCRIPTORS + DESCRIPTORS_PER_VALIDATOR * validator_count;
+    let free_count = limits.max_descriptors.saturating_sub(reserved_count).max(1);
+    if free_count < limits.max_connections {
+        limits.max_connections = free_count;
+        tracing::warn!(
+            descriptor_limit = limits.max_descriptors,
+            max_connections = free_count,
+            "the limit on open descriptors lowers --max-connections"
+        );
+    }
 }
 
 async fn serve_connection(

@@ -15,8 +15,6 @@ use tokio::time::Instant;
 pub const MAX_SMALL_BODY_BYTES: u64 = 1 << 20;
 /// A waiting write occupies a connection, and one app must not occupy all of them.
 pub const MAX_WAITING_WRITES_PER_APP: usize = 256;
-/// Part of the base memory. A larger log is read alone.
-const LOG_READ_BYTES: u64 = 32 << 20;
 
 /// Waiting blobs must leave memory and waiting slots to the states that follow them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,13 +60,9 @@ impl SizeClasses {
 
 pub struct WriteBudget {
     total: SizeClasses,
-    /// For the reloads of all stalled apps together. It holds no body, whose duration a client controls.
-    stalled_share: SizeClasses,
-    /// Held only while a disk is read, so no client controls the wait for it.
-    log_reads: ByteBudget,
     share_capacities: [u64; 2],
     max_blob_bytes: u64,
-    pub queue_timeout: Duration,
+    queue_timeout: Duration,
 }
 
 pub struct AppShare {
@@ -78,12 +72,12 @@ pub struct AppShare {
 }
 
 /// An app's share and the total of each size class.
-pub struct TakeoverClasses {
+pub struct RetrievalClasses {
     small: (ByteBudget, ByteBudget),
     large: (ByteBudget, ByteBudget),
 }
 
-impl TakeoverClasses {
+impl RetrievalClasses {
     pub fn select_budgets(&self, size: u64) -> &(ByteBudget, ByteBudget) {
         match size > MAX_SMALL_BODY_BYTES {
             true => &self.large,
@@ -93,18 +87,7 @@ impl TakeoverClasses {
 }
 
 impl AppShare {
-    fn new(names: [&'static str; 2], capacities: [u64; 2], max_blob_bytes: u64) -> Self {
-        Self {
-            classes: SizeClasses::new(names, capacities, max_blob_bytes),
-            waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
-        }
-    }
-
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.classes.small.get_reserved_bytes() + self.classes.large.get_reserved_bytes()
-    }
-
-    pub fn admit_waiting_write(&self, kind: WriteKind) -> Result<SemaphorePermit<'_>, ApiError> {
+    fn admit_waiting_write(&self, kind: WriteKind) -> Result<SemaphorePermit<'_>, ApiError> {
         self.waiting_writes[kind as usize].try_acquire().map_err(|_| {
             Reason::Overloaded.with_message(format!(
                 "{MAX_WAITING_WRITES_PER_APP} writes of this app are waiting for memory; retry later"
@@ -122,46 +105,24 @@ impl WriteBudget {
         let (small_bytes, large_bytes) =
             (capacities.small_write_bytes, capacities.large_write_bytes);
         let names = ["small write", "large write"];
-        let share_capacities = [small_bytes / 4, large_bytes / 2];
-        let stalled_names = ["stalled apps' small write", "stalled apps' large write"];
         Self {
             total: SizeClasses::new(names, [small_bytes, large_bytes], max_blob_bytes),
-            stalled_share: SizeClasses::new(stalled_names, share_capacities, max_blob_bytes),
-            log_reads: ByteBudget::new("log read", LOG_READ_BYTES),
-            share_capacities,
+            share_capacities: [small_bytes / 4, large_bytes / 2],
             max_blob_bytes,
             queue_timeout,
         }
     }
 
-    /// Whether the cached blobs of the app with `share` may delay a write.
-    pub fn needs_eviction(&self, share: &AppShare) -> bool {
-        self.is_half_full() || self.is_share_half_full(Some(share))
-    }
-
-    /// `share` is `None` for the gateway's only app.
-    pub fn is_share_half_full(&self, share: Option<&AppShare>) -> bool {
-        let classes = share.map_or(&self.total, |share| &share.classes);
-        classes.small.is_half_full() || classes.large.is_half_full()
-    }
-
-    /// Whether the pending blobs of an app that cannot be synchronized may delay a write.
-    pub fn needs_unloading(&self) -> bool {
-        let stalled = &self.stalled_share;
-        self.is_half_full() || stalled.small.is_half_full() || stalled.large.is_half_full()
-    }
-
-    fn is_half_full(&self) -> bool {
-        self.total.small.is_half_full() || self.total.large.is_half_full()
-    }
-
     pub fn create_app_share(&self) -> AppShare {
         let names = ["app's small write", "app's large write"];
-        AppShare::new(names, self.share_capacities, self.max_blob_bytes)
+        AppShare {
+            classes: SizeClasses::new(names, self.share_capacities, self.max_blob_bytes),
+            waiting_writes: [MAX_WAITING_WRITES_PER_APP; 2].map(Semaphore::new),
+        }
     }
 
-    pub fn get_takeover_classes(&self, share: &AppShare) -> TakeoverClasses {
-        TakeoverClasses {
+    pub fn get_retrieval_classes(&self, share: &AppShare) -> RetrievalClasses {
+        RetrievalClasses {
             small: (share.classes.small.clone(), self.total.small.clone()),
             large: (share.classes.large.clone(), self.total.large.clone()),
         }
@@ -190,44 +151,6 @@ impl WriteBudget {
         Ok(reservations)
     }
 
-    /// Waits for the memory to read a log whose larger file has `log_bytes`, without keeping it.
-    pub async fn reserve_log_read(&self, log_bytes: u64) -> Reservation {
-        let size = log_bytes.saturating_mul(2).min(LOG_READ_BYTES);
-        self.log_reads.wait_for_bytes(size).await
-    }
-
-    /// Waits for the memory of the blocks that were pending when the app with `share` was added.
-    pub async fn reserve_pending_blocks(
-        &self,
-        share: &AppShare,
-        sizes: &[u64],
-    ) -> Vec<Reservation> {
-        self.reserve_sizes(&share.classes, sizes).await
-    }
-
-    /// Waits for the memory of a stalled app's unloaded blobs.
-    pub async fn reserve_reload(&self, sizes: &[u64]) -> Vec<Reservation> {
-        self.reserve_sizes(&self.stalled_share, sizes).await
-    }
-
-    /// Each of `sizes` counts in its own size class, up to the capacity of `share`.
-    async fn reserve_sizes(&self, share: &SizeClasses, sizes: &[u64]) -> Vec<Reservation> {
-        let (small_sizes, large_sizes): (Vec<u64>, Vec<u64>) =
-            (sizes.iter()).partition(|size| **size <= MAX_SMALL_BODY_BYTES);
-        let mut reservations = Vec::new();
-        for (sizes, share, total) in [
-            (small_sizes, &share.small, &self.total.small),
-            (large_sizes, &share.large, &self.total.large),
-        ] {
-            if !sizes.is_empty() {
-                let size = share.get_capacity_bytes().min(sizes.iter().sum());
-                reservations.push(share.wait_for_bytes(size).await);
-                reservations.push(total.wait_for_bytes(size).await);
-            }
-        }
-        reservations
-    }
-
     /// Like [`Self::reserve_body`], for a body that has outgrown the small reservation that it holds.
     pub async fn promote_body(
         &self,
@@ -249,30 +172,6 @@ impl WriteBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// A chunked body reserves the app's whole large share, of which a cached blob holds a little.
-    #[tokio::test(start_paused = true)]
-    async fn a_body_that_waits_for_its_share_causes_an_eviction() {
-        let capacities = BudgetCapacities::new(352 << 20, 64 << 20);
-        let budget = WriteBudget::new(&capacities, 64 << 20, Duration::from_secs(90));
-        let share = budget.create_app_share();
-        let reserve = |size| budget.reserve_body(Some(&share), WriteKind::Blob, size);
-        let _cached_blob = reserve(2 << 20).await.unwrap();
-        assert!(!budget.needs_eviction(&share));
-        let mut chunked_body = Box::pin(reserve(64 << 20));
-        assert!(chunked_body.as_mut().now_or_never().is_none());
-        assert!(budget.needs_eviction(&share));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_full_share_of_small_bodies_causes_an_eviction() {
-        let capacities = BudgetCapacities::new(4 << 20, 1 << 20);
-        let budget = WriteBudget::new(&capacities, 1 << 20, Duration::from_secs(90));
-        let share = budget.create_app_share();
-        let cached_blob = budget.reserve_body(Some(&share), WriteKind::Blob, 1 << 20);
-        let _cached_blob = cached_blob.await.unwrap();
-        assert!(budget.needs_eviction(&share));
-    }
 
     #[tokio::test(start_paused = true)]
     async fn waiting_blobs_delay_no_state() {

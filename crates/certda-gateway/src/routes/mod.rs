@@ -48,6 +48,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(writes::put_blob))
         .routes(routes!(writes::put_block, reads::get_block))
         .routes(routes!(writes::put_state, reads::get_state))
+        .routes(routes!(writes::synchronize_app))
         .routes(routes!(app_list::list_apps))
         .routes(routes!(reads::get_head))
         .routes(routes!(reads::get_blob))
@@ -56,6 +57,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(alt_da::get_payload))
         .routes(routes!(monitoring::get_status))
         .routes(routes!(monitoring::get_health))
+        .routes(routes!(monitoring::get_readiness))
         .routes(routes!(monitoring::get_metrics))
 }
 

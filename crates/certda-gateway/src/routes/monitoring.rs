@@ -1,7 +1,8 @@
-//! The status page, the health check, metrics and the API description.
+//! The status page, the health and readiness checks, metrics and the API description.
 
 use super::{SharedContext, generate_openapi};
 use crate::context::GatewayContext;
+use crate::error::{ApiError, ErrorBody, Reason};
 use crate::status::NetworkStatus;
 use axum::extract::State;
 use axum::http::header;
@@ -91,6 +92,28 @@ pub async fn get_health(State(context): SharedContext) -> Json<HealthBody> {
             .collect(),
         max_blob_bytes: context.get_max_blob_bytes(),
     })
+}
+
+/// Reports whether a load balancer should send requests here
+///
+/// Asks the validators, at most once a second, and waits up to 3 s for a quorum.
+#[utoipa::path(
+    get, path = "/ready", tag = "monitoring",
+    responses(
+        (status = 200, body = String, content_type = "text/plain", description = "A quorum of validators answers this gateway."),
+        (status = 503, body = ErrorBody, description = "`unavailable`: no quorum answers, or the gateway is shutting down.")
+    )
+)]
+pub async fn get_readiness(State(context): SharedContext) -> Result<&'static str, ApiError> {
+    let quorum = context.client.network.thresholds().quorum();
+    let probe = (context.quorum_probe).count_reachable_validators(&context.client);
+    match context.shutdown.run_until_cancelled(probe).await {
+        Some(count) if count >= quorum => Ok("ready\n"),
+        Some(count) => Err(Reason::Unavailable.with_message(format!(
+            "{count} validators answer this gateway, and the quorum is {quorum}"
+        ))),
+        None => Err(Reason::Unavailable.with_message("the gateway is shutting down")),
+    }
 }
 
 /// Exports Prometheus metrics

@@ -1,4 +1,4 @@
-//! Posting blobs, blocks and states.
+//! Posting blobs, blocks and states, and synchronizing an app.
 
 use super::schemas::{
     AppPath, Binary, BlobCertificate, StateCertificate, StatePath, describe_blob_certificate,
@@ -8,13 +8,15 @@ use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
 use crate::held_apps::HeldApp;
+use crate::request_body::RequestBody;
 use crate::write_budget::WriteKind;
-use crate::write_steps::{finish_state_write, run_announced_write};
+use crate::write_steps::run_announced_write;
 use axum::Json;
 use axum::extract::{Path, Query, Request, State};
+use axum::http::HeaderMap;
 use axum_extra::extract::WithRejection;
 use certda_core::{AppId, Artifact, Certificate, Network, StateRoot, Verified};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
@@ -26,7 +28,7 @@ enum WriteFailures {
     /// `overloaded`. Retry the same request.
     #[response(status = 429)]
     Overloaded(ErrorBody),
-    /// `outcome_unknown`, `unavailable` or `refused_by_validators`. Retry the same request.
+    /// `outcome_unknown`, `preempted`, `unavailable` or `refused_by_validators`. Retry the same request.
     #[response(status = 503)]
     OutcomeUnknown(ErrorBody),
     /// Refused: see `reason`.
@@ -59,13 +61,11 @@ pub async fn post_blob(
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
-    let max_size = context.get_max_blob_bytes();
-    let bytes = (context.receive_body(&app, request, WriteKind::Blob, max_size, None)).await?;
-    let (size, writer) = (bytes.len() as u64, app.writer.clone());
-    let write = async move { writer.post_blob(bytes).await };
-    let certificate = context.spawn_write(size, write).await?;
-    (app.blob_sizes).record_size(certificate.subject.blob_id(), size);
-    Ok(certificate)
+    let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
+    let bytes = context.receive_body(&app, body, WriteKind::Blob).await?;
+    let size = bytes.len() as u64;
+    let write = async move { app.writer.post_blob(bytes).await };
+    context.spawn_write(size, write).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -108,16 +108,11 @@ async fn write_block(
     state_root: StateRoot,
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
-    let ordered_write = context.order_write(&app, sequence).await?;
-    let (kind, max_size) = (WriteKind::State, context.get_max_blob_bytes());
-    let bytes = (context.receive_body(&app, request, kind, max_size, Some(&ordered_write))).await?;
+    let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
+    context.wait_for_turn(&app, sequence).await?;
+    let bytes = context.receive_body(&app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;
-    (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
-    let write = async move {
-        let result = (app.writer.post_block(bytes, state_root, Some(sequence))).await;
-        finish_state_write(&app, &ordered_write, Vec::new(), &result);
-        result
-    };
+    let write = async move { (app.writer.post_block(bytes, state_root, Some(sequence))).await };
     context.spawn_write(size, write).await
 }
 
@@ -161,30 +156,15 @@ async fn write_state(
     request: Request,
 ) -> Result<Verified<Certificate>, ApiError> {
     let network = context.client.network.clone();
-    let body =
-        (context.receive_body(&app, request, WriteKind::State, MAX_STATE_BODY_BYTES, None)).await?;
-    let body_size = body.len() as u64;
-    // The job frees the body's reservation, which must not be held while the blob's is awaited.
-    let parse = move || parse_state_body(&network, &body);
+    let body = RequestBody::from_request(request, MAX_STATE_BODY_BYTES)?;
+    let bytes = context.receive_body(&app, body, WriteKind::State).await?;
+    let size = bytes.len() as u64;
+    // The job frees the body's memory before the wait.
+    let parse = move || parse_state_body(&network, &bytes);
     let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
-    let ordered_write = context.order_write(&app, sequence).await?;
-    context.check_gap(&app, &ordered_write)?;
-    let blob_id = blob.subject.blob_id();
-    // A cached blob still has the reservation of its body.
-    let cached_blob = app.writer.take_cached_blob(blob_id);
-    let mut reservations = Vec::new();
-    if cached_blob.is_none() {
-        reservations = context.reserve_certified_blob(&app, blob_id).await?;
-    }
-    (ordered_write.wait_for_earlier_bodies(context.write_budget.queue_timeout)).await?;
-    let write = async move {
-        let post =
-            (app.writer).post_state_with_blob(&blob, cached_blob, state_root, Some(sequence));
-        let result = post.await;
-        finish_state_write(&app, &ordered_write, reservations, &result);
-        result
-    };
-    context.spawn_write(body_size, write).await
+    context.wait_for_turn(&app, sequence).await?;
+    let write = async move { (app.writer.post_state(&blob, state_root, Some(sequence))).await };
+    context.spawn_write(size, write).await
 }
 
 fn parse_state_body(
@@ -208,4 +188,32 @@ fn parse_state_body(
         Reason::InvalidCertificate.with_message(format!("blob_certificate: {cause}"))
     })?;
     Ok((certificate, body.state_root))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Synchronization {
+    /// The first sequence without a state.
+    next_sequence: u64,
+}
+
+/// Finishes or drops an app's pending writes, and returns its next sequence
+///
+/// For an app that has restarted. It preempts the writes in progress on every other gateway.
+#[utoipa::path(
+    post, path = "/v1/apps/{app_id}/synchronize", tag = "writes", params(AppPath),
+    responses(
+        (status = 200, body = Synchronization, description = "No earlier write is pending."),
+        (status = 409, body = ErrorBody, description = "`sequence_blocked`."),
+        WriteFailures
+    ),
+    security((), ("token" = []), ("token_as_password" = []))
+)]
+pub async fn synchronize_app(
+    State(context): SharedContext,
+    WithRejection(Path(AppPath { app_id }), _): ApiPath<AppPath>,
+    headers: HeaderMap,
+) -> Result<Json<Synchronization>, ApiError> {
+    let app = context.authorize_write(app_id, &headers)?;
+    let next_sequence = app.writer.synchronize().await?;
+    Ok(Json(Synchronization { next_sequence }))
 }

@@ -1,7 +1,7 @@
 //! `certda gateway`.
 
 use crate::exit::ExitReason;
-use crate::input::read_text;
+use crate::input::{is_standard_stream, read_text};
 use crate::log_queue::enable_log_queue;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -34,9 +34,12 @@ pub struct GatewayArguments {
     /// Hold every app whose directory is directly inside DIR, including those that are added later
     #[arg(long, value_name = "DIR")]
     apps_dir: Option<PathBuf>,
-    /// A file with a token that authorizes the writes of every app [default: the value of CERTDA_GATEWAY_TOKEN]
+    /// A file with a token that authorizes the writes of every app; a change applies within seconds [default: the value of CERTDA_GATEWAY_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Sign a block's header once this many validators have stored the block, from the quorum up. A lower value saves a round trip while validators are slow, but a takeover may then wait for them or for the app to post the block again [default: all validators]
+    #[arg(long, value_name = "N")]
+    fast_quorum: Option<usize>,
     /// The app that posts Alt-DA payloads [default: the only app]
     #[arg(long, value_name = "ID")]
     alt_da_app: Option<AppId>,
@@ -85,6 +88,10 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
             parent_directory: arguments.apps_dir,
         },
         token: read_token(arguments.token_file.as_deref())?,
+        // A pipe can be read only once.
+        token_file: (arguments.token_file)
+            .filter(|path| !is_standard_stream(path) && path.is_file()),
+        fast_quorum: arguments.fast_quorum,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
         network_id: arguments.network_id,
@@ -100,6 +107,7 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
             StartError::TokenRequired { .. } => {
                 ExitReason::Usage.to_error(format!("{error}: set --token-file or {TOKEN_VARIABLE}, or give each app directory a {APP_TOKEN_FILE} file"))
             }
+            StartError::InvalidFastQuorum { .. } => ExitReason::Usage.to_error(error.to_string()),
             // The exit code follows from the `WriteError`, as it does for `post`.
             StartError::OpenApp { directory, cause } => anyhow::Error::new(*cause)
                 .context(format!("cannot open app directory {}", directory.display())),

@@ -1,24 +1,25 @@
-//! The memory for the pending blocks that a writer retrieves after the loss of its log.
+//! The memory for the blobs that a writer retrieves: an earlier writer's pending blocks, and the
+//! blob of a state that too few validators hold.
 
 use crate::context::GatewayContext;
 use crate::read_budget::ReadBudget;
-use crate::write_budget::TakeoverClasses;
-use certda_client::{MemoryGuard, TakeoverBudget};
+use crate::write_budget::RetrievalClasses;
+use certda_client::{MemoryGuard, RetrievalBudget};
 use certda_core::AppId;
 use certda_net::ConnectionOwner;
 use futures::future::BoxFuture;
 use std::sync::Arc;
 
-pub struct AppTakeoverBudget {
+pub struct AppRetrievalBudget {
     app_id: AppId,
-    classes: TakeoverClasses,
+    classes: RetrievalClasses,
     read_budget: Arc<ReadBudget>,
     /// No budget need hold more. Only a proof of an invalid encoding is larger.
     max_blob_bytes: u64,
 }
 
-impl AppTakeoverBudget {
-    pub fn new(context: &GatewayContext, app_id: AppId, classes: TakeoverClasses) -> Self {
+impl AppRetrievalBudget {
+    pub fn new(context: &GatewayContext, app_id: AppId, classes: RetrievalClasses) -> Self {
         Self {
             app_id,
             classes,
@@ -28,7 +29,7 @@ impl AppTakeoverBudget {
     }
 }
 
-impl TakeoverBudget for AppTakeoverBudget {
+impl RetrievalBudget for AppRetrievalBudget {
     fn try_reserve(&self, size: u64) -> Option<MemoryGuard> {
         let size = size.min(self.max_blob_bytes);
         let (share, total) = self.classes.select_budgets(size);
@@ -47,7 +48,7 @@ impl TakeoverBudget for AppTakeoverBudget {
             tokio::select! {
                 biased;
                 reservation = total.wait_for_bytes(size) => Box::new(reservation) as MemoryGuard,
-                guard = self.read_budget.reserve_takeover(source, size) => guard,
+                guard = self.read_budget.reserve_for_writer(source, size) => guard,
             }
         })
     }
