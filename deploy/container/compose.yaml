@@ -42,7 +42,6 @@ services:
       - validator-3:7400
     volumes:
       - config:/etc/certda
-      - gateway:/var/lib/certda/gateway
       - validator-0:/var/lib/certda/validator-0
       - validator-1:/var/lib/certda/validator-1
       - validator-2:/var/lib/certda/validator-2
@@ -74,17 +73,16 @@ services:
       - gateway
       - --network=/etc/certda/network.toml
       - --listen=0.0.0.0:3100
-      - --apps-dir=/var/lib/certda/gateway
+      - --apps-dir=/etc/certda/apps
       - --token-file=/etc/certda/gateway.token
-    volumes: ["config:/etc/certda:ro", "gateway:/var/lib/certda/gateway"]
+    volumes: ["config:/etc/certda:ro"]
     ports: ["127.0.0.1:3100:3100"]
     healthcheck:
-      test: [CMD, curl, --fail, --silent, "http://127.0.0.1:3100/health"]
+      test: [CMD, curl, --fail, --silent, "http://127.0.0.1:3100/ready"]
       interval: 5s
 
 volumes:
   config:
-  gateway:
   validator-0:
   validator-1:
   validator-2:

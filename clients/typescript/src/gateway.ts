@@ -22,7 +22,7 @@ export class GatewayError extends Error {
   constructor(
     /** The HTTP status; undefined if no complete response arrived. */
     readonly status: number | undefined,
-    /** The gateway's reason code, `unreachable`, or `unexpected_response`. */
+    /** The gateway's reason code, such as `preempted`, or `unreachable` or `unexpected_response`. */
     readonly reason: string,
     message: string,
     options?: ErrorOptions,
@@ -78,7 +78,7 @@ export class GatewayClient {
   }
 
   async postBlob(appId: string, bytes: Uint8Array): Promise<Certificate> {
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/blobs`, bytes);
+    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/blobs`, { content: bytes });
     const certificate = verifyCertificate(this.#options.network, extractCertificate(body));
     checkField("app id", certificate.subject.appId, normalizeHash(appId));
     return certificate;
@@ -93,7 +93,7 @@ export class GatewayClient {
   ): Promise<StateCertificate> {
     const root = normalizeHash(stateRoot);
     const path = `${buildAppPath(appId)}/blocks/${sequence}?state_root=${root}`;
-    const { body } = await this.#sendRequest(path, bytes);
+    const { body } = await this.#sendRequest(path, { content: bytes });
     const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     return certificate;
@@ -108,11 +108,26 @@ export class GatewayClient {
     const { appId, blobId } = blob.subject;
     const root = normalizeHash(stateRoot);
     const json = JSON.stringify({ blob_certificate: bytesToHex(blob.bytes), state_root: root });
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`, json);
+    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`, { content: json });
     const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);
     return certificate;
+  }
+
+  /**
+   * Finishes or drops the app's pending writes, and returns its next sequence. Call it after the app
+   * has restarted: it preempts the writes in progress on every other gateway.
+   */
+  async synchronizeApp(appId: string): Promise<bigint> {
+    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/synchronize`, {
+      method: "POST",
+    });
+    const nextSequence = parseJsonBody(body)?.next_sequence;
+    if (typeof nextSequence !== "number" || !Number.isSafeInteger(nextSequence)) {
+      throw new VerificationError("malformed", "the response has no next sequence");
+    }
+    return BigInt(nextSequence);
   }
 
   async getBlob(blobId: string): Promise<Uint8Array> {
@@ -205,15 +220,15 @@ export class GatewayClient {
   #sendRead(path: string, { waitMs = 0 }: ReadOptions) {
     const wholeWaitMs = Math.ceil(waitMs);
     const query = wholeWaitMs > 0 ? `?wait=${wholeWaitMs}ms` : "";
-    return this.#sendRequest(path + query, undefined, Math.max(wholeWaitMs, 0));
+    return this.#sendRequest(path + query, { waitMs: Math.max(wholeWaitMs, 0) });
   }
 
-  /** Sends a GET, or a PUT if there is `content`. */
-  async #sendRequest(path: string, content?: Uint8Array | string, waitMs = 0) {
+  async #sendRequest(path: string, options: RequestOptions = {}) {
     const { url, token, timeoutMs = DEFAULT_TIMEOUT_MS } = this.#options;
-    const isWrite = content !== undefined;
+    const { content, method = content === undefined ? "GET" : "PUT", waitMs = 0 } = options;
+    const isWrite = method !== "GET";
     const request = new Request(url.replace(/\/$/, "") + path, {
-      method: isWrite ? "PUT" : "GET",
+      method,
       headers: isWrite && token ? { authorization: `Bearer ${token}` } : {},
       body: content as BodyInit | undefined,
     });
@@ -235,6 +250,13 @@ function buildAppPath(appId: string): string {
   return `/v1/apps/${normalizeHash(appId)}`;
 }
 
+interface RequestOptions {
+  content?: Uint8Array | string;
+  /** By default GET, or PUT if there is `content`. */
+  method?: "GET" | "PUT" | "POST";
+  waitMs?: number;
+}
+
 interface JsonApp {
   app_id: string;
   label: string | null;
@@ -248,6 +270,7 @@ interface JsonApp {
 interface JsonBody {
   apps?: JsonApp[];
   next_after?: string | null;
+  next_sequence?: unknown;
   certificate?: unknown;
   error?: { reason?: string; message?: string };
 }

@@ -10,11 +10,11 @@ import { setTimeout } from "node:timers/promises";
 import { GatewayClient, VerificationError, verifyStateLink, type App } from "../src/index.js";
 import { LocalNetwork } from "../src/testing.js";
 
-const localNetwork = await LocalNetwork.start(4, 4);
+const localNetwork = await LocalNetwork.start(4, 5);
 after(() => localNetwork.stop());
 const network = await localNetwork.readNetwork();
 const { url, appIds } = await localNetwork.startGateway();
-const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = ""] = appIds;
+const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = "", sharedApp = ""] = appIds;
 const client = new GatewayClient({ url, network });
 const createRoot = (byte: string) => byte.repeat(32);
 
@@ -44,6 +44,16 @@ test("posts in one and in two steps, and replays the linked chain", async () => 
     reason: "conflict",
     isRetryable: false,
   });
+});
+
+test("continues a chain through another gateway", async () => {
+  const otherClient = new GatewayClient({ url: (await localNetwork.startGateway()).url, network });
+  const post = (writer: GatewayClient, sequence: bigint) =>
+    writer.postBlock(sharedApp, sequence, new Uint8Array(1), createRoot("01"));
+  const first = await post(client, await client.synchronizeApp(sharedApp));
+  const second = await post(otherClient, await otherClient.synchronizeApp(sharedApp));
+  verifyStateLink(first, second);
+  assert.deepEqual((await post(client, 1n)).subject, second.subject);
 });
 
 test("lists the apps in pages, with their heads and usage", async () => {

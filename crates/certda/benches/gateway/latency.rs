@@ -66,7 +66,7 @@ pub async fn compare_latency(
         app_id,
         next_sequence: 0,
     });
-    // Opens connections, and outlasts the gateway's synchronization of its apps.
+    // Opens connections, and takes the apps' rounds.
     for contender in &mut contenders {
         contender.measure_round(1, Duration::from_secs(1)).await?;
     }
@@ -138,6 +138,7 @@ impl Contender<'_> {
             Interface::Cli { network, app } => {
                 let mut command = Command::new(BINARY);
                 command.args(["post", "-", "--state-root", &root.to_string()]);
+                command.args(["--sequence", &sequence.to_string()]);
                 command
                     .arg("--network")
                     .arg(network)

@@ -1,10 +1,12 @@
-//! What the gateway costs: latency beside the SDK and the CLI, and the nominal load on one gateway.
+//! What the gateway costs: latency beside the SDK and the CLI, a write through another gateway than
+//! the last one, and the nominal load on one gateway.
 //!
 //! `cargo bench -p certda --bench gateway` starts its own network in a temporary directory.
 
 mod http_client;
 mod latency;
 mod load;
+mod takeover;
 
 use anyhow::{Context, Result, anyhow};
 use certda::bench::Payload;
@@ -29,7 +31,7 @@ struct Options {
     /// The length of the load phase
     #[arg(long, default_value_t = 20)]
     seconds: u32,
-    /// Run one phase instead of both
+    /// Run one phase instead of all
     #[arg(long)]
     only: Option<Phase>,
     /// Passed by `cargo bench`
@@ -40,6 +42,7 @@ struct Options {
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Phase {
     Latency,
+    Takeover,
     Load,
 }
 
@@ -72,10 +75,15 @@ async fn main() -> Result<()> {
 async fn run_phases(localnet: &Localnet, options: &Options) -> Result<()> {
     localnet.start_all_validators().await?;
     let (_process, gateway) = start_gateway(localnet, options.apps).await?;
-    if options.only != Some(Phase::Load) {
+    let is_selected = |phase| options.only.is_none_or(|only| only == phase);
+    if is_selected(Phase::Latency) {
         latency::compare_latency(localnet, &gateway, options.apps).await?;
     }
-    if options.only != Some(Phase::Latency) {
+    if is_selected(Phase::Takeover) {
+        let (_process, other_gateway) = start_gateway(localnet, options.apps).await?;
+        takeover::measure_takeovers([&gateway, &other_gateway]).await?;
+    }
+    if is_selected(Phase::Load) {
         load::run_load(&gateway, options.seconds).await?;
     }
     Ok(())

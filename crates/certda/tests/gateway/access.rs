@@ -50,6 +50,7 @@ async fn with_a_token_every_write_needs_it_and_no_read_does() {
             let with_prefix = gateway.put(&path, "block").bearer_auth(&TOKEN[..20]);
             expect_error(with_prefix, 401, "unauthorized").await;
         }
+        expect_error(gateway.synchronize_app(), 401, "unauthorized").await;
         let write = gateway.put_block(0, "block").bearer_auth(TOKEN);
         expect_json(write.header("host", "gateway.example")).await;
         let read = gateway.get("/v1/apps/{app}/blocks/0");
@@ -77,16 +78,18 @@ async fn the_token_is_also_accepted_as_a_basic_password() {
 #[tokio::test]
 async fn refuses_to_start_with_unsafe_or_unusable_options() {
     let network = TestNetwork::start();
-    let _holder = network.start_gateway("--app-dir apps/app-1").await;
+    // The port is taken, so nothing would be bound even if a check failed.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let off_loopback = format!("--app-dir apps/app-1 --listen 0.0.0.0:{port}");
     std::fs::write(network.get_path("token"), "short\n").unwrap();
-    let mut locked = network.create_command("gateway --app-dir apps/app-1");
-    assert_eq!(locked.output().unwrap().status.code(), Some(3));
     let unknown_app = format!("--alt-da-app {STATE_ROOT}");
     for (options, expected_message) in [
-        // app-1 is locked, so nothing would be bound even if this check failed.
-        ("--app-dir apps/app-1 --listen 0.0.0.0:0", "needs a token"),
+        (off_loopback.as_str(), "needs a token"),
         ("--token-file token", "at least 16"),
-        ("--app-dir apps/app-1", "app-1"),
+        ("--app-dir apps/app-2", "app-2"),
+        ("--fast-quorum 2", "expected 3 to 4"),
+        ("--fast-quorum 5", "expected 3 to 4"),
         ("--apps-dir missing", "cannot list the app directories"),
         ("--max-buffered 1KiB", "below the network's blob limit"),
         ("--max-memory 100MiB", "4096 connections need"),

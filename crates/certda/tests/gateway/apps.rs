@@ -3,7 +3,9 @@
 use crate::support::*;
 use certda_client::read_grant_file;
 use reqwest::RequestBuilder;
+use rustix::process::Resource;
 use std::fs::{copy, create_dir, remove_file, rename, write};
+use tokio::io::AsyncWriteExt;
 
 const TOKENS: [&str; 3] = [
     "token-of-the-first-app",
@@ -20,13 +22,6 @@ fn read_app_ids(network: &TestNetwork) -> [String; 2] {
 
 fn put_blob(gateway: &TestGateway, app_id: &str) -> RequestBuilder {
     gateway.put(&format!("/v1/apps/{app_id}/blobs"), "blob")
-}
-
-async fn wait_for_status(create_request: impl Fn() -> RequestBuilder, expected_status: u16) {
-    wait_until(&format!("status {expected_status}"), async || {
-        create_request().send().await.unwrap().status() == expected_status
-    })
-    .await;
 }
 
 #[tokio::test]
@@ -92,7 +87,7 @@ async fn apps_are_added_and_removed_without_a_restart() {
     let commitment = expect_bytes(gateway.put("/put", "payload")).await;
     assert!(hex::encode(commitment).contains(&first));
 
-    // The removal releases the directory's lock, so another gateway can continue the chain.
+    // Another gateway continues the chain.
     let other_gateway = network.start_gateway("--apps-dir apps").await;
     move_app("served/a", "apps/app-0");
     wait_for_status(|| put_block(&gateway, 0), 403).await;
@@ -139,9 +134,7 @@ async fn an_apps_token_authorizes_only_that_app_and_changes_without_a_restart() 
     expect_error(put_first(), 401, "unauthorized").await;
     drop(gateway);
     let gateway = network.start_gateway("--apps-dir apps").await;
-    expect_json(put_blob(&gateway, &first)).await;
-    write(&token_path, TOKENS[0]).unwrap();
-    wait_for_status(|| put_blob(&gateway, &first), 401).await;
+    expect_error(put_blob(&gateway, &first), 401, "unauthorized").await;
     write(&token_path, "\u{feff}None\r\n").unwrap();
     wait_for_status(|| put_blob(&gateway, &first), 200).await;
 }
@@ -192,18 +185,9 @@ async fn an_app_whose_copy_pauses_before_its_token_file_is_never_open() {
         write_during_copy("served", "--apps-dir served", true),
         write_during_copy("served/a", "--apps-dir served", true),
         write_during_copy("served", "--app-dir apps/app-1 --app-dir served/a", true),
+        write_during_copy("served", "--apps-dir served", false),
     );
-    assert_eq!(statuses, (401, 401, 401));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a half-copied app looks like one without a token")]
-async fn known_issue_a_gateway_that_starts_during_a_copy_opens_the_app() {
-    let status = write_during_copy("served", "--apps-dir served", false).await;
-    assert_eq!(
-        status, 401,
-        "known issue: a half-copied app looks like one without a token"
-    );
+    assert_eq!(statuses, (401, 401, 401, 401));
 }
 
 #[tokio::test]
@@ -213,8 +197,12 @@ async fn a_standby_with_only_the_key_and_the_grant_continues_the_chain() {
     let first_state = expect_json(gateway.put_block(0, "first")).await;
     drop(gateway);
     copy_key_and_grant(&network, "standby");
-    let gateway = network.start_gateway("--app-dir standby").await;
-    let second_state = expect_json(gateway.put_block(1, "second")).await;
+    write(network.get_path("token"), TOKENS[2]).unwrap();
+    let gateway = (network.start_gateway("--app-dir standby --token-file token")).await;
+    // The gateway can write to no file.
+    gateway.set_soft_limit(Resource::Fsize, Some(0));
+    let second_state = expect_json(gateway.put_block(1, "second").bearer_auth(TOKENS[2])).await;
+    assert_eq!(network.get_path("standby").read_dir().unwrap().count(), 2);
     assert_eq!(
         second_state["previous_header_hash"],
         first_state["header_hash"]
@@ -234,25 +222,73 @@ async fn a_temporary_copy_does_not_close_an_app_without_a_token() {
 }
 
 #[tokio::test]
-async fn only_a_token_file_that_is_missing_since_the_start_counts_as_none() {
+async fn a_rotated_gateway_token_replaces_the_old_one_and_no_file_opens_the_gateway() {
     let network = TestNetwork::start();
-    let [first, second] = read_app_ids(&network);
-    let get_path = |path| network.get_path(path);
-    for directory in ["apps/app-0", "apps/app-1"].map(get_path) {
-        remove_file(directory.join("gateway.token")).unwrap();
+    let token_path = network.get_path("token");
+    write(&token_path, TOKENS[0]).unwrap();
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --token-file token")).await;
+    let put_payload = || gateway.put("/put", "payload");
+    for new_text in [Some("none"), None] {
+        write(&token_path, TOKENS[1]).unwrap();
+        wait_for_status(|| put_payload().bearer_auth(TOKENS[1]), 200).await;
+        expect_error(put_payload().bearer_auth(TOKENS[0]), 401, "unauthorized").await;
+        (new_text.map_or_else(|| remove_file(&token_path), |text| write(&token_path, text)))
+            .unwrap();
+        wait_for_status(|| put_payload().bearer_auth(TOKENS[1]), 401).await;
+        expect_error(put_payload(), 401, "unauthorized").await;
     }
-    rename(get_path("apps/app-1"), get_path("second")).unwrap();
-    let gateway = network.start_gateway("--apps-dir apps").await;
-    copy_key_and_grant(&network, "apps/a-copy");
-    rename(get_path("second"), get_path("apps/app-1")).unwrap();
-    assert_eq!(get_first_status(&gateway, &second).await, 401);
-    let put_first = || put_blob(&gateway, &first);
-    expect_json(put_first()).await;
+}
 
-    write(get_path("apps/app-0/gateway.token"), TOKENS[0]).unwrap();
-    wait_for_status(put_first, 401).await;
-    remove_file(get_path("apps/app-0/gateway.token")).unwrap();
-    wait_for_status(|| put_first().bearer_auth(TOKENS[0]), 401).await;
+#[tokio::test]
+async fn a_token_file_that_cannot_be_read_is_503_and_not_a_wrong_token() {
+    let network = TestNetwork::start();
+    let log_path = network.get_path("gateway.log");
+    for (options, name) in [
+        ("--token-file token", "token"),
+        ("", "apps/app-0/gateway.token"),
+    ] {
+        write(network.get_path(name), TOKENS[0]).unwrap();
+        let options = format!("--app-dir apps/app-0 --client-timeout 10m {options}");
+        let log = std::fs::File::create(&log_path).unwrap();
+        let command = network.create_gateway_command(&options);
+        let gateway = TestGateway::start_with_log(command, log.into()).await;
+        let mut socket = gateway.connect().await;
+        gateway.wait_for_metric("open_connections", 2).await;
+        gateway.set_soft_limit(Resource::Nofile, Some(0));
+        let warning = format!("{name}: Too many open files");
+        let has_warning = async || {
+            std::fs::read_to_string(&log_path)
+                .unwrap()
+                .contains(&warning)
+        };
+        wait_until(&warning, has_warning).await;
+
+        let request = format!(
+            "PUT /put HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\r\n",
+            TOKENS[0]
+        );
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let response = read_until_closed(socket).await;
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+        gateway.set_soft_limit(Resource::Nofile, None);
+        wait_for_status(
+            || gateway.put("/put", "payload").bearer_auth(TOKENS[0]),
+            200,
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_serves_more_apps_than_it_has_descriptors() {
+    let network = TestNetwork::start();
+    network.run_localnet("up --apps 128");
+    let mut command = network.create_gateway_command("--apps-dir apps");
+    limit_descriptors(&mut command, 100);
+    let gateway = TestGateway::start(command).await;
+    assert_eq!(gateway.app_ids.len(), 128);
+    let paths = (gateway.app_ids.iter()).map(|app_id| build_block_path(0).replace("{app}", app_id));
+    futures::future::join_all(paths.map(|path| expect_json(gateway.put(&path, "block")))).await;
 }
 
 #[tokio::test]

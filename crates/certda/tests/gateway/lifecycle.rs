@@ -1,8 +1,9 @@
 //! Disconnects, crashes and shutdown in the middle of a write.
 
 use crate::harness::assert_exit_code;
+use crate::pending_blocks::leave_pending_blocks;
 use crate::support::*;
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Pid, Signal, kill_process};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
@@ -12,7 +13,7 @@ use tokio::net::TcpStream;
 
 const OPTIONS: &str = "--app-dir apps/app-0 --timeout 2m";
 
-/// Starts block 1, which lacks a quorum until validators 2 and 3 resume, and returns once it is logged.
+/// Starts block 1, which lacks a quorum until validators 2 and 3 resume, and returns once the others store it.
 async fn begin_blocked_write(network: &TestNetwork, gateway: &TestGateway) -> TcpStream {
     expect_json(gateway.put_block(0, "first")).await;
     network.run_localnet("pause 2-3");
@@ -21,14 +22,10 @@ async fn begin_blocked_write(network: &TestNetwork, gateway: &TestGateway) -> Tc
         .begin_request("PUT", &path, "Content-Length: 14")
         .await;
     socket.write_all(b"block number 1").await.unwrap();
-    wait_until("block 1 in the write-ahead log", async || {
-        let mut entries = network.get_path("apps/app-0").read_dir().unwrap();
-        entries.any(|entry| {
-            let bytes = std::fs::read(entry.unwrap().path()).unwrap_or_default();
-            bytes.windows(14).any(|window| window == b"block number 1")
-        })
-    })
-    .await;
+    let (codec_network, app_id) = (network.create_client().network, gateway.app_ids[0].parse());
+    let blob = (codec_network.codec()).encode_blob(app_id.unwrap(), "block number 1".into());
+    let blob_path = format!("/v1/blobs/{}", blob.unwrap().blob_id());
+    wait_for_status(|| gateway.get(&blob_path), 200).await;
     socket
 }
 
@@ -82,43 +79,35 @@ async fn a_write_that_its_client_abandons_counts_as_failed() {
 }
 
 #[tokio::test]
-async fn a_restart_after_a_crash_finishes_the_pending_write() {
+async fn a_retry_after_a_crash_finishes_the_pending_write() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(OPTIONS).await;
     let _socket = begin_blocked_write(&network, &gateway).await;
     drop(gateway);
     network.run_localnet("resume 2-3");
-    wait_for_second_block(&network.start_gateway(OPTIONS).await).await;
+    let gateway = network.start_gateway(OPTIONS).await;
+    expect_json(gateway.put_block(1, "block number 1")).await;
+    wait_for_second_block(&gateway).await;
 }
 
 #[tokio::test]
-async fn a_restart_during_an_outage_finishes_the_pending_write_once_the_outage_ends() {
+async fn after_a_restart_during_an_outage_a_retry_finishes_the_pending_write_once_it_ends() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway(OPTIONS).await;
     let _socket = begin_blocked_write(&network, &gateway).await;
     drop(gateway);
     let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 2s")).await;
-    // These outlast the gateway's first attempt.
-    for _ in 0..2 {
-        expect_error(gateway.get("/v1/apps/{app}/head"), 503, "unavailable").await;
-    }
+    expect_status(gateway.synchronize_app(), 503).await;
+    expect_status(gateway.put_block(1, "block number 1"), 503).await;
     network.run_localnet("resume 2-3");
-    wait_until("block 1", async || {
-        let response = gateway.get("/v1/apps/{app}/blocks/1").send().await;
-        response.unwrap().text().await.unwrap() == "block number 1"
-    })
-    .await;
+    wait_for_status(|| gateway.put_block(1, "block number 1"), 200).await;
+    wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/1"), 200).await;
 }
 
 #[tokio::test]
 async fn a_conflicting_post_after_a_crash_submits_the_pending_states_certificate() {
     let network = TestNetwork::start();
-    let gateway = network.start_gateway(OPTIONS).await;
-    let app_id = gateway.app_ids[0].clone();
-    let _socket = begin_blocked_write(&network, &gateway).await;
-    drop(gateway);
-    network.run_localnet("resume 2-3");
-
+    let app_id = leave_pending_blocks(&network, "apps/app-0", 0..2, 14).await;
     let run_command = |arguments: String| network.create_command(&arguments).output().unwrap();
     let post = run_command(format!(
         "post /dev/null {OPTIONS} --state-root {STATE_ROOT} --sequence 1"
@@ -126,7 +115,7 @@ async fn a_conflicting_post_after_a_crash_submits_the_pending_states_certificate
     assert_exit_code(&post, 6);
     let get = run_command(format!("get --app-id {app_id} --sequence 1 --output -"));
     assert_exit_code(&get, 0);
-    assert_eq!(get.stdout, b"block number 1");
+    assert_eq!(get.stdout, [1; 14]);
 }
 
 #[tokio::test]
@@ -146,23 +135,6 @@ async fn shutdown_answers_the_write_in_progress_and_submits_its_certificate() {
     let reader = network.start_gateway("").await;
     let head = expect_json(reader.get(&format!("/v1/apps/{}/head", gateway.app_ids[0]))).await;
     assert_eq!(head["sequence"], 1);
-}
-
-#[tokio::test]
-async fn a_log_write_past_the_file_size_limit_fails_only_that_write() {
-    let network = TestNetwork::start();
-    let gateway = network.start_gateway(OPTIONS).await;
-    expect_json(gateway.put_block(0, "first")).await;
-    let set_file_size_limit = |current| {
-        let (pid, maximum) = (Some(Pid::from_child(&gateway.process)), None);
-        prlimit(pid, Resource::Fsize, Rlimit { current, maximum }).unwrap();
-    };
-    let bytes = generate_bytes(MAX_BLOB_BYTES);
-    set_file_size_limit(Some(MAX_BLOB_BYTES as u64));
-    expect_error(gateway.put_block(1, &bytes), 503, "outcome_unknown").await;
-    expect_bytes(gateway.put("/put", "a blob needs no log")).await;
-    set_file_size_limit(None);
-    expect_json(gateway.put_block(1, &bytes)).await;
 }
 
 #[tokio::test]

@@ -2,9 +2,7 @@
 
 use crate::support::*;
 use futures::stream::{FuturesUnordered, StreamExt};
-use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::{Value, json};
-use std::os::unix::process::CommandExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const BLOB_PATH: &str = "/v1/apps/{app}/blobs";
@@ -127,28 +125,18 @@ async fn large_writes_queue_within_their_budget_and_do_not_delay_a_small_one() {
 }
 
 #[tokio::test]
-async fn a_state_post_reserves_the_size_of_its_blob() {
+async fn a_state_post_needs_no_memory_for_a_blob_that_a_quorum_holds() {
     let network = TestNetwork::start();
-    let options = "--app-dir apps/app-0 --max-buffered 4MiB --timeout 10m";
+    network.run_localnet("kill 3");
+    let options = "--app-dir apps/app-0 --max-buffered 1MiB --client-timeout 10m";
     let gateway = network.start_gateway(options).await;
-    let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(512 << 10))).await;
-    // The writer's cache has then dropped the blob.
+    let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(MAX_BLOB_BYTES))).await;
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
+    let header = format!("Content-Length: {}", MAX_BLOB_BYTES / 2);
+    let _stalled = gateway.begin_request("PUT", BLOB_PATH, &header).await;
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES / 2)).await;
     let state = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
-    network.run_localnet("pause 2-3");
-    let begin_state_post = |gateway: &TestGateway| {
-        tokio::spawn((gateway.put("/v1/apps/{app}/states/0", state.to_string())).send())
-    };
-    begin_state_post(&gateway);
-    (gateway.wait_for_metric("buffered_write_bytes", 512 << 10)).await;
-    drop(gateway);
-
-    // A new process does not know the size.
-    let gateway = network.start_gateway(options).await;
-    let post = begin_state_post(&gateway);
-    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
-    network.run_localnet("resume 2-3");
-    assert_eq!(post.await.unwrap().unwrap().status(), 200);
+    expect_json(gateway.put("/v1/apps/{app}/states/0", state.to_string())).await;
 }
 
 #[tokio::test]
@@ -261,12 +249,7 @@ async fn idle_connections_leave_descriptors_for_the_validators() {
     let network = TestNetwork::start();
     network.run_localnet("kill");
     let mut command = network.create_gateway_command("--app-dir apps/app-0 --client-timeout 10m");
-    let limit = Rlimit {
-        current: Some(DESCRIPTOR_LIMIT),
-        maximum: Some(DESCRIPTOR_LIMIT),
-    };
-    // SAFETY: `setrlimit` is one system call, which neither allocates nor locks.
-    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+    limit_descriptors(&mut command, DESCRIPTOR_LIMIT);
     let gateway = TestGateway::start(command).await;
 
     let headers = "Content-Length: 1\r\nConnection: close";

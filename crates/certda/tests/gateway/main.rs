@@ -8,6 +8,7 @@ mod app_list;
 mod apps;
 mod cancellation;
 mod dishonest_app;
+mod failover;
 #[expect(dead_code, reason = "shared with the tests of the other commands")]
 #[path = "../command_line/harness.rs"]
 mod harness;
@@ -17,9 +18,9 @@ mod lifecycle;
 mod limits;
 mod memory;
 mod openapi;
+mod pending_blocks;
 mod read_budget;
 mod sequences;
-mod stalled_apps;
 mod status;
 mod support;
 mod waits;

@@ -46,7 +46,6 @@ async fn large_blocks_of_many_apps_keep_to_the_total_through_an_outage_and_a_cra
     let gateway = network.start_gateway(&options).await;
     post_all_blocks(&gateway, 0, BLOCK_BYTES).await;
     check_peak(&gateway, "writes");
-    // After SIGKILL, every app's log ends with a large block that is pending.
     drop(gateway);
 
     network.run_localnet("pause 2-3");
@@ -62,17 +61,16 @@ async fn large_blocks_of_many_apps_keep_to_the_total_through_an_outage_and_a_cra
 }
 
 #[tokio::test]
-async fn a_block_without_a_quorum_occupies_the_budget_until_the_gateway_has_finished_it() {
+async fn a_block_without_a_quorum_frees_its_memory_and_its_retry_succeeds() {
     let network = TestNetwork::start();
     let gateway = (network.start_gateway("--app-dir apps/app-0 --timeout 5s")).await;
     post_all_blocks(&gateway, 0, 1).await;
     network.run_localnet("pause 2-3");
-    let request = gateway.put_block(1, generate_bytes(MAX_BLOB_BYTES));
+    let request = put_block(&gateway, &gateway.app_ids[0], 1, MAX_BLOB_BYTES);
     expect_error(request, 503, "outcome_unknown").await;
-    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
-    network.run_localnet("resume 2-3");
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
-    expect_json(gateway.get("/v1/apps/{app}/states/1?wait=60s")).await;
+    network.run_localnet("resume 2-3");
+    post_all_blocks(&gateway, 1, MAX_BLOB_BYTES).await;
 }
 
 #[tokio::test]
@@ -148,27 +146,26 @@ async fn stalled_lookups_of_two_apps_leave_the_budget_to_the_others() {
 }
 
 #[tokio::test]
-async fn a_state_after_a_gap_leaves_a_half_full_share_to_the_missing_blob() {
+async fn states_after_a_gap_leave_the_share_to_the_missing_blob() {
     let network = TestNetwork::start_with("--max-blob-size 128KiB");
     // An app's share is 192 KiB.
-    let gateway = (network.start_gateway("--apps-dir apps --max-buffered 1MiB")).await;
+    let options = "--apps-dir apps --max-buffered 1MiB --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
     expect_json(gateway.put_block(0, "first")).await;
-    let blob = expect_json(gateway.put("/v1/apps/{app}/blobs", "second")).await;
-    let body =
-        serde_json::json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
-    let put_state = |sequence: u64| {
-        gateway.put(
-            &format!("/v1/apps/{{app}}/states/{sequence}"),
-            body.to_string(),
-        )
+    let blob = expect_json(gateway.put("/v1/apps/{app}/blobs", "later")).await;
+    let put_state = |sequence: u64, blob: &serde_json::Value| {
+        let body =
+            serde_json::json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+        let path = format!("/v1/apps/{{app}}/states/{sequence}");
+        gateway.put(&path, body.to_string())
     };
-    gateway.wait_for_metric("buffered_write_bytes", 0).await;
-    expect_error(put_state(2), 409, "sequence_gap").await;
-    let header = format!("Content-Length: {}", 128 << 10);
-    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
-    (gateway.wait_for_metric("buffered_write_bytes", 128 << 10)).await;
-    expect_error(put_state(2), 429, "overloaded").await;
-    for sequence in [1, 2] {
-        assert_eq!(expect_json(put_state(sequence)).await["sequence"], sequence);
-    }
+    expect_error(put_state(2, &blob), 409, "sequence_gap").await;
+    let post_later_state =
+        async |sequence| wait_for_status(|| put_state(sequence, &blob), 200).await;
+    let fill_gap = async {
+        expect_error(put_state(100, &blob), 409, "sequence_gap").await;
+        let blob = expect_json(gateway.put("/v1/apps/{app}/blobs", vec![1; 128 << 10])).await;
+        expect_json(put_state(1, &blob)).await;
+    };
+    tokio::join!(join_all((2..10).map(post_later_state)), fill_gap);
 }

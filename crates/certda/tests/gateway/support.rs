@@ -3,14 +3,19 @@
 use crate::harness::Workspace;
 use crate::openapi::check_response;
 use certda_client::{Client, read_network_file};
+use certda_core::{Credential, Request, ValidatorIndex};
 use certda_gateway::{Gateway, GatewayConfig};
+use certda_net::{CallError, SharedTransport, Transport};
+use futures::future::BoxFuture;
 use reqwest::{Method, RequestBuilder, Response, ResponseBuilderExt};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -52,6 +57,19 @@ impl TestNetwork {
         Client::new(read_network_file(&self.get_path("network.toml")).unwrap())
     }
 
+    /// A client whose calls stay unanswered unless `is_delivered` holds for them.
+    pub fn create_filtered_client(
+        &self,
+        is_delivered: impl Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static,
+    ) -> Client {
+        let mut client = self.create_client();
+        client.transport = Arc::new(FilteredTransport {
+            transport: client.transport,
+            is_delivered,
+        });
+        client
+    }
+
     pub fn run_localnet(&self, arguments: &str) {
         self.0.run_json(&format!("localnet {arguments} --dir net"));
     }
@@ -63,6 +81,49 @@ impl TestNetwork {
     pub async fn start_gateway(&self, options: &str) -> TestGateway {
         TestGateway::start(self.create_gateway_command(options)).await
     }
+}
+
+struct FilteredTransport<F> {
+    transport: SharedTransport,
+    is_delivered: F,
+}
+
+impl<F: Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static> Transport
+    for FilteredTransport<F>
+{
+    fn add_credential(&self, credential: Credential) {
+        self.transport.add_credential(credential);
+    }
+
+    fn call(
+        &self,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> BoxFuture<'static, Result<certda_core::Response, CallError>> {
+        match (self.is_delivered)(validator, request) {
+            true => self.transport.call(validator, request),
+            false => Box::pin(std::future::pending()),
+        }
+    }
+
+    fn notify(&self, validator: ValidatorIndex, request: &Request) {
+        if (self.is_delivered)(validator, request) {
+            self.transport.notify(validator, request);
+        }
+    }
+
+    fn received_bytes(&self) -> u64 {
+        self.transport.received_bytes()
+    }
+}
+
+/// Sets the hard limit too, since the gateway raises its soft limit to that.
+pub fn limit_descriptors(command: &mut Command, count: u64) {
+    let (current, maximum) = (Some(count), Some(count));
+    // SAFETY: `setrlimit` is one system call, which neither allocates nor locks.
+    unsafe {
+        command.pre_exec(move || Ok(setrlimit(Resource::Nofile, Rlimit { current, maximum })?))
+    };
 }
 
 /// Runs a gateway in this process, on a free port.
@@ -130,6 +191,10 @@ impl TestGateway {
         self.put(&build_block_path(sequence), body)
     }
 
+    pub fn synchronize_app(&self) -> RequestBuilder {
+        self.create_request(Method::POST, "/v1/apps/{app}/synchronize")
+    }
+
     pub async fn connect(&self) -> TcpStream {
         let address = self.url.trim_start_matches("http://");
         TcpStream::connect(address).await.unwrap()
@@ -152,6 +217,13 @@ impl TestGateway {
             str::from_utf8(&metrics).unwrap().contains(&line)
         })
         .await;
+    }
+
+    /// `None` restores the hard limit.
+    pub fn set_soft_limit(&self, resource: Resource, limit: Option<u64>) {
+        let maximum = getrlimit(resource).maximum;
+        let (pid, current) = (Pid::from_child(&self.process), limit.or(maximum));
+        prlimit(Some(pid), resource, Rlimit { current, maximum }).unwrap();
     }
 
     pub fn send_signal(&self, signal: Signal) {
@@ -230,4 +302,11 @@ pub async fn wait_until(description: &str, mut is_met: impl AsyncFnMut() -> bool
     };
     let result = tokio::time::timeout(WAIT_TIMEOUT, poll).await;
     assert!(result.is_ok(), "timed out waiting for {description}");
+}
+
+pub async fn wait_for_status(create_request: impl Fn() -> RequestBuilder, expected_status: u16) {
+    wait_until(&format!("status {expected_status}"), async || {
+        create_request().send().await.unwrap().status() == expected_status
+    })
+    .await;
 }

@@ -1,0 +1,134 @@
+//! Several gateways that hold one app, and what a load balancer asks them.
+
+use crate::support::*;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+const OPTIONS: &str = "--app-dir apps/app-0";
+
+async fn start_pair(network: &TestNetwork) -> [TestGateway; 2] {
+    let start_gateway = || network.start_gateway(OPTIONS);
+    [start_gateway().await, start_gateway().await]
+}
+
+fn assert_linked(states: &[Value]) {
+    for pair in states.windows(2) {
+        assert_eq!(pair[1]["previous_header_hash"], pair[0]["header_hash"]);
+    }
+}
+
+#[tokio::test]
+async fn two_gateways_take_over_from_each_other_without_a_failed_write() {
+    let network = TestNetwork::start();
+    let gateways = start_pair(&network).await;
+    let mut states = Vec::new();
+    for (sequence, gateway) in (0..10).zip(gateways.iter().cycle()) {
+        states.push(expect_json(gateway.put_block(sequence, sequence.to_string())).await);
+    }
+    // The blob goes through one gateway, and its state through the other.
+    let blob = expect_json(gateways[1].put("/v1/apps/{app}/blobs", "10")).await;
+    let body = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    states.push(expect_json(gateways[0].put("/v1/apps/{app}/states/10", body.to_string())).await);
+    assert_linked(&states);
+
+    for gateway in gateways.iter().rev() {
+        for (sequence, state) in (0..11).zip(&states).rev() {
+            let repeated = expect_json(gateway.put_block(sequence, sequence.to_string())).await;
+            assert_eq!(repeated["header_hash"], state["header_hash"]);
+            expect_error(gateway.put_block(sequence, "other"), 409, "conflict").await;
+        }
+        let error = expect_error(gateway.put_block(12, "ahead"), 409, "sequence_gap").await;
+        assert_eq!(error["next_sequence"], 11);
+    }
+}
+
+#[tokio::test]
+async fn gateways_that_get_the_same_writes_at_once_return_the_same_states() {
+    let network = TestNetwork::start();
+    let gateways = start_pair(&network).await;
+    let post_blocks = async |gateway: &TestGateway| {
+        let mut states = Vec::new();
+        for sequence in 0..10 {
+            wait_until("a certified block", async || {
+                let request = gateway.put_block(sequence, sequence.to_string());
+                let response = request.send().await.unwrap();
+                let (status, body) = (response.status(), response.json::<Value>().await.unwrap());
+                assert!(status == 200 || status == 503, "{status}: {body}");
+                states.extend((status == 200).then_some(body));
+                status == 200
+            })
+            .await;
+        }
+        assert_linked(&states);
+        states.pop().unwrap()["header_hash"].take()
+    };
+    let head_hashes = join_all(gateways.iter().map(post_blocks)).await;
+    assert_eq!(head_hashes[0], head_hashes[1]);
+}
+
+#[tokio::test]
+async fn a_start_a_read_a_blob_and_a_refused_write_take_no_round() {
+    let network = TestNetwork::start();
+    let mut gateway = network.start_gateway(OPTIONS).await;
+    expect_json(gateway.put_block(0, "first")).await;
+    let round_count = Arc::new(parking_lot::Mutex::new(0));
+    let counter = round_count.clone();
+    let client = network.create_filtered_client(move |_, request| {
+        *counter.lock() += usize::from(matches!(request, certda_core::Request::PromiseRound(_)));
+        true
+    });
+    let mut config = certda_gateway::GatewayConfig::default();
+    (config.apps.directories).push(network.get_path("apps/app-0"));
+    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
+
+    for path in [
+        "/v1/apps/{app}/head",
+        "/v1/apps/{app}/blocks/0",
+        "/v1/status",
+        "/ready",
+    ] {
+        expect_bytes(gateway.get(path)).await;
+    }
+    expect_bytes(gateway.put("/put", "payload")).await;
+    expect_status(gateway.put_block(1, vec![0; MAX_BLOB_BYTES + 1]), 413).await;
+    expect_status(gateway.put("/v1/apps/{app}/states/1", "{"), 400).await;
+    expect_status(gateway.synchronize_app().header("origin", "null"), 403).await;
+    assert_eq!(*round_count.lock(), 0);
+    assert_eq!(
+        expect_json(gateway.synchronize_app()).await["next_sequence"],
+        1
+    );
+    assert_ne!(*round_count.lock(), 0);
+}
+
+#[tokio::test]
+async fn a_gateway_is_ready_only_while_a_quorum_answers() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    network.run_localnet("pause 3");
+    wait_for_status(|| gateway.get("/ready"), 200).await;
+    for (fault, repair) in [("pause 2", "resume 2"), ("kill 2", "start 2")] {
+        network.run_localnet(fault);
+        wait_for_status(|| gateway.get("/ready"), 503).await;
+        expect_error(gateway.get("/ready"), 503, "unavailable").await;
+        expect_json(gateway.get("/health")).await;
+        network.run_localnet(repair);
+        wait_for_status(|| gateway.get("/ready"), 200).await;
+    }
+}
+
+#[tokio::test]
+async fn with_a_fast_quorum_of_three_a_block_needs_no_confirmed_intent() {
+    let network = TestNetwork::start();
+    network.run_localnet("kill 3");
+    let client = network.create_filtered_client(|_, request| {
+        !matches!(request, certda_core::Request::ConfirmIntent(_))
+    });
+    let mut gateway = network.start_gateway(OPTIONS).await;
+    let mut config = certda_gateway::GatewayConfig::default();
+    (config.apps.directories).push(network.get_path("apps/app-0"));
+    config.fast_quorum = Some(3);
+    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
+    expect_json(gateway.put_block(0, "block")).await;
+}

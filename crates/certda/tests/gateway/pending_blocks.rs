@@ -1,0 +1,174 @@
+//! The blocks that a failed write or an earlier writer left pending, and the memory to finish them.
+
+use crate::support::*;
+use certda_client::Writer;
+use certda_core::{AppId, ProposalBody, Request, StateRoot};
+use certda_gateway::GatewayConfig;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A writer that reaches neither validator 3 nor, with a signed header, any other. Also returns the
+/// sequences that it has signed.
+async fn open_failing_writer(
+    network: &TestNetwork,
+    directory: &str,
+) -> (Writer, Arc<Mutex<BTreeSet<u64>>>) {
+    let signed_sequences = Arc::new(Mutex::new(BTreeSet::new()));
+    let sequences = signed_sequences.clone();
+    let client = network.create_filtered_client(move |validator, request| {
+        if let Request::Propose(proposal) = request
+            && let ProposalBody::State(state) = &proposal.body
+        {
+            sequences.lock().insert(state.header().sequence);
+            return false;
+        }
+        validator.0 != 3
+    });
+    let writer = Writer::open(client, &network.get_path(directory)).await;
+    (writer.unwrap(), signed_sequences)
+}
+
+/// Leaves the fragments and confirmed intents of `sequences` on validators 0 to 2, and no header.
+pub async fn leave_pending_blocks(
+    network: &TestNetwork,
+    directory: &str,
+    sequences: Range<u8>,
+    block_bytes: usize,
+) -> AppId {
+    let (writer, signed_sequences) = open_failing_writer(network, directory).await;
+    let posts = join_all(sequences.clone().map(|sequence| {
+        let block = vec![sequence; block_bytes].into();
+        writer.post_block(block, StateRoot([1; 32]), Some(sequence.into()))
+    }));
+    let has_all_intents = async || signed_sequences.lock().len() == sequences.len();
+    tokio::select! {
+        results = posts => panic!("expected pending posts, found {results:?}"),
+        () = wait_until("the intents", has_all_intents) => writer.app_id(),
+    }
+}
+
+async fn expect_largest_blocks(gateway: &TestGateway, block_count: u8) {
+    let synchronization = expect_json(gateway.synchronize_app()).await;
+    assert_eq!(synchronization["next_sequence"], block_count);
+    for sequence in 0..block_count {
+        let path = format!("/v1/apps/{{app}}/blocks/{sequence}?wait=60s");
+        assert!(expect_bytes(gateway.get(&path)).await == vec![sequence; MAX_BLOB_BYTES]);
+    }
+}
+
+#[tokio::test]
+async fn slow_large_uploads_delay_no_small_blocks_of_a_stalled_app() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let options = "--apps-dir apps --max-buffered 8MiB --timeout 3s --client-timeout 600s";
+    let gateway = network.start_gateway(options).await;
+    let put_block = async |sequence: u8| {
+        let request = gateway.put_block(sequence.into(), vec![sequence; 640 << 10]);
+        request.send().await.unwrap().status().as_u16()
+    };
+    wait_until("block 0", async || put_block(0).await == 200).await;
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+    network.run_localnet("kill 2-3");
+    assert_eq!(tokio::join!(put_block(1), put_block(2)), (503, 503));
+
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _uploads = tokio::join!(
+        gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header),
+        gateway.begin_request("PUT", "/v1/apps/{other_app}/blobs", &header),
+    );
+    // The uploads fill the large budget, and the failed blocks hold no memory.
+    (gateway.wait_for_metric("buffered_write_bytes", 2 * LARGE_BYTES)).await;
+    network.run_localnet("start 2-3");
+    wait_until("block 1", async || put_block(1).await == 200).await;
+    wait_until("block 2", async || put_block(2).await == 200).await;
+}
+
+#[tokio::test]
+async fn slow_large_uploads_delay_no_small_blocks_of_an_added_app_with_pending_blocks() {
+    const LARGE_BYTES: usize = 4 << 20;
+    let network = TestNetwork::start_with("--max-blob-size 4MiB");
+    let directory = network.get_path("added");
+    std::fs::rename(network.get_path("apps/app-0"), &directory).unwrap();
+    let app_id = leave_pending_blocks(&network, "added", 0..4, 640 << 10).await;
+    // Validator 3 then needs the retrieved blocks.
+    network.run_localnet("kill 2");
+
+    let options = "--apps-dir apps --max-buffered 4MiB --timeout 3s --client-timeout 600s";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {LARGE_BYTES}");
+    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", LARGE_BYTES)).await;
+    std::fs::rename(&directory, network.get_path("apps/app-0")).unwrap();
+    let path = build_block_path(4).replace("{app}", &app_id.to_string());
+    wait_until("block 4", async || {
+        gateway.put(&path, "block").send().await.unwrap().status() == 200
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_takeover_ends_while_a_body_fills_the_write_budget() {
+    let network = TestNetwork::start();
+    leave_pending_blocks(&network, "apps/app-0", 0..8, MAX_BLOB_BYTES).await;
+    network.run_localnet("kill 2");
+    let options = "--app-dir apps/app-0 --max-buffered 1MiB --client-timeout 600s --timeout 2m";
+    let gateway = network.start_gateway(options).await;
+    let header = format!("Content-Length: {MAX_BLOB_BYTES}");
+    let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
+    (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
+    expect_largest_blocks(&gateway, 8).await;
+}
+
+#[tokio::test]
+async fn a_takeover_keeps_to_the_write_budget() {
+    let network = TestNetwork::start();
+    leave_pending_blocks(&network, "apps/app-0", 0..8, MAX_BLOB_BYTES).await;
+    let mut gateway = network.start_gateway("--app-dir apps/app-0").await;
+    network.run_localnet("kill 2");
+    let uploaded_blob_ids = Arc::new(Mutex::new(BTreeSet::new()));
+    let blob_ids = uploaded_blob_ids.clone();
+    // No upload ends, so each retrieved block stays in memory.
+    let client = network.create_filtered_client(move |_, request| {
+        let Request::StoreBlob(proposal) = request else {
+            return true;
+        };
+        let fragment = proposal.fragment.as_ref();
+        (blob_ids.lock()).extend(fragment.map(|_| proposal.body.subject().blob_id()));
+        fragment.is_none()
+    });
+    let mut config = GatewayConfig::default();
+    (config.apps.directories).push(network.get_path("apps/app-0"));
+    config.limits.max_buffered_bytes = MAX_BLOB_BYTES as u64;
+    let client = client.with_timeout(std::time::Duration::from_secs(10));
+    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
+    wait_until("an upload", async || {
+        expect_status(gateway.synchronize_app(), 503).await;
+        !uploaded_blob_ids.lock().is_empty()
+    })
+    .await;
+    // One block fills the write budget, and one more may use the read budget.
+    assert!(uploaded_blob_ids.lock().len() <= 2, "{uploaded_blob_ids:?}");
+}
+
+#[tokio::test]
+async fn a_takeover_finishes_state_posts_whose_blobs_exceed_the_write_budget() {
+    let network = TestNetwork::start();
+    let (writer, signed_sequences) = open_failing_writer(&network, "apps/app-0").await;
+    let mut blobs = Vec::new();
+    for sequence in 0..3 {
+        let post = writer.post_blob(vec![sequence; MAX_BLOB_BYTES].into());
+        blobs.push(post.await.unwrap());
+    }
+    let post_state = |(blob, sequence)| writer.post_state(blob, StateRoot([1; 32]), Some(sequence));
+    tokio::select! {
+        results = join_all(blobs.iter().zip(0..).map(post_state)) => panic!("expected pending posts, found {results:?}"),
+        () = wait_until("the intents", async || signed_sequences.lock().len() == 3) => {}
+    }
+    network.run_localnet("kill 2");
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --max-buffered 1MiB")).await;
+    expect_largest_blocks(&gateway, 3).await;
+    gateway.wait_for_metric("buffered_write_bytes", 0).await;
+}
