@@ -108,7 +108,9 @@ export class GatewayClient {
     const { appId, blobId } = blob.subject;
     const root = normalizeHash(stateRoot);
     const json = JSON.stringify({ blob_certificate: bytesToHex(blob.bytes), state_root: root });
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`, { content: json });
+    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`, {
+      content: json,
+    });
     const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);

@@ -14,7 +14,8 @@ const localNetwork = await LocalNetwork.start(4, 5);
 after(() => localNetwork.stop());
 const network = await localNetwork.readNetwork();
 const { url, appIds } = await localNetwork.startGateway();
-const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = "", sharedApp = ""] = appIds;
+const [chainApp = "", impersonatedApp = "", emptyApp = "", awaitedApp = "", sharedApp = ""] =
+  appIds;
 const client = new GatewayClient({ url, network });
 const createRoot = (byte: string) => byte.repeat(32);
 

@@ -45,7 +45,7 @@ async function postNextBlock(): Promise<void> {
   try {
     head = await client.postBlock(appId, sequence, encodeBlock(batch), stateRoot);
   } catch (error) {
-    // A write that was in flight at the crash has taken the sequence: continue from its block.
+    // A request that outlived the crashed process has taken the sequence: continue from its block.
     if (error instanceof GatewayError && error.reason === "conflict") {
       return replayCertifiedBlocks();
     }
@@ -55,6 +55,8 @@ async function postNextBlock(): Promise<void> {
   console.log(`block ${sequence}: ${batch.length} payments, root ${stateRoot}`);
 }
 
+// Finishes or drops a write that was in flight at a crash.
+await retryWhileUnavailable(() => client.synchronizeApp(appId));
 await retryWhileUnavailable(replayCertifiedBlocks);
 while (ledger.paymentCount < payments.length) await retryWhileUnavailable(postNextBlock);
 console.log(`${ledger.paymentCount} payments certified in ${getNextSequence(head)} blocks`);
