@@ -94,12 +94,8 @@ pub enum StartError {
         min_memory_bytes: u64,
         max_connections: usize,
     },
-    #[error("fast quorum is {fast_quorum}, expected {quorum} to {validator_count}")]
-    InvalidFastQuorum {
-        fast_quorum: usize,
-        quorum: usize,
-        validator_count: usize,
-    },
+    #[error(transparent)]
+    Writer(Box<WriteError>),
     #[error("expected network id {expected}, but the network file has {found}")]
     WrongNetwork {
         expected: NetworkId,

@@ -17,7 +17,7 @@ use crate::waiting_writes::WaitingWrites;
 use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
-use certda_client::{Client, ReadError, Reader};
+use certda_client::{Client, ReadError, Reader, WriteError};
 use certda_core::{AppId, BlobId, Certificate, CertificateError, Verified};
 use certda_net::{ConnectionOwner, JobClass, create_bounded_pool};
 use parking_lot::Mutex;
@@ -96,16 +96,18 @@ impl GatewayContext {
             return Err(StartError::WrongNetwork { expected, found });
         }
 
-        let quorum = client.network.thresholds().quorum();
-        let validator_count = client.network.validators().len();
-        if let Some(fast_quorum) = config.fast_quorum
-            && !(quorum..=validator_count).contains(&fast_quorum)
+        let (min, max) = client.network.thresholds().fast_quorum_range().into_inner();
+        if let Some(fast_quorum) = config
+            .fast_quorum
+            .filter(|value| !(min..=max).contains(value))
         {
-            return Err(StartError::InvalidFastQuorum {
-                fast_quorum,
-                quorum,
-                validator_count,
-            });
+            return Err(StartError::Writer(Box::new(
+                WriteError::InvalidFastQuorum {
+                    fast_quorum,
+                    min,
+                    max,
+                },
+            )));
         }
 
         let max_connections = config.limits.max_connections;

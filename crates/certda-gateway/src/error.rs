@@ -148,7 +148,7 @@ impl From<WriteError> for ApiError {
             WriteError::NoQuorum { .. } | WriteError::Timeout { .. } => {
                 Reason::OutcomeUnknown.with_message(error)
             }
-            WriteError::Preempted { .. } => Reason::Preempted.with_message(error),
+            WriteError::Preempted => Reason::Preempted.with_message(error),
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
             WriteError::SequenceGap { next_sequence, .. } => Self {

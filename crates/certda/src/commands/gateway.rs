@@ -37,7 +37,7 @@ pub struct GatewayArguments {
     /// A file with a token that authorizes the writes of every app; a change applies within seconds [default: the value of CERTDA_GATEWAY_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Sign a block's header once this many validators have stored the block, from the quorum up. A lower value saves a round trip while validators are slow, but a takeover may then wait for them or for the app to post the block again [default: all validators]
+    /// Write in two round trips once this many validators answer, from a quorum to all [default: all]
     #[arg(long, value_name = "N")]
     fast_quorum: Option<usize>,
     /// The app that posts Alt-DA payloads [default: the only app]
@@ -107,10 +107,10 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
             StartError::TokenRequired { .. } => {
                 ExitReason::Usage.to_error(format!("{error}: set --token-file or {TOKEN_VARIABLE}, or give each app directory a {APP_TOKEN_FILE} file"))
             }
-            StartError::InvalidFastQuorum { .. } => ExitReason::Usage.to_error(error.to_string()),
             // The exit code follows from the `WriteError`, as it does for `post`.
             StartError::OpenApp { directory, cause } => anyhow::Error::new(*cause)
                 .context(format!("cannot open app directory {}", directory.display())),
+            StartError::Writer(cause) => anyhow::Error::new(*cause),
             error => error.into(),
         })?;
 
