@@ -33,7 +33,7 @@ async fn two_gateways_take_over_from_each_other_without_a_failed_write() {
     assert_linked(&states);
 
     for gateway in gateways.iter().rev() {
-        for (sequence, state) in (0..11).zip(&states).rev() {
+        for (sequence, state) in (0..11).rev().zip(states.iter().rev()) {
             let repeated = expect_json(gateway.put_block(sequence, sequence.to_string())).await;
             assert_eq!(repeated["header_hash"], state["header_hash"]);
             expect_error(gateway.put_block(sequence, "other"), 409, "conflict").await;
