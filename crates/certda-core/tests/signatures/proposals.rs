@@ -1,4 +1,4 @@
-//! Blob proposals, denials and replacements, and their vectors in `tests/vectors/proposals.json`.
+//! Blob proposals, replacements and intents, and their vectors in `tests/vectors/proposals.json`.
 
 use crate::committee::*;
 use crate::golden_vectors::check_vectors_file;
@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 const LATER_TIMESTAMP: Timestamp = Timestamp(TIMESTAMP.0 + 1);
 const VALID: &str = "valid";
 const INVALID_SIGNATURE: &str = "invalid_app_signature";
-const INVALID_DENIALS: &str = "invalid_certificate";
 
 /// A name, a proposal, and `valid` or the reason code of its refusal.
 type Case<T> = (&'static str, T, &'static str);
@@ -17,7 +16,6 @@ struct Fixture {
     committee: Committee,
     app_key: Ed25519SecretKey,
     header: StateHeader,
-    denial: Denial,
 }
 
 impl Fixture {
@@ -35,88 +33,122 @@ impl Fixture {
             committee: Committee::new(10),
             app_key,
             header,
-            denial: Denial { app_id, sequence },
         }
     }
 
-    fn sign_header(&self, timestamp: Timestamp, denials: Option<Denials>) -> StateProposal {
+    fn sign_header(&self, timestamp: Timestamp, is_replacement: bool) -> StateProposal {
         let network_id = self.committee.network.id();
-        StateProposal::sign(&self.app_key, network_id, self.header, timestamp, denials)
+        StateProposal::sign(
+            &self.app_key,
+            network_id,
+            self.header,
+            timestamp,
+            is_replacement,
+        )
+    }
+
+    fn sign_intent(&self, kind: IntentKind) -> Intent {
+        let network_id = self.committee.network.id();
+        let round = WriterRound::sign(&self.app_key, network_id, 7, (8, [6; 16]));
+        Intent::sign(&self.app_key, network_id, round, self.header, kind)
     }
 
     fn list_state_cases(&self) -> Vec<Case<StateProposal>> {
-        let (committee, denial) = (&self.committee, self.denial);
-        let denials = committee.certify_subject(denial, 0..7);
-        let replace = |denials| self.sign_header(LATER_TIMESTAMP, Some(denials));
-        let deny = |denial| replace(committee.certify_subject(denial, 0..7));
-        let (original, replacement) = (self.sign_header(LATER_TIMESTAMP, None), deny(denial));
-        let votes = committee.certify_subject(Subject::State(self.header), 0..7);
+        let [original, replacement] =
+            [false, true].map(|is_replacement| self.sign_header(LATER_TIMESTAMP, is_replacement));
+        let change_kind = |proposal: &StateProposal, kind| StateProposal {
+            kind,
+            ..proposal.clone()
+        };
+        // Nothing depends on the stored denials, so any votes do.
+        let votes = (self.committee).certify_subject(Subject::State(self.header), 0..7);
+        let stored = ProposalKind::ReplacementV3(Box::new(StoredDenials {
+            subject: (self.header.app_id, self.header.sequence),
+            timestamp: votes.timestamp,
+            signers: votes.signers,
+            signature: votes.signature,
+        }));
         vec![
             ("original", original.clone(), VALID),
             ("replacement", replacement.clone(), VALID),
             (
-                "denials_removed",
-                replacement.signed_header.into(),
+                "stored_replacement",
+                change_kind(&replacement, stored.clone()),
+                VALID,
+            ),
+            (
+                "replacement_as_original",
+                change_kind(&replacement, ProposalKind::Ordinary),
                 INVALID_SIGNATURE,
             ),
             (
-                "denials_added",
-                StateProposal {
-                    denials: replacement.denials,
-                    ..original
+                "original_as_replacement",
+                change_kind(&original, ProposalKind::Replacement),
+                INVALID_SIGNATURE,
+            ),
+            (
+                "original_as_stored_replacement",
+                change_kind(&original, stored),
+                INVALID_SIGNATURE,
+            ),
+        ]
+    }
+
+    fn list_intent_cases(&self) -> Vec<Case<BlobProposal>> {
+        let (timestamp, is_replacement) = (TIMESTAMP, false);
+        let prepared = self.sign_intent(IntentKind::Prepared {
+            timestamp,
+            is_replacement,
+            fast_quorum: 10,
+        });
+        let confirmed = self.sign_intent(IntentKind::Confirmed {
+            timestamp,
+            is_replacement,
+        });
+        let convert = |intent: &Intent| BlobProposal::from_intent(intent).unwrap();
+        let altered = Intent {
+            kind: confirmed.kind.clone(),
+            ..prepared.clone()
+        };
+        let (valid, blob_id) = (convert(&prepared), BlobId::ZERO);
+        let app_id = Ed25519SecretKey::from_seed([5; 32]).app_id();
+        let authorization =
+            Authorization::Intent(Box::new(self.sign_intent(IntentKind::OrdinaryV3)));
+        vec![
+            ("from_prepared_intent", valid.clone(), VALID),
+            ("from_confirmed_intent", convert(&confirmed), VALID),
+            ("intent_of_other_kind", convert(&altered), INVALID_SIGNATURE),
+            (
+                "intent_of_other_app",
+                BlobProposal {
+                    app_id,
+                    ..valid.clone()
                 },
                 INVALID_SIGNATURE,
             ),
             (
-                "denials_not_older",
-                self.sign_header(TIMESTAMP, Some(denials.clone())),
-                INVALID_DENIALS,
+                "intent_of_other_blob",
+                BlobProposal {
+                    blob_id,
+                    ..valid.clone()
+                },
+                INVALID_SIGNATURE,
             ),
             (
-                "denials_backdated",
-                replace(Denials {
-                    timestamp: Timestamp(1),
-                    ..denials.clone()
-                }),
-                INVALID_DENIALS,
+                "intent_of_other_timestamp",
+                BlobProposal {
+                    timestamp: LATER_TIMESTAMP,
+                    ..valid.clone()
+                },
+                INVALID_SIGNATURE,
             ),
             (
-                "denials_of_other_sequence",
-                deny(Denial {
-                    sequence: 257,
-                    ..denial
-                }),
-                INVALID_DENIALS,
-            ),
-            (
-                "denials_of_other_app",
-                deny(Denial {
-                    app_id: AppId([9; 32]),
-                    ..denial
-                }),
-                INVALID_DENIALS,
-            ),
-            (
-                "denials_of_other_network",
-                replace(
-                    committee
-                        .create_other_network()
-                        .certify_subject(denial, 0..7),
-                ),
-                INVALID_DENIALS,
-            ),
-            (
-                "too_few_denials",
-                replace(committee.certify_subject(denial, 0..6)),
-                INVALID_DENIALS,
-            ),
-            (
-                "votes_as_denials",
-                replace(Denials {
-                    signature: votes.signature,
-                    ..denials
-                }),
-                INVALID_DENIALS,
+                "intent_without_timestamp",
+                BlobProposal {
+                    authorization,
+                    ..valid
+                },
+                INVALID_SIGNATURE,
             ),
         ]
     }
@@ -126,7 +158,7 @@ impl Fixture {
             BlobProposal::sign(&self.app_key, network_id, self.header.blob_id, TIMESTAMP)
         };
         let signed = sign(self.committee.network.id());
-        let state = self.sign_header(TIMESTAMP, None);
+        let state = self.sign_header(TIMESTAMP, false);
         let header_signature = Authorization::Blob(state.signed_header.signature);
         let from_state = BlobProposal::from(state);
         let authorize = |authorization| BlobProposal {
@@ -219,11 +251,10 @@ fn check_cases<T: borsh::BorshSerialize>(
 fn proposals_give_their_expected_results_and_reproduce_their_vectors() {
     let fixture = Fixture::new();
     let network = &fixture.committee.network;
-    let denial_message = fixture.denial.encode_vote_message(network.id(), TIMESTAMP);
+    let blob_cases = [fixture.list_blob_cases(), fixture.list_intent_cases()].concat();
     let vectors = json!({
         "network_id": network.id(),
-        "denial_message": hex::encode(denial_message),
-        "blob_proposals": check_cases(fixture.list_blob_cases(), |blob| blob.verify(network)),
+        "blob_proposals": check_cases(blob_cases, |blob| blob.verify(network)),
         "state_proposals": check_cases(fixture.list_state_cases(), |state| state.verify(network)),
     });
     check_vectors_file("proposals.json", &vectors);
@@ -255,24 +286,13 @@ fn signatures_cover_the_documented_bytes() {
         blob.subject(),
         signature
     ));
-    let denials = fixture.committee.certify_subject(fixture.denial, 0..7);
-    let signature = (fixture.sign_header(TIMESTAMP, Some(denials)).signed_header).signature;
+    let signature = fixture.sign_header(TIMESTAMP, true).signed_header.signature;
     assert!(is_signed(
         "certda/v1/replacement",
         1,
         Subject::State(header),
         signature
     ));
-    assert_eq!(
-        fixture.denial.encode_vote_message(network_id, TIMESTAMP),
-        encode(&(
-            "certda/v1/denial",
-            network_id,
-            header.app_id,
-            header.sequence,
-            TIMESTAMP
-        ))
-    );
 }
 
 #[test]
@@ -284,29 +304,61 @@ fn replacement_is_no_half_of_an_equivocation_proof() {
         ..fixture.header
     };
     let first = SignedHeader::sign(&fixture.app_key, network_id, replaced, TIMESTAMP);
-    let verify_with = |denials| {
-        let second = fixture.sign_header(LATER_TIMESTAMP, denials).signed_header;
+    let verify_with = |is_replacement| {
+        let second = fixture
+            .sign_header(LATER_TIMESTAMP, is_replacement)
+            .signed_header;
         EquivocationProof { first, second }.verify(network_id)
     };
-    assert!(verify_with(None).unwrap().is_fork_attempt());
-    let denials = fixture.committee.certify_subject(fixture.denial, 0..7);
+    assert!(verify_with(false).unwrap().is_fork_attempt());
     assert_eq!(
-        verify_with(Some(denials)),
+        verify_with(true),
         Err(EquivocationProofError::InvalidSignature)
     );
 }
 
 /// Validators store these signatures, so the messages of docs/protocol.md must not change.
 #[test]
-fn rounds_and_intents_are_signed_over_the_specified_bytes() {
+fn rounds_intents_and_marks_are_signed_over_the_specified_bytes() {
     let (fixture, network_id, nonce) = (Fixture::new(), NetworkId([5; 32]), [6; 16]);
     let (key, header) = (&fixture.app_key, fixture.header);
-    let round = WriterRound::sign(key, network_id, 7, 8, nonce);
+    let round = WriterRound::sign(key, network_id, 7, (8, nonce));
     let round_fields = (header.app_id, 7_u64, 8_u64, nonce);
     let message = encode(&("certda/v1/round", network_id, round_fields));
     assert_eq!(round.signature, key.sign(&message));
-    let intent = Intent::sign(key, network_id, round, header, None);
-    let intent_fields = (round_fields, round.signature, header, 0_u8);
-    let message = encode(&("certda/v1/intent", network_id, intent_fields));
-    assert_eq!(intent.signature, key.sign(&message));
+    let (timestamp, is_replacement) = (TIMESTAMP, true);
+    for (kind, kind_bytes) in [
+        (IntentKind::OrdinaryV3, vec![0]),
+        (
+            IntentKind::Prepared {
+                timestamp,
+                is_replacement,
+                fast_quorum: 9,
+            },
+            encode(&(2_u8, timestamp, 1_u8, 9_u16)),
+        ),
+        (
+            IntentKind::Confirmed {
+                timestamp,
+                is_replacement,
+            },
+            encode(&(3_u8, timestamp, 1_u8)),
+        ),
+    ] {
+        let intent = Intent::sign(key, network_id, round, header, kind);
+        let message = encode(&(
+            "certda/v1/intent",
+            network_id,
+            round_fields,
+            round.signature,
+            header,
+        ));
+        assert_eq!(intent.signature, key.sign(&[message, kind_bytes].concat()));
+    }
+    let mark_fields = (round_fields, round.signature, 9_u64, 10_u64);
+    let message = encode(&("certda/v1/mark", network_id, mark_fields));
+    assert_eq!(
+        Mark::sign(key, network_id, round, 9, 10).signature,
+        key.sign(&message)
+    );
 }

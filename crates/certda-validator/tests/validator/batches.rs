@@ -30,7 +30,7 @@ fn create_chain(app: &App, length: usize) -> Vec<StateHeader> {
 
 async fn propose_header(fixture: &Fixture, app: &App, header: StateHeader) -> JoinHandle<Response> {
     let (network_id, timestamp) = (fixture.network.id(), fixture.host.now());
-    let proposal = StateProposal::sign(&app.key, network_id, header, timestamp, None);
+    let proposal = StateProposal::sign(&app.key, network_id, header, timestamp, false);
     let body = ProposalBody::State(proposal);
     let fragment = Some(app.encode_blob(100).get_fragment(VALIDATOR));
     send_request(&app.session, Request::Propose(Proposal { body, fragment })).await

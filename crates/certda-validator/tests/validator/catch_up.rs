@@ -41,7 +41,7 @@ async fn the_background_pass_asks_for_boot_ids_first_and_then_adopts_a_lock() {
     let fixture = Fixture::start(Parameters::default()).await;
     let app = fixture.connect_app(1).await;
     let (header, now) = (app.create_first_header(), fixture.host.now());
-    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, now, None);
+    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, now, false);
     let create_locks = |kind| {
         Locks::from_iter([Lock {
             proposal: proposal.clone(),
@@ -91,7 +91,7 @@ async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
     let app = fixture.connect_app(1).await;
     let (header, now) = (app.create_first_header(), fixture.host.now());
     let lock = Lock {
-        proposal: StateProposal::sign(&app.key, network.id(), header, now, None),
+        proposal: StateProposal::sign(&app.key, network.id(), header, now, false),
         kind: LockKind::Own,
     };
     let opened = Store::open(Arc::new(disk.clone()), network.clone(), VALIDATOR).unwrap();
@@ -102,7 +102,7 @@ async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
     let fixture = Fixture::start_on_disk(network, disk).await;
     let peer = fixture.connect_peer(1).await;
     let query_page = async || match call(&peer, Request::CatchUp { after: None }).await {
-        Response::Apps(page) => page,
+        Response::AppsWithIntents { page, .. } => page,
         response => panic!("{response:?}"),
     };
     let page = query_page().await;

@@ -24,6 +24,7 @@ type Job = Box<dyn FnOnce() + Send>;
 /// `peer_fragments`, and answer nothing else.
 pub struct Host {
     started_at: Instant,
+    tasks: Mutex<Vec<JoinHandle<()>>>,
     held_jobs: Mutex<Option<(JobClass, Vec<Job>)>>,
     pub job_starts: Mutex<Vec<(JobClass, Instant)>>,
     pub peer_apps: Mutex<BTreeMap<AppId, AppState>>,
@@ -50,6 +51,28 @@ pub struct ServedProof {
 }
 
 impl Host {
+    /// Its clock reads `START` at `started_at`.
+    pub fn new(started_at: Instant) -> Arc<Self> {
+        Arc::new(Self {
+            started_at,
+            tasks: Mutex::default(),
+            held_jobs: Mutex::default(),
+            job_starts: Mutex::default(),
+            peer_apps: Mutex::default(),
+            answer_lengths: Mutex::default(),
+            proof: Mutex::default(),
+            peer_status: Mutex::default(),
+            peer_fragments: Mutex::default(),
+            peer_proof_certificate: Mutex::default(),
+            proposed_headers: Mutex::default(),
+            peer_grants: Mutex::default(),
+        })
+    }
+
+    pub fn abort_tasks(&self) {
+        self.tasks.lock().iter().for_each(JoinHandle::abort);
+    }
+
     /// Queues new jobs of `class` until [`Self::release_jobs`].
     pub fn hold_jobs(&self, class: JobClass) {
         *self.held_jobs.lock() = Some((class, Vec::new()));
@@ -80,7 +103,9 @@ impl Environment for Host {
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        let mut tasks = self.tasks.lock();
+        tasks.retain(|task| !task.is_finished());
+        tasks.push(tokio::spawn(task));
     }
 
     fn spawn_job(&self, class: JobClass, job: Job) {
@@ -133,20 +158,30 @@ impl Transport for Host {
             status.time = status.time + self.started_at.elapsed();
             return ready(Ok(Response::Status(Box::new(status)))).boxed();
         }
-        let (Request::CatchUp { after } | Request::CatchUpWithIntents { after }) = request else {
+        if let Request::GetIntents { app_id } = request
+            && let Some(state) = self.peer_apps.lock().get(app_id)
+        {
+            let report = Box::new(state.create_round_promise());
+            return ready(Ok(Response::RoundPromise(report))).boxed();
+        }
+        let Request::CatchUp { after } = request else {
             return pending().boxed();
         };
         let apps = self.peer_apps.lock().clone().into_iter();
         let apps = Vec::from_iter(apps.filter(|(app_id, _)| Some(*app_id) > *after));
         self.answer_lengths.lock().push(apps.len());
-        let (boot_id, apps) = (BootId::ZERO, List(apps));
-        ready(Ok(Response::Apps(AppsPage {
-            boot_id,
-            apps,
+        let intents = List(
+            apps.iter()
+                .map(|(_, state)| state.intents.clone())
+                .collect(),
+        );
+        let page = AppsPage {
+            boot_id: BootId::ZERO,
+            apps: List(apps),
             has_more: false,
             is_current: true,
-        })))
-        .boxed()
+        };
+        ready(Ok(Response::AppsWithIntents { page, intents })).boxed()
     }
 
     fn notify(&self, _: ValidatorIndex, _: &Request) {}
@@ -172,29 +207,28 @@ impl Fixture {
     }
 
     pub async fn start_on_disk(network: Arc<Network>, disk: MemoryDisk) -> Self {
-        let host = Arc::new(Host {
-            started_at: Instant::now(),
-            held_jobs: Mutex::default(),
-            job_starts: Mutex::default(),
-            peer_apps: Mutex::default(),
-            answer_lengths: Mutex::default(),
-            proof: Mutex::default(),
-            peer_status: Mutex::default(),
-            peer_fragments: Mutex::default(),
-            peer_proof_certificate: Mutex::default(),
-            proposed_headers: Mutex::default(),
-            peer_grants: Mutex::default(),
-        });
+        let host = Host::new(Instant::now());
+        let fixture = Self::start_validator(network, disk, 0, host.clone(), host);
+        sleep(Duration::from_millis(100)).await;
+        fixture
+    }
+
+    pub fn start_validator(
+        network: Arc<Network>,
+        disk: MemoryDisk,
+        index: u8,
+        host: Arc<Host>,
+        transport: Arc<dyn Transport>,
+    ) -> Self {
         let validator = Validator::start(ValidatorSetup {
             network: network.clone(),
-            keys: create_validator_keys(0),
+            keys: create_validator_keys(index),
             disk: Arc::new(disk.clone()),
-            transport: host.clone(),
+            transport,
             environment: host.clone(),
             limits: Limits::default(),
             recover: false,
         });
-        sleep(Duration::from_millis(100)).await;
         Self {
             network,
             host,
@@ -207,6 +241,14 @@ impl Fixture {
     pub fn open_disk_copy(&self) -> OpenedStore {
         let disk = self.disk.duplicate();
         Store::open(Arc::new(disk), self.network.clone(), VALIDATOR).unwrap()
+    }
+
+    /// Includes what is not synced yet.
+    pub async fn get_intents(&self, app_id: AppId) -> Intents {
+        match call(&self.connect_peer(1).await, Request::GetIntents { app_id }).await {
+            Response::RoundPromise(report) => report.intents,
+            response => panic!("{response:?}"),
+        }
     }
 
     pub fn open_anonymous_session(&self) -> Arc<dyn Session> {
@@ -276,6 +318,42 @@ impl Fixture {
     }
 }
 
+pub struct Block {
+    pub header: StateHeader,
+    pub blob: EncodedBlob,
+}
+
+impl Block {
+    pub fn create_prepare_request(&self, intent: &Intent, validator: ValidatorIndex) -> Request {
+        Request::Prepare {
+            intent: Box::new(intent.clone()),
+            fragment: Some(self.blob.get_fragment(validator)),
+        }
+    }
+}
+
+pub fn create_prepared_kind(timestamp: Timestamp, fast_quorum: u16) -> IntentKind {
+    IntentKind::Prepared {
+        timestamp,
+        is_replacement: false,
+        fast_quorum,
+    }
+}
+
+pub fn create_confirmed_kind(timestamp: Timestamp) -> IntentKind {
+    IntentKind::Confirmed {
+        timestamp,
+        is_replacement: false,
+    }
+}
+
+pub fn clear_signature(intent: Intent) -> Intent {
+    Intent {
+        signature: Ed25519Signature::ZERO,
+        ..intent
+    }
+}
+
 pub struct App {
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
@@ -293,6 +371,66 @@ impl App {
 
     pub fn create_first_header(&self) -> StateHeader {
         StateHeader::new_successor(self.key.app_id(), None, BlobId::ZERO, StateRoot::ZERO)
+    }
+
+    pub fn sign_round(&self, number: u64) -> WriterRound {
+        WriterRound::sign(&self.key, self.network.id(), number, (0, [0; 16]))
+    }
+
+    pub fn sign_intent(&self, round_number: u64, header: StateHeader, kind: IntentKind) -> Intent {
+        let round = self.sign_round(round_number);
+        Intent::sign(&self.key, self.network.id(), round, header, kind)
+    }
+
+    pub fn sign_mark(&self, round_number: u64, next_sequence: u64) -> Mark {
+        let round = self.sign_round(round_number);
+        Mark::sign(&self.key, self.network.id(), round, next_sequence, 0)
+    }
+
+    /// The blocks of a chain, whose blobs differ.
+    pub fn create_blocks(&self, count: usize) -> Vec<Block> {
+        let mut blocks: Vec<Block> = Vec::new();
+        for index in 0..count {
+            let (blob, previous) = (
+                self.encode_blob(100 + index),
+                blocks.last().map(|block| &block.header),
+            );
+            let header = StateHeader::new_successor(
+                self.key.app_id(),
+                previous,
+                blob.blob_id(),
+                StateRoot::ZERO,
+            );
+            blocks.push(Block { header, blob });
+        }
+        blocks
+    }
+
+    pub fn create_block(&self) -> Block {
+        self.create_blocks(1).remove(0)
+    }
+
+    pub fn create_store_request(
+        &self,
+        block: &Block,
+        timestamp: Timestamp,
+        fragment: Option<Fragment>,
+    ) -> Request {
+        let proposal = BlobProposal::sign(
+            &self.key,
+            self.network.id(),
+            block.header.blob_id,
+            timestamp,
+        );
+        let body = ProposalBody::Blob(proposal);
+        Request::StoreBlob(Proposal { body, fragment })
+    }
+
+    /// Without a fragment.
+    pub fn create_state_request(&self, header: StateHeader, timestamp: Timestamp) -> Request {
+        let proposal = StateProposal::sign(&self.key, self.network.id(), header, timestamp, false);
+        let (body, fragment) = (ProposalBody::State(proposal), None);
+        Request::Propose(Proposal { body, fragment })
     }
 
     pub async fn propose_fragment(
@@ -332,4 +470,19 @@ pub async fn send_request(session: &Arc<dyn Session>, request: Request) -> JoinH
 
 pub async fn call(session: &Arc<dyn Session>, request: Request) -> Response {
     send_request(session, request).await.await.unwrap()
+}
+
+/// Flips a bit in the first copy of `bytes` in the log.
+pub fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8]) {
+    for name in certda_store::Disk::list_files(disk).unwrap() {
+        let mut content = disk.get_file_content(&name).unwrap_or_default();
+        if let Some(offset) = content
+            .windows(bytes.len())
+            .position(|window| window == bytes)
+        {
+            content[offset] ^= 1;
+            return disk.set_file_content(&name, content);
+        }
+    }
+    panic!("no file holds the bytes");
 }

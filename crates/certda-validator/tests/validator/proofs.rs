@@ -304,7 +304,7 @@ async fn a_state_on_the_stored_blob_of_a_proof_cannot_exceed_the_blob_limit() {
     let (app_id, timestamp) = (app.key.app_id(), fixture.host.now());
     let header = StateHeader::new_successor(app_id, None, proof_blob_id, StateRoot::ZERO);
     let signed_at = timestamp - Duration::from_secs(5);
-    let state = StateProposal::sign(&app.key, fixture.network.id(), header, signed_at, None);
+    let state = StateProposal::sign(&app.key, fixture.network.id(), header, signed_at, false);
     let proposal = Proposal {
         body: ProposalBody::State(state),
         fragment: None,

@@ -102,7 +102,7 @@ async fn count_pending_header_votes() -> usize {
     let blob = app.encode_blob(100);
     let header =
         StateHeader::new_successor(app.key.app_id(), None, blob.blob_id(), StateRoot::ZERO);
-    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, START, None);
+    let proposal = StateProposal::sign(&app.key, fixture.network.id(), header, START, false);
     sleep(Duration::from_secs(3)).await;
     let mut vote_count = 0;
     for _ in 0..40 {

@@ -78,7 +78,7 @@ async fn store_blob_refuses_a_state_and_an_invalid_signature() {
             Request::StoreBlob(Proposal { body, fragment }),
         )
     };
-    let state = StateProposal::sign(&app.key, network_id, app.create_first_header(), now, None);
+    let state = StateProposal::sign(&app.key, network_id, app.create_first_header(), now, false);
     let cause = "the body of StoreBlob is a state, expected a blob".to_owned();
     let expected = Response::Refused(Refusal::MalformedRequest { cause });
     assert_eq!(store_blob(ProposalBody::State(state)).await, expected);

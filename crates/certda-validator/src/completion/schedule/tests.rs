@@ -53,7 +53,7 @@ async fn ancestor_that_is_given_up_stays_undecided_and_is_retried_every_30_s() {
     let network = create_network(4, Parameters::default());
     let key = Ed25519SecretKey::from_seed([1; 32]);
     let header = StateHeader::new_successor(key.app_id(), None, BlobId([2; 32]), StateRoot::ZERO);
-    let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), None);
+    let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), false);
     let (mut state, wall_time) = (AppState::default(), Timestamp(1_000_000));
     state.unresolved.ancestors.insert(header, proposal);
     let (mut schedule, goal) = (
@@ -81,7 +81,7 @@ async fn ancestors_below_one_that_is_given_up_are_undecided() {
     let (mut highest, wall_time) = (None, Timestamp(1_000_000));
     for blob_id in blob_ids {
         let header = StateHeader::new_successor(app_id, highest.as_ref(), blob_id, StateRoot::ZERO);
-        let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), None);
+        let proposal = StateProposal::sign(&key, network.id(), header, Timestamp(1), false);
         state.unresolved.ancestors.insert(header, proposal);
         highest = Some(header);
     }
