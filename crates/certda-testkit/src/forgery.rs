@@ -2,7 +2,7 @@
 
 use certda_core::{
     AppId, BlobId, BlsSecretKey, Certificate, Ed25519SecretKey, Network, SignedHeader,
-    SignerBitmap, StateHeader, StateRoot, Subject, Timestamp,
+    SignerBitmap, StateHeader, StateRoot, Subject, Timestamp, WriterRound,
 };
 use std::sync::LazyLock;
 
@@ -30,4 +30,10 @@ pub fn forge_lock(network: &Network, header: StateHeader, timestamp: Timestamp) 
 /// A successor of `previous` whose blob does not exist.
 pub fn forge_header(app_id: AppId, previous: Option<&StateHeader>, seed: [u8; 32]) -> StateHeader {
     StateHeader::new_successor(app_id, previous, BlobId(seed), StateRoot(seed))
+}
+
+/// A validly signed round of an app that is not in the network.
+pub fn sign_foreign_round(network: &Network, number: u64) -> WriterRound {
+    let key = Ed25519SecretKey::from_seed(FORGER_SEED);
+    WriterRound::sign(&key, network.id(), number, Default::default())
 }

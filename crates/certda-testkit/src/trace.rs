@@ -96,20 +96,23 @@ pub enum FaultAction {
     FreeDisk,
 }
 
-/// What happens to an app's directory around each SIGKILL of its process.
+/// What happens around each SIGKILL of an app's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CrashMode {
     Kill,
     MovedDirectory,
-    StaleLog,
-    MissingLog,
+    /// The process is stopped while another one posts, and then continues with its outdated chain.
+    StaleWriter,
+    /// Only the key and the grant survive, without write permission.
+    ReadOnlyFiles,
+    /// A second process posts while the first one does.
     TwoProcesses,
     /// The process is a gateway with a window of blocks in flight. Only its key and grant survive,
     /// and a validator restarts before or while the next one starts.
     LostDirectory,
-    /// Like `LostDirectory`, with writes in one round trip.
-    LostDirectoryWithoutIntents,
+    /// Like `LostDirectory`, with a `fast_quorum` of `q`.
+    LostDirectoryWithFastQuorum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

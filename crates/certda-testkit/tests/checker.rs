@@ -50,10 +50,10 @@ impl Fixture {
     }
 
     fn certify_header(&self, header: StateHeader) -> Box<Encoded<Certificate>> {
-        Box::new(Encoded(self.certify_statement(Subject::State(header))))
+        Box::new(Encoded(self.certify_subject(Subject::State(header))))
     }
 
-    fn certify_statement<S: Statement>(&self, subject: S) -> Certificate<S> {
+    fn certify_subject(&self, subject: Subject) -> Certificate {
         let timestamp = Timestamp(0);
         let message = VoteMessage::new(self.network.id(), &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
@@ -126,9 +126,15 @@ impl Fixture {
         self.push_operation(Operation::Votes(VoteTally {
             header: Encoded(header),
             timestamp: Timestamp(timestamp_ms),
-            denials: None,
             voters,
         }))
+    }
+
+    fn push_intent(&mut self, header: StateHeader) -> &mut Self {
+        self.push_operation(Operation::Intent {
+            header: Encoded(header),
+            fast_quorum: None,
+        })
     }
 
     #[track_caller]
@@ -252,46 +258,72 @@ fn p3_counts_an_ancestor_as_final() {
 }
 
 #[test]
-fn p3_allows_a_second_header_only_as_a_valid_replacement_after_a_lost_log() {
-    let fixture = Fixture::new();
-    let [lost, replacement] =
+fn p3_allows_a_second_intent_and_no_second_signature() {
+    let mut fixture = Fixture::new();
+    let [dropped, second] =
         [1, 2].map(|seed| forge_header(APP_ID, Some(&fixture.header), [seed; 32]));
-    let deny_sequence = |sequence| {
-        let app_id = APP_ID;
-        fixture.certify_statement(Denial { app_id, sequence })
+    fixture
+        .push_intent(dropped)
+        .push_intent(second)
+        .push_votes(second, 0, &[0])
+        .expect_violations(&[])
+        .push_votes(dropped, 0, &[])
+        .expect_violations(&[Promise::P3]);
+}
+
+#[test]
+fn p3_forbids_a_doubled_block() {
+    let mut fixture = Fixture::new();
+    let first = fixture.header;
+    let second = StateHeader::new_successor(APP_ID, Some(&first), first.blob_id, first.state_root);
+    fixture
+        .push_votes(second, 0, &[0, 1])
+        .expect_violations(&[])
+        .push_votes(second, 0, &[2])
+        .expect_violations(&[Promise::P3]);
+}
+
+#[test]
+fn p3_forbids_an_earlier_block_at_a_free_sequence() {
+    let (app_id, next_sequence) = (APP_ID, 1);
+    let synchronize = Operation::Synchronize {
+        app_id,
+        next_sequence,
     };
-    let forged_denials = Denials {
-        signature: deny_sequence(2).signature,
-        ..deny_sequence(1)
-    };
-    for (denials, timestamp_ms, expected) in [
-        (Some(deny_sequence(1)), 1, &[][..]),
-        (None, 1, &[Promise::P3]),
-        (Some(deny_sequence(1)), 0, &[Promise::P3]),
-        (Some(deny_sequence(2)), 1, &[Promise::P3]),
-        (Some(forged_denials), 1, &[Promise::P3]),
-    ] {
-        Fixture::new()
-            .push_votes(lost, 0, &[0])
-            .push_operation(Operation::Votes(VoteTally {
-                header: Encoded(replacement),
-                timestamp: Timestamp(timestamp_ms),
-                denials: denials.map(|denials| Box::new(Encoded(denials))),
-                voters: [].into(),
-            }))
-            .expect_violations(&[Promise::P3])
-            .push_operation(Operation::LostLog { app_id: APP_ID })
-            .push_votes(forge_header(APP_ID, Some(&lost), [3; 32]), 0, &[])
-            .push_votes(forge_header(APP_ID, Some(&replacement), [4; 32]), 0, &[])
-            .expect_violations(expected);
-    }
+    let second = forge_header(APP_ID, Some(&Fixture::new().header), [1; 32]);
+    Fixture::new()
+        .push_operation(synchronize.clone())
+        .push_intent(second)
+        .post_header(second)
+        .expect_violations(&[]);
+    let mut fixture = Fixture::new();
+    fixture
+        .push_intent(second)
+        .push_operation(synchronize)
+        .expect_violations(&[])
+        .post_header(second)
+        .expect_violations(&[Promise::P3])
+        .push_operation(Operation::ConcurrentWriters { app_id })
+        .expect_violations(&[Promise::P3]);
+    fixture.events[4].start_ms = Timestamp(0);
+    fixture.expect_violations(&[]);
+}
+
+#[test]
+fn p4_excuses_a_preemption_only_beside_another_writer() {
+    let mut fixture = Fixture::new();
+    fixture
+        .push_post(StateRoot::ZERO, PostResult::Preempted)
+        .push_operation(Operation::ConcurrentWriters { app_id: APP_ID })
+        .expect_violations(&[Promise::P4]);
+    fixture.events[2].start_ms = Timestamp(0);
+    fixture.expect_violations(&[]);
 }
 
 #[test]
 fn p3_forbids_a_finding_against_an_honest_app() {
     let (app_id, sequence) = (APP_ID, 1);
     Fixture::new()
-        .push_operation(Operation::LostLog { app_id })
         .push_operation(Operation::EquivocationFinding { app_id, sequence })
         .expect_violations(&[Promise::P3])
         .push_operation(Operation::UnreliableApp { app_id })

@@ -11,6 +11,7 @@ mod equivocation;
 mod foreign_replay;
 mod hidden_certificate;
 mod inconsistent_fragments;
+mod intents;
 mod non_zero_padding;
 mod rival_header;
 mod undispersed_blob;
@@ -60,6 +61,14 @@ pub enum AppBehavior {
     BadCertificates,
     /// Replays a proposal and a certificate of another network
     ForeignReplay,
+    /// Sends prepared and confirmed intents whose signatures are invalid
+    UnsignedIntents,
+    /// Prepares blocks on k - 1 validators, with a fast quorum of q
+    PrepareOnFew,
+    /// Prepares blocks whose fragments are not a codeword
+    PrepareInvalidEncoding,
+    /// Confirms intents for blobs that no validator has received
+    ConfirmWithoutBlob,
     /// Certifies a chain of states at once with a bare quorum, and submits no certificate
     HiddenChain,
     /// Like hidden-chain, but builds and submits the certificate of the last state only
@@ -77,7 +86,7 @@ pub enum AppBehavior {
 }
 
 impl AppBehavior {
-    /// The attacks that concern one blob or state: the variants before `HiddenChain`.
+    /// The attacks that concern one blob, one state or a few intents: the variants before `HiddenChain`.
     pub fn list_single_write_attacks() -> &'static [Self] {
         &<Self as clap::ValueEnum>::value_variants()[..Self::HiddenChain as usize]
     }
@@ -178,6 +187,10 @@ impl DishonestApp {
             }
             AppBehavior::BadCertificates => self.submit_bad_certificates(head).await,
             AppBehavior::ForeignReplay => self.replay_foreign_messages(head, size).await,
+            AppBehavior::UnsignedIntents => self.send_unsigned_intents(head, size).await,
+            AppBehavior::PrepareOnFew => self.prepare_on_few(head, size).await,
+            AppBehavior::PrepareInvalidEncoding => self.prepare_invalid_encodings(head, size).await,
+            AppBehavior::ConfirmWithoutBlob => self.confirm_without_blobs(head, size).await,
             AppBehavior::HiddenChain => self.hide_chain(head, size).await,
             AppBehavior::TopCertificateOnly => self.publish_top_certificate(head, size).await,
             AppBehavior::ForkedChains => self.fork_chains(head, size).await,
@@ -189,7 +202,7 @@ impl DishonestApp {
     }
 }
 
-/// Reads an app's key and grant, without the lock that keeps an honest app from equivocating.
+/// Reads an app's key and grant.
 pub fn read_app_directory(directory: &Path) -> Result<(Ed25519SecretKey, AppGrant), FileError> {
     let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
     Ok((

@@ -2,6 +2,7 @@
 //!
 //! The checker trusts no result of the SDK: it verifies every certificate and proof again.
 
+mod blocks;
 mod chains;
 mod one_result;
 mod one_state;
@@ -9,7 +10,7 @@ mod progress;
 mod saved;
 
 use crate::history::{Event, Operation, Post, PostResult, Read, VoteTally};
-use certda_core::{Certificate, Network, ValidatorIndex};
+use certda_core::{AppId, Certificate, Network, ValidatorIndex};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -36,6 +37,7 @@ pub fn check_history(network: &Network, events: &[Event]) -> Vec<Violation> {
         (Promise::P1, saved::check_saved(network, events)),
         (Promise::P2, one_result::check_one_result(network, events)),
         (Promise::P3, one_state::check_one_state(network, events)),
+        (Promise::P3, blocks::check_blocks(network, events)),
         (Promise::P4, progress::check_progress(network, events)),
     ]
     .into_iter()
@@ -89,4 +91,20 @@ fn list_byzantine_validators(events: &[Event]) -> BTreeSet<ValidatorIndex> {
         _ => None,
     };
     events.iter().filter_map(get_validator).collect()
+}
+
+fn list_unreliable_apps(events: &[Event]) -> BTreeSet<AppId> {
+    let get_app_id = |event: &Event| match event.operation {
+        Operation::UnreliableApp { app_id } => Some(app_id),
+        _ => None,
+    };
+    events.iter().filter_map(get_app_id).collect()
+}
+
+/// Whether the app had several writers when `event` began.
+fn has_concurrent_writers(events: &[Event], app_id: AppId, event: &Event) -> bool {
+    events.iter().any(|other| {
+        other.operation == Operation::ConcurrentWriters { app_id }
+            && (other.start_ms..=other.end_ms).contains(&event.start_ms)
+    })
 }

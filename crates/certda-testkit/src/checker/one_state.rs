@@ -2,14 +2,14 @@
 //! never equivocates.
 
 use super::chains::KnownHeaders;
-use super::{list_byzantine_validators, list_reads, list_tallies};
-use crate::history::{Event, Operation, ReadTarget, VoteTally};
-use certda_core::{AppId, Denial, Network, StateHeader};
+use super::{list_byzantine_validators, list_reads, list_tallies, list_unreliable_apps};
+use crate::history::{Event, Operation, ReadTarget};
+use certda_core::{AppId, Network, StateHeader};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) fn check_one_state(network: &Network, events: &[Event]) -> Vec<String> {
     let mut messages = check_invalid_requests(events);
-    messages.extend(check_honest_apps(network, events));
+    messages.extend(check_honest_apps(events));
     messages.extend(check_chains(network, events));
     messages.extend(check_state_reads(events));
     messages
@@ -31,66 +31,33 @@ fn check_invalid_requests(events: &[Event]) -> Vec<String> {
     messages
 }
 
-fn check_honest_apps(network: &Network, events: &[Event]) -> Vec<String> {
-    let (mut unreliable_apps, mut lost_log_apps) = (BTreeSet::new(), BTreeSet::new());
-    let mut accused_apps = BTreeSet::new();
-    for event in events {
-        match event.operation {
-            Operation::UnreliableApp { app_id } => unreliable_apps.insert(app_id),
-            Operation::LostLog { app_id } => lost_log_apps.insert(app_id),
-            Operation::EquivocationFinding { app_id, sequence } => {
-                accused_apps.insert((app_id, sequence))
-            }
-            _ => continue,
-        };
+/// A run loses no blob, so an honest app never has a reason to sign a second header.
+fn check_honest_apps(events: &[Event]) -> Vec<String> {
+    let unreliable_apps = list_unreliable_apps(events);
+    let mut signed_headers = BTreeMap::<(AppId, u64), BTreeSet<StateHeader>>::new();
+    for header in list_tallies(events).map(|tally| tally.header.0) {
+        let key = (header.app_id, header.sequence);
+        signed_headers.entry(key).or_default().insert(header);
     }
-    let mut tallies = BTreeMap::<(AppId, u64), Vec<&VoteTally>>::new();
-    for tally in list_tallies(events) {
-        let key = (tally.header.0.app_id, tally.header.0.sequence);
-        tallies.entry(key).or_default().push(tally);
-    }
-    tallies.retain(|(app_id, _), _| !unreliable_apps.contains(app_id));
-    accused_apps.retain(|(app_id, _)| !unreliable_apps.contains(app_id));
     let mut messages = Vec::new();
-    for ((app_id, sequence), tallies) in tallies {
-        let header_count = BTreeSet::from_iter(tallies.iter().map(|tally| tally.header.0)).len();
-        if header_count > 1 && !lost_log_apps.contains(&app_id) {
+    for ((app_id, sequence), headers) in signed_headers {
+        if headers.len() > 1 && !unreliable_apps.contains(&app_id) {
             messages.push(format!(
-                "honest app {app_id} signed {header_count} headers at sequence {sequence}"
-            ));
-        } else if header_count > 1 && has_fork_attempt(network, &tallies) {
-            messages.push(format!(
-                "honest app {app_id} signed two headers with one predecessor at sequence {sequence}, and neither has valid denials"
+                "honest app {app_id} signed {} headers at sequence {sequence}",
+                headers.len()
             ));
         }
     }
-    messages.extend(accused_apps.iter().map(|(app_id, sequence)| {
-        format!("a reader found honest app {app_id} to equivocate at sequence {sequence}")
-    }));
+    for event in events {
+        if let Operation::EquivocationFinding { app_id, sequence } = event.operation
+            && !unreliable_apps.contains(&app_id)
+        {
+            messages.push(format!(
+                "a reader found honest app {app_id} to equivocate at sequence {sequence}"
+            ));
+        }
+    }
     messages
-}
-
-/// Whether the proposals of one sequence include two siblings, neither of which is a replacement (S16).
-fn has_fork_attempt(network: &Network, tallies: &[&VoteTally]) -> bool {
-    let mut originals = BTreeMap::new();
-    (tallies.iter())
-        .filter(|tally| !is_valid_replacement(network, tally))
-        .map(|tally| tally.header.0)
-        .any(|header| {
-            *originals
-                .entry(header.previous_header_hash)
-                .or_insert(header)
-                != header
-        })
-}
-
-fn is_valid_replacement(network: &Network, tally: &VoteTally) -> bool {
-    let (app_id, sequence) = (tally.header.0.app_id, tally.header.0.sequence);
-    tally.denials.as_ref().is_some_and(|denials| {
-        denials.0.subject == Denial { app_id, sequence }
-            && denials.0.timestamp < tally.timestamp
-            && denials.0.clone().verify(network).is_ok()
-    })
 }
 
 fn check_chains(network: &Network, events: &[Event]) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! P4: an honest post is certified within its timeout if a quorum is honest and voting throughout.
 
-use super::{list_byzantine_validators, list_posts};
+use super::{has_concurrent_writers, list_byzantine_validators, list_posts};
 use crate::history::{Event, Operation, PostResult};
 use certda_core::Network;
 
@@ -14,8 +14,12 @@ pub(super) fn check_progress(network: &Network, events: &[Event]) -> Vec<String>
     let byzantine_validators = list_byzantine_validators(events);
     let mut messages = Vec::new();
     for (event, post) in list_posts(events).filter(|(_, post)| post.is_honest) {
-        let PostResult::Error(error) = &post.result else {
-            continue;
+        let error = match &post.result {
+            PostResult::Error(error) => error,
+            PostResult::Preempted if !has_concurrent_writers(events, post.app_id, event) => {
+                "it was preempted without another writer"
+            }
+            _ => continue,
         };
         let mut faulty_validators = byzantine_validators.clone();
         for (validator, start_ms, end_ms) in &outages {

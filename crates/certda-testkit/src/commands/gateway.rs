@@ -14,7 +14,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 
-pub async fn run_gateway(options: &GlobalOptions) -> Result<()> {
+pub async fn run_gateway(options: &GlobalOptions, fast_quorum: usize) -> Result<()> {
     super::exit_with_parent()?;
     let client = options.create_client()?;
     let history = History::with_stream(client.environment.clone(), std::io::stdout());
@@ -34,6 +34,8 @@ pub async fn run_gateway(options: &GlobalOptions) -> Result<()> {
         },
         network_id: None,
         token: None,
+        token_file: None,
+        fast_quorum: Some(fast_quorum),
         alt_da_app: None,
         alt_da_layer: DEFAULT_ALT_DA_LAYER,
         limits: GatewayLimits::default(),

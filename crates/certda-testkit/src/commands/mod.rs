@@ -40,7 +40,10 @@ enum Command {
     PostLoop(post_loop::PostLoopArguments),
     /// Serve one app over HTTP, and print each history event at once
     #[command(hide = true)]
-    Gateway,
+    Gateway {
+        #[arg(long)]
+        fast_quorum: usize,
+    },
 }
 
 pub fn run_command_line() -> u8 {
@@ -56,7 +59,7 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::DishonestApp(arguments) => block_on(dishonest_app::run_attack(options, arguments)),
         Command::Flood(arguments) => block_on(flood::flood_network(options, arguments)),
         Command::PostLoop(arguments) => block_on(post_loop::post_blocks(options, arguments)),
-        Command::Gateway => block_on(gateway::run_gateway(options)),
+        Command::Gateway { fast_quorum } => block_on(gateway::run_gateway(options, fast_quorum)),
     }
 }
 

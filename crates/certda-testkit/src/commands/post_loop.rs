@@ -4,7 +4,7 @@ use crate::history::{History, record_votes};
 use anyhow::Result;
 use certda::bench::Payload;
 use certda::options::GlobalOptions;
-use certda_client::WriteError;
+use certda_client::{WriteError, Writer};
 
 #[derive(clap::Args)]
 pub struct PostLoopArguments {
@@ -19,30 +19,32 @@ pub async fn post_blocks(options: &GlobalOptions, arguments: PostLoopArguments) 
     let client = options.create_client()?;
     let environment = client.environment.clone();
     let history = History::with_stream(environment.clone(), std::io::stdout());
-    let writer = options.open_writer(record_votes(client, &history)).await?;
+    let writer = Writer::open(record_votes(client, &history), options.get_app_directory()?).await?;
     let post_block = async |seed, sequence| {
-        let payload = Payload {
-            seed,
-            size: arguments.size,
-        };
-        history
-            .post_bytes(
-                &writer,
-                payload.generate_bytes(),
-                Some(payload.state_root()),
-                sequence,
-            )
-            .await
+        let size = arguments.size;
+        let payload = Payload { seed, size };
+        let (bytes, state_root) = (payload.generate_bytes(), Some(payload.state_root()));
+        (history.post_bytes(&writer, bytes, state_root, sequence)).await
     };
-    match writer.synchronize().await {
-        // The app follows the error's advice: a block's state root is the seed of its bytes.
-        Err(WriteError::PendingUnrecoverable { header, .. }) => {
-            drop(post_block(header.state_root.0, Some(header.sequence)).await?);
+    loop {
+        match history.synchronize_writer(&writer).await {
+            Err(WriteError::Preempted) => continue,
+            // The app follows the error's advice: a block's state root is the seed of its bytes.
+            Err(WriteError::PendingUnrecoverable { header, .. }) => {
+                drop(post_block(header.state_root.0, Some(header.sequence)).await?);
+            }
+            result => drop(result?),
         }
-        result => drop(result?),
+        break;
     }
     for _ in 0..arguments.count {
-        post_block(environment.generate_seed(), None).await?;
+        let seed = environment.generate_seed();
+        loop {
+            match post_block(seed, None).await {
+                Err(WriteError::Preempted) => {}
+                result => break drop(result?),
+            }
+        }
     }
     writer.flush().await;
     Ok(())

@@ -32,11 +32,23 @@ impl History {
             content,
             result: match &result {
                 Ok(certificate) => PostResult::Certificate(encode_certificate(certificate)),
+                Err(WriteError::Preempted) => PostResult::Preempted,
                 Err(error) => PostResult::Error(error.to_string()),
             },
         };
         self.record_operation(start_ms, Operation::Post(post));
         result
+    }
+
+    pub async fn synchronize_writer(&self, writer: &Writer) -> Result<u64, WriteError> {
+        let start_ms = self.now();
+        let (app_id, next_sequence) = (writer.app_id(), writer.synchronize().await?);
+        let operation = Operation::Synchronize {
+            app_id,
+            next_sequence,
+        };
+        self.record_operation(start_ms, operation);
+        Ok(next_sequence)
     }
 
     /// Reads the blob of `certificate`. Only an audit passes the certificate to the reader; other

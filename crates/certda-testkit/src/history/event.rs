@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{
-    AppId, BlobId, Certificate, Denials, InvalidEncodingProof, StateHeader, StateRoot, Timestamp,
+    AppId, BlobId, Certificate, InvalidEncodingProof, StateHeader, StateRoot, Timestamp,
     ValidatorIndex, decode, encode, parse_hex,
 };
 use serde::de::Error;
@@ -23,6 +23,16 @@ pub enum Operation {
     Post(Post),
     Read(Read),
     Votes(VoteTally),
+    /// A writer sent an intent for `header`. `fast_quorum` is `None` if it was confirmed.
+    Intent {
+        header: Encoded<StateHeader>,
+        fast_quorum: Option<u16>,
+    },
+    /// `synchronize` reported `next_sequence` as free.
+    Synchronize {
+        app_id: AppId,
+        next_sequence: u64,
+    },
     /// The validator's key counts as the adversary's for the whole history.
     Byzantine {
         validator: ValidatorIndex,
@@ -37,12 +47,13 @@ pub enum Operation {
         validators: BTreeSet<ValidatorIndex>,
         request: String,
     },
-    /// The app is dishonest or runs on a stale write-ahead log, so it may sign conflicting headers.
+    /// The app is dishonest, so it may sign conflicting headers.
     UnreliableApp {
         app_id: AppId,
     },
-    /// The app loses its write-ahead log, so it may replace headers (S16).
-    LostLog {
+    /// Several writers of the app ran between start and end, so one may take a sequence that another
+    /// has reported as free.
+    ConcurrentWriters {
         app_id: AppId,
     },
     /// A reader's view of the app had an equivocation proof.
@@ -104,6 +115,8 @@ impl Content {
 #[serde(rename_all = "snake_case")]
 pub enum PostResult {
     Certificate(Box<Encoded<Certificate>>),
+    /// Another writer of the app took a round, and the outcome is unknown.
+    Preempted,
     Error(String),
 }
 
@@ -148,9 +161,6 @@ pub enum ReadResult {
 pub struct VoteTally {
     pub header: Encoded<StateHeader>,
     pub timestamp: Timestamp,
-    /// Set if the proposal is a replacement.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub denials: Option<Box<Encoded<Denials>>>,
     pub voters: BTreeSet<ValidatorIndex>,
 }
 

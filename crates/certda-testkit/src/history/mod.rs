@@ -10,7 +10,7 @@ pub use votes::record_votes;
 use certda_core::{StateHeader, Timestamp};
 use certda_net::SharedEnvironment;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -24,17 +24,22 @@ pub struct History {
 enum Sink {
     Memory {
         events: Vec<Event>,
-        /// Merged here, because there are `n` times more votes than calls. The second timestamp is
-        /// that of the denials.
-        votes: BTreeMap<(StateHeader, Timestamp, Option<Timestamp>), VoteTally>,
+        /// Merged here, because there are `n` times more votes than calls.
+        votes: BTreeMap<(StateHeader, Timestamp), VoteTally>,
+        /// Only the first event of each is kept.
+        intents: BTreeSet<(StateHeader, Option<u16>)>,
     },
     Stream(Box<dyn Write + Send>),
 }
 
 impl History {
     pub fn new(clock: SharedEnvironment) -> Self {
-        let (events, votes) = Default::default();
-        let sink = Arc::new(Mutex::new(Sink::Memory { events, votes }));
+        let (events, votes, intents) = Default::default();
+        let sink = Arc::new(Mutex::new(Sink::Memory {
+            events,
+            votes,
+            intents,
+        }));
         Self { clock, sink }
     }
 
@@ -71,18 +76,31 @@ impl History {
                     ..
                 },
             ) => {
-                let denied_at = tally.denials.as_ref().map(|denials| denials.0.timestamp);
-                (votes.entry((tally.header.0, tally.timestamp, denied_at)))
+                (votes.entry((tally.header.0, tally.timestamp)))
                     .and_modify(|merged| merged.voters.extend(&tally.voters))
                     .or_insert(tally);
             }
-            (Sink::Memory { events, .. }, event) => events.push(event),
+            (
+                Sink::Memory {
+                    events, intents, ..
+                },
+                event,
+            ) => {
+                let is_new = match &event.operation {
+                    Operation::Intent {
+                        header,
+                        fast_quorum,
+                    } => intents.insert((header.0, *fast_quorum)),
+                    _ => true,
+                };
+                events.extend(is_new.then_some(event));
+            }
         }
     }
 
     /// The events so far, by start time.
     pub fn list_events(&self) -> Vec<Event> {
-        let Sink::Memory { events, votes } = &*self.sink.lock() else {
+        let Sink::Memory { events, votes, .. } = &*self.sink.lock() else {
             return Vec::new();
         };
         let vote_events = votes.values().map(|tally| Event {

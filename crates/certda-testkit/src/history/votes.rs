@@ -1,8 +1,10 @@
-//! A transport that records every state proposal, and every vote that answers one.
+//! A transport that records every intent and state proposal, and every vote that answers a proposal.
 
 use super::{Encoded, History, Operation, VoteTally};
 use certda_client::Client;
-use certda_core::{Credential, ProposalBody, Request, Response, StateProposal, ValidatorIndex};
+use certda_core::{
+    Credential, Intent, IntentKind, ProposalBody, Request, Response, StateProposal, ValidatorIndex,
+};
 use certda_net::{CallError, SharedTransport, Transport};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -29,10 +31,20 @@ fn record_tally(history: &History, proposal: &StateProposal, voter: Option<Valid
     let tally = VoteTally {
         header: Encoded(*proposal.header()),
         timestamp: proposal.timestamp(),
-        denials: (proposal.denials.clone()).map(|denials| Box::new(Encoded(*denials))),
         voters: voter.into_iter().collect(),
     };
     history.record_operation(proposal.timestamp(), Operation::Votes(tally));
+}
+
+fn record_intent(history: &History, intent: &Intent) {
+    let operation = Operation::Intent {
+        header: Encoded(intent.header),
+        fast_quorum: match intent.kind {
+            IntentKind::Prepared { fast_quorum, .. } => Some(fast_quorum),
+            _ => None,
+        },
+    };
+    history.record_operation(history.now(), operation);
 }
 
 impl Transport for VoteRecorder {
@@ -45,6 +57,9 @@ impl Transport for VoteRecorder {
         validator: ValidatorIndex,
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
+        if let Request::Prepare { intent, .. } | Request::ConfirmIntent(intent) = request {
+            record_intent(&self.history, intent);
+        }
         let Request::Propose(certda_core::Proposal {
             body: ProposalBody::State(proposal),
             ..

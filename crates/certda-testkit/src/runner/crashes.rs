@@ -6,13 +6,14 @@ use crate::history::{Event, Operation};
 use crate::trace::CrashMode;
 use anyhow::{Context, Result, bail, ensure};
 use certda_client::{APP_GRANT_FILE, APP_KEY_FILE};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-
-const LOG_FILES: [&str; 2] = ["wal.0", "wal.1"];
 
 pub(super) struct PostingProcess {
     pub child: Child,
@@ -29,21 +30,17 @@ impl Run {
     ) -> Result<()> {
         let directory = self.cluster.localnet.layout().app_directory(app);
         let app_id = self.clients.get_app_id(app);
-        let record = |operation| self.history.record_operation(self.history.now(), operation);
-        match mode {
-            CrashMode::StaleLog => record(Operation::UnreliableApp { app_id }),
-            CrashMode::MissingLog
-            | CrashMode::LostDirectory
-            | CrashMode::LostDirectoryWithoutIntents => record(Operation::LostLog { app_id }),
-            _ => {}
-        }
         let crash_and_recover = async {
-            if let CrashMode::LostDirectory | CrashMode::LostDirectoryWithoutIntents = mode {
+            if let CrashMode::LostDirectory | CrashMode::LostDirectoryWithFastQuorum = mode {
                 return self.crash_gateways(app, mode, count, size).await;
             }
-            for crash_index in 0..count {
+            let start_ms = self.history.now();
+            for _ in 0..count {
                 self.kill_while_posting(&directory, size, mode).await?;
-                change_directory(&directory, mode, crash_index).await?;
+                change_directory(&directory, mode).await?;
+            }
+            if let CrashMode::StaleWriter | CrashMode::TwoProcesses = mode {
+                (self.history).record_operation(start_ms, Operation::ConcurrentWriters { app_id });
             }
             let (is_success, message) = self
                 .finish_process(self.spawn_process(&directory, size, Some(1))?)
@@ -56,7 +53,7 @@ impl Run {
             .with_context(|| format!("app {app} in mode {mode:?}"))
     }
 
-    /// The process reports each proposal that it sends and each vote that it gets, so killing it
+    /// The process reports each intent and proposal that it sends and each vote that it gets, so killing it
     /// after a random number of reports hits every stage of a post, on a host of any speed.
     async fn kill_while_posting(
         &self,
@@ -64,32 +61,57 @@ impl Run {
         size: usize,
         mode: CrashMode,
     ) -> Result<()> {
-        let [high, low, delay_ms, ..] = self.cluster.client.environment.generate_seed();
-        let reports_per_post = 2 * self.cluster.localnet.network().validators().len() + 1;
-        let report_count =
-            1 + usize::from(u16::from_be_bytes([high, low])) % (3 * reports_per_post);
         let mut process = self.spawn_process(directory, size, None)?;
-        for _ in 0..report_count {
-            if !self.record_next_event(&mut process).await? {
-                bail!(
-                    "its process exited by itself: {}",
-                    self.finish_process(process).await?.1
-                );
+        self.record_random_event_count(&mut process).await?;
+        match mode {
+            CrashMode::TwoProcesses => {
+                // A full pipe would stop the first process.
+                let record_events = async {
+                    loop {
+                        self.record_random_event_count(&mut process).await?;
+                    }
+                };
+                tokio::select! {
+                    result = self.post_in_second_process(directory, size) => result?,
+                    result = record_events => return result,
+                }
             }
+            CrashMode::StaleWriter => {
+                send_signal(&process, Signal::STOP)?;
+                self.post_in_second_process(directory, size).await?;
+                send_signal(&process, Signal::CONT)?;
+                self.record_random_event_count(&mut process).await?;
+            }
+            _ => {}
         }
-        if mode == CrashMode::TwoProcesses {
-            let second_process = self.spawn_process(directory, size, Some(1))?;
-            let (is_success, message) = self.finish_process(second_process).await?;
-            ensure!(
-                !is_success && message.contains("locked"),
-                "a second process was not locked out: {message}"
-            );
-        }
+        let [delay_ms, ..] = self.cluster.client.environment.generate_seed();
         if delay_ms % 2 == 1 {
             tokio::time::sleep(Duration::from_millis(u64::from(delay_ms % 16))).await;
         }
         process.child.start_kill()?;
         self.finish_process(process).await.map(drop)
+    }
+
+    /// Records up to three posts' worth of events.
+    async fn record_random_event_count(&self, process: &mut PostingProcess) -> Result<()> {
+        let [high, low, ..] = self.cluster.client.environment.generate_seed();
+        let reports_per_post = 4 * self.cluster.localnet.network().validators().len() + 1;
+        for _ in 0..=usize::from(u16::from_be_bytes([high, low])) % (3 * reports_per_post) {
+            if !self.record_next_event(process).await? {
+                let (mut message, stderr) = (String::new(), process.child.stderr.as_mut());
+                let stderr = stderr.context("no standard error")?;
+                stderr.read_to_string(&mut message).await?;
+                bail!("its process exited by itself: {}", message.trim());
+            }
+        }
+        Ok(())
+    }
+
+    async fn post_in_second_process(&self, directory: &Path, size: usize) -> Result<()> {
+        let process = self.spawn_process(directory, size, Some(1))?;
+        let (is_success, message) = self.finish_process(process).await?;
+        ensure!(is_success, "a second process cannot post: {message}");
+        Ok(())
     }
 
     fn spawn_process(
@@ -149,39 +171,33 @@ impl Run {
     }
 }
 
-pub(super) async fn change_directory(
-    directory: &Path,
-    mode: CrashMode,
-    crash_index: usize,
-) -> Result<()> {
+fn send_signal(process: &PostingProcess, signal: Signal) -> Result<()> {
+    let id = process.child.id().context("the process has exited")?;
+    let pid = Pid::from_raw(id.try_into()?).context("the process id is 0")?;
+    Ok(kill_process(pid, signal)?)
+}
+
+pub(super) async fn change_directory(directory: &Path, mode: CrashMode) -> Result<()> {
     let copy = directory.with_extension("copy");
     match mode {
-        CrashMode::Kill | CrashMode::TwoProcesses => {}
+        CrashMode::Kill | CrashMode::StaleWriter | CrashMode::TwoProcesses => {}
         CrashMode::MovedDirectory => {
             // Through a copy, as between two hosts: every file gets a new identity.
             replace_directory(directory, &copy).await?;
             replace_directory(&copy, directory).await?;
         }
-        CrashMode::StaleLog if crash_index.is_multiple_of(3) => {
-            replace_directory(directory, &copy).await?
-        }
-        CrashMode::StaleLog => replace_directory(&copy, directory).await?,
-        CrashMode::LostDirectory | CrashMode::LostDirectoryWithoutIntents => {
+        CrashMode::ReadOnlyFiles
+        | CrashMode::LostDirectory
+        | CrashMode::LostDirectoryWithFastQuorum => {
             std::fs::rename(directory, &copy)?;
             std::fs::create_dir(directory)?;
             for name in [APP_KEY_FILE, APP_GRANT_FILE] {
                 std::fs::copy(copy.join(name), directory.join(name))?;
+                if mode == CrashMode::ReadOnlyFiles {
+                    std::fs::set_permissions(directory.join(name), Permissions::from_mode(0o400))?;
+                }
             }
             std::fs::remove_dir_all(copy)?;
-        }
-        CrashMode::MissingLog => {
-            for path in LOG_FILES
-                .map(|name| directory.join(name))
-                .iter()
-                .filter(|path| path.exists())
-            {
-                std::fs::remove_file(path)?;
-            }
         }
     }
     Ok(())

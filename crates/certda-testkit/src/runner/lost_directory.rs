@@ -1,16 +1,15 @@
-//! An app that posts a window of blocks through a gateway whose host dies again and again (S16).
+//! An app that posts a window of blocks through a gateway whose host dies again and again.
 //!
 //! The app itself survives. It posts some of its unanswered blocks again and others with new bytes,
 //! and accepts a conflict as the outcome of an earlier request.
 
 use super::Run;
 use super::crashes::{PostingProcess, change_directory};
-use crate::history::{Content, Encoded, Event, Operation, Post, PostResult, VoteTally};
+use crate::history::{Content, Encoded, Event, Operation, Post, PostResult};
 use crate::trace::{Condition, CrashMode, FaultAction};
 use anyhow::{Context, Result, bail};
 use certda::bench::Payload;
 use certda::localnet::DEFAULT_PROCESS_TIMEOUT;
-use certda_client::SINGLE_ROUND_TRIP_FILE;
 use certda_core::{AppId, Artifact, LOCK_WINDOW, StateHeader, parse_hex};
 use futures::future::{OptionFuture, try_join};
 use futures::{StreamExt, TryStreamExt};
@@ -41,9 +40,9 @@ pub struct GatewayKills {
 /// The proposals after which a gateway is killed.
 #[derive(Clone, Copy)]
 enum KillPoint {
-    /// After this many reports of a proposal or a vote, so mostly during its recovery.
+    /// After this many reports of an intent, a proposal or a vote, so mostly during its takeover.
     Reports(usize),
-    /// After it has extended the chain with this many ordinary headers.
+    /// After it has extended the chain with this many signed headers.
     NewHeaders(usize),
 }
 
@@ -82,7 +81,13 @@ impl Run {
             blocks: Mutex::default(),
         };
         let mut random = fastrand::Rng::new();
-        let reports_per_post = 2 * self.cluster.localnet.network().validators().len();
+        let thresholds = self.cluster.localnet.network().thresholds();
+        let reports_per_post = 4 * thresholds.validator_count();
+        let fast_quorum = match mode {
+            CrashMode::LostDirectoryWithFastQuorum => thresholds.quorum(),
+            _ => thresholds.validator_count(),
+        };
+        let arguments = ["gateway", "--fast-quorum", &fast_quorum.to_string()];
         // One more gateway shows that the last of the `count` kills has not blocked the chain.
         for kill_index in 0..=count {
             let kill_point = match random.bool() && kill_index < count {
@@ -94,17 +99,14 @@ impl Run {
                 .await
                 .transpose()?;
             let restart = async { OptionFuture::from(restart).await.transpose() };
-            if mode == CrashMode::LostDirectoryWithoutIntents {
-                std::fs::write(directory.join(SINGLE_ROUND_TRIP_FILE), "")?;
-            }
-            let gateway = self.spawn_command(&directory, &["gateway"])?;
+            let gateway = self.spawn_command(&directory, &arguments)?;
             try_join(
                 restart,
                 self.kill_gateway(&app, gateway, kill_point, &mut random),
             )
             .await
             .with_context(|| format!("after {kill_index} kills"))?;
-            change_directory(&directory, mode, kill_index).await?;
+            change_directory(&directory, mode).await?;
             self.record_equivocation(index).await?;
         }
         Ok(())
@@ -196,10 +198,12 @@ impl Run {
     ) -> Result<()> {
         let (mut report_count, mut new_headers) = (0, BTreeSet::new());
         loop {
-            let tally = self.record_gateway_event(app, gateway).await?;
-            let tally = tally.context("its gateway exited by itself")?;
+            let operation = self.record_gateway_event(app, gateway).await?;
+            let operation = operation.context("its gateway exited by itself")?;
             let blocks = app.blocks.lock();
-            if tally.denials.is_none() && tally.header.0.sequence >= blocks.unsigned_sequence {
+            if let Operation::Votes(tally) = operation
+                && tally.header.0.sequence >= blocks.unsigned_sequence
+            {
                 new_headers.insert(tally.header.0);
             }
             report_count += 1;
@@ -221,17 +225,19 @@ impl Run {
         &self,
         app: &App,
         gateway: &mut PostingProcess,
-    ) -> Result<Option<VoteTally>> {
+    ) -> Result<Option<Operation>> {
         let Some(line) = gateway.lines.next_line().await? else {
             return Ok(None);
         };
         let event: Event = serde_json::from_str(&line)?;
-        let Operation::Votes(tally) = event.operation.clone() else {
-            bail!("expected a proposal or a vote from the gateway, found {line}");
-        };
-        app.blocks.lock().headers.insert(tally.header.0);
+        let operation = event.operation.clone();
+        match &operation {
+            Operation::Votes(tally) => drop(app.blocks.lock().headers.insert(tally.header.0)),
+            Operation::Intent { .. } => {}
+            _ => bail!("expected an intent, a proposal or a vote from the gateway, found {line}"),
+        }
         self.history.record_event(event);
-        Ok(Some(tally))
+        Ok(Some(operation))
     }
 
     /// Keeps `WINDOW_LENGTH` requests open. Returns only an error.

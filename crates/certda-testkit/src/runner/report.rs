@@ -78,6 +78,8 @@ impl RunReport {
         for (_, post) in list_posts(events).filter(|(_, post)| post.is_honest) {
             match &post.result {
                 PostResult::Certificate(_) => certified += 1,
+                // The checker decides whether the app had another writer.
+                PostResult::Preempted => {}
                 PostResult::Error(error) => failures.push(error),
             }
         }

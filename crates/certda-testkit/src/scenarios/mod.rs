@@ -40,8 +40,8 @@ pub enum Scenario {
     Pipelining,
     /// Gateways are killed with states in flight and lose their directories, while validators restart
     LostDirectories,
-    /// The same with writes in one round trip, so that lost headers are replaced
-    LostDirectoriesWithoutIntents,
+    /// The same with a fast quorum of q
+    LostDirectoriesWithFastQuorum,
 }
 
 /// The honest write load of a scenario: each app posts one block a second.
@@ -91,8 +91,8 @@ pub fn generate_trace(
         Scenario::HiddenChains => builder.add_hidden_chain_scenario(),
         Scenario::Pipelining => builder.add_pipelining_scenario(liar_count),
         Scenario::LostDirectories => builder.add_lost_directory_scenario(CrashMode::LostDirectory),
-        Scenario::LostDirectoriesWithoutIntents => {
-            builder.add_lost_directory_scenario(CrashMode::LostDirectoryWithoutIntents)
+        Scenario::LostDirectoriesWithFastQuorum => {
+            builder.add_lost_directory_scenario(CrashMode::LostDirectoryWithFastQuorum)
         }
     }
     builder.events
@@ -280,7 +280,13 @@ impl TraceBuilder {
 
     fn add_crash_scenario(&mut self) {
         use CrashMode::*;
-        for mode in [Kill, MovedDirectory, StaleLog, MissingLog, TwoProcesses] {
+        for mode in [
+            Kill,
+            MovedDirectory,
+            StaleWriter,
+            ReadOnlyFiles,
+            TwoProcesses,
+        ] {
             let (app, size) = (self.add_app(), self.load.blob_size);
             self.push(Step::CrashApp {
                 app,

@@ -36,7 +36,7 @@ async fn abandon_uploads(app: ScriptedApp) {
         if random.draw_chance(0.8) {
             app.propose_blob(&draft, &targets).await;
         } else {
-            app.propose_chain(&[draft], None, &targets).await;
+            app.propose_chain(&[draft], &targets).await;
         }
         sleep(random.draw_duration(0..=500)).await;
         if random.draw_chance(0.15) {

@@ -1,10 +1,10 @@
-//! Attacks of a pipelining app on chained votes (S14) and replacements (S16).
+//! Attacks of a pipelining app on chained votes (S14) and replacements (S16, S18).
 
 use super::equivocator::erase_votes;
 use super::faults::take_backup;
 use super::scripted_app::{ScriptedApp, repeat_attack};
 use super::world::World;
-use certda_core::{ValidatorIndex, ValidatorState};
+use certda_core::{LOCK_WINDOW, ValidatorIndex, ValidatorState};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -20,12 +20,12 @@ enum ChainAttack {
     OneCertificate,
     /// It also proposes a branch that leaves the hidden chain, while the signers lose their locks.
     Fork,
-    /// It asks the signers of a hidden chain for denials, while they lose their locks.
-    DeniedChain,
+    /// It drops a hidden chain with a mark and replaces it, while the signers lose their locks.
+    DroppedChain,
     /// It replaces a header on few validators, and then uses the signature of that header again.
     Replacement,
-    /// It collects denials, certifies a chain in hiding, and then presents the denials with a rival.
-    ReplayedDenials,
+    /// It sends a mark, certifies a chain in hiding, and then signs a rival as that mark's replacement.
+    ReplayedMark,
 }
 
 pub(super) async fn run_chain_attacker(world: Arc<World>) {
@@ -39,9 +39,9 @@ async fn run_attack(app: ScriptedApp) {
         HiddenChain,
         OneCertificate,
         Fork,
-        DeniedChain,
+        DroppedChain,
         Replacement,
-        ReplayedDenials,
+        ReplayedMark,
     ]);
     let honest = random.shuffle_items(world.scenario.list_honest());
     let (signers, others) = honest.split_at(world.ledger.lock().get_required_vote_count());
@@ -57,24 +57,24 @@ async fn run_attack(app: ScriptedApp) {
     let chain = create_chain(None);
     let fork_index = random.draw_count(0..=chain.len() - 1);
     let fork_base = (fork_index.checked_sub(1)).map(|index| &chain[index].header);
-    let (branch, fork_sequence) = (create_chain(fork_base), fork_index as u64);
+    let branch = create_chain(fork_base);
 
     if let Replacement = attack {
-        app.propose_chain(&chain[..fork_index], None, &honest).await;
-        let replaced = app.sign_header(&chain[fork_index], world.read_true_time(), None);
+        app.propose_chain(&chain[..fork_index], &honest).await;
+        let replaced = app.sign_header(&chain[fork_index], world.read_true_time());
         (app.propose_body(&replaced, &chain[fork_index], others)).await;
-        let denials = app.collect_denials(fork_sequence, signers).await;
+        drop_chain(&app, 1, signers).await;
+        (app.confirm_replacement(1, &branch[0], signers)).await;
         (app.propose_body(&replaced, &chain[fork_index], &signers[..1])).await;
         sleep(Duration::from_millis(1)).await;
-        app.propose_chain(&branch, denials, signers).await;
+        app.propose_headers(&branch, true, signers).await;
         return;
     }
-    let mut denials = None;
-    if let ReplayedDenials = attack {
-        denials = app.collect_denials(fork_sequence, &honest).await;
+    if let ReplayedMark = attack {
+        drop_chain(&app, 1, &honest).await;
         sleep(Duration::from_millis(1)).await;
     }
-    let certificates = app.propose_chain(&chain, None, signers).await;
+    let certificates = app.propose_chain(&chain, signers).await;
     // A published ancestor must end no lock above it.
     let is_attacked = !matches!(attack, HiddenChain | OneCertificate);
     let published = match attack {
@@ -87,23 +87,31 @@ async fn run_attack(app: ScriptedApp) {
         let target_count = random.choose_item(&[1, targets.len()]);
         (app.submit_certificate(certificate, &targets[..target_count])).await;
     }
-    for target in signers {
+    for (target, round_number) in signers.iter().zip(1..) {
         if !is_attacked && random.draw_chance(0.6) {
             return;
         }
         erase_votes(world, *target, signers);
         wait_until_voting(world, *target).await;
-        if let DeniedChain = attack {
-            denials = denials.or(app.collect_denials(fork_sequence, &honest).await);
+        if let DroppedChain = attack {
+            drop_chain(&app, round_number, &honest).await;
+            (app.confirm_replacement(round_number, &branch[0], &honest)).await;
         }
         if is_attacked {
-            app.propose_chain(&chain[..fork_index], None, &honest).await;
-            app.propose_chain(&branch, denials.clone(), &honest).await;
+            app.propose_chain(&chain[..fork_index], &honest).await;
+            let is_replacement = !matches!(attack, Fork);
+            app.propose_headers(&branch, is_replacement, &honest).await;
         }
         // The next fault needs this one's share of the budget.
         let is_recovered = || !world.cluster.lock().get_node(*target).is_faulty();
         world.wait_until(Duration::from_secs(5), is_recovered).await;
     }
+}
+
+/// Ignores what the promises report.
+async fn drop_chain(app: &ScriptedApp, round_number: u64, targets: &[ValidatorIndex]) {
+    app.collect_promises(round_number, targets).await;
+    (app.send_mark(app.sign_mark(round_number, 0, LOCK_WINDOW), targets)).await;
 }
 
 async fn wait_until_voting(world: &World, target: ValidatorIndex) {

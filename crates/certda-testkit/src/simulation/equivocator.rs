@@ -138,7 +138,7 @@ impl Equivocator {
         timestamp: Timestamp,
         target: ValidatorIndex,
     ) -> bool {
-        let body = self.app.sign_header(draft, timestamp, None);
+        let body = self.app.sign_header(draft, timestamp);
         matches!(
             self.app.send_proposal(body, draft, target).await,
             Some(Ok(_) | Err(CallError::Refused(Refusal::Locked { .. })))

@@ -126,14 +126,17 @@ pub(super) async fn check_convergence(world: &World) -> Result<Heads, String> {
     Ok(heads)
 }
 
-/// Whether the locks and fences leave an honest quorum for the final header at `sequence`.
+/// Whether the locks and intents leave an honest quorum for the final header at `sequence`.
 fn can_complete(world: &World, app_id: AppId, sequence: u64, states: &[AppState]) -> bool {
     let entry = world.ledger.lock().find_final_entry(app_id, sequence);
     entry.is_some_and(|entry| {
+        let Some(header) = entry.subject.state_header() else {
+            return false;
+        };
+        let is_replaced = world.proposals.lock().is_dishonestly_replaced(header);
         let can_vote = |state: &&AppState| {
-            let header = entry.subject.state_header();
-            state.fence < Some(entry.timestamp)
-                && header.is_some_and(|header| state.locks.list_rivals(header).next().is_none())
+            state.locks.list_rivals(header).next().is_none()
+                && (!is_replaced || state.locks.may_be_bound(header))
         };
         !world.may_be_expired(entry.timestamp)
             && states.iter().filter(can_vote).count() >= world.scenario.thresholds.quorum()

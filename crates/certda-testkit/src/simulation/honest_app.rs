@@ -1,30 +1,36 @@
-//! An app that posts through the product's `Writer`, while its process and its log fail.
+//! An app whose writers are killed at any point, or keep running beside their successors.
 
+use super::app_writer::AppWriter;
+use super::blocks::Blocks;
+use super::faults::{Fault, inject_fault};
+use super::ledger::{Certifiable, Finding};
 use super::probe::list_app_states;
-use super::process::{Host, Process};
+use super::process::Host;
+use super::scripted_app::ScriptedApp;
 use super::world::World;
 use bytes::Bytes;
-use certda_client::{MemoryLog, WriteError, Writer};
-use certda_core::{
-    AppGrant, Certificate, Ed25519SecretKey, StateHeader, StateRoot, Verified, to_milliseconds,
-};
-use futures::future::join_all;
+use certda_core::{AppGrant, Ed25519SecretKey, StateHeader, StateRoot, to_milliseconds};
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 /// P4's "within seconds": one failed call on stale connections, and the recovery of a pending state.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// A write takes at most three round trips, and a takeover before it up to seven more.
+const ROUND_TRIP_COUNTS: [u64; 2] = [3, 10];
 
 pub(super) struct HonestApp {
-    world: Arc<World>,
-    host: Host,
-    key: Ed25519SecretKey,
-    grant: AppGrant,
-    log: MemoryLog,
-    /// Replaces the log once, unless the directory was lost before.
-    backup: Option<MemoryLog>,
-    has_lost_directory: bool,
+    pub world: Arc<World>,
+    pub key: Ed25519SecretKey,
+    pub grant: AppGrant,
+    pub blocks: Mutex<Blocks>,
+    /// Their clocks differ.
+    hosts: [Host; 2],
 }
 
 /// The block that goes with `state_root`, so that the app can produce it again.
@@ -44,170 +50,230 @@ impl HonestApp {
     pub fn new(world: &Arc<World>) -> Self {
         let (key, grant) = world.admit_app("honest");
         world.proposals.lock().add_honest_app(key.app_id());
-        let host = world.add_host();
-        // A distant app keeps more states in flight.
-        let validators = world.scenario.thresholds.validator_indexes();
-        world.set_added_latency(host, validators, world.scenario.added_app_latency);
+        let hosts = [(); 2].map(|()| world.add_host());
+        for host in hosts {
+            // A distant app keeps more states in flight.
+            let validators = world.scenario.thresholds.validator_indexes();
+            world.set_added_latency(host, validators, world.scenario.added_app_latency);
+        }
         Self {
             world: world.clone(),
-            host,
             key,
             grant,
-            log: MemoryLog::default(),
-            backup: Some(MemoryLog::default()),
-            has_lost_directory: false,
+            blocks: Mutex::default(),
+            hosts,
         }
     }
 
-    /// Posts, crashes and restarts until the faults end.
-    pub async fn post_during_faults(&mut self) {
-        let world = self.world.clone();
-        let (scenario, random) = (&world.scenario, &world.random);
+    /// Starts one writer after another until the faults end.
+    pub async fn post_during_faults(&self) {
+        let world = &self.world;
+        if let Some(replacement_end) = world.scenario.first_replacement_end {
+            self.shorten_replacement_range(replacement_end).await;
+        }
+        let mut writers = FuturesUnordered::new();
         while world.is_injecting_faults() {
-            let (process, writer) = self.start_process();
-            while world.is_injecting_faults() {
-                let is_crash = random.draw_chance(scenario.app_crash_probability);
-                if is_crash && random.draw_chance(0.3) {
-                    self.log.crash_during_next_write(random.draw_seed());
-                }
-                let round_trip_ms = 2
-                    * (scenario.max_latency_ms + to_milliseconds(scenario.added_app_latency))
-                    + scenario.max_commit_delay_ms;
-                let lifetime = match is_crash {
-                    true => random.draw_duration(
-                        0..=(3 + 3 * u64::from(self.has_lost_directory)) * round_trip_ms,
-                    ),
-                    false => Duration::MAX,
-                };
-                let _ = timeout(lifetime, process.run_task(self.post_burst(&writer))).await;
-                if is_crash {
-                    break;
-                }
-                if self.backup.is_some() && random.draw_chance(0.2) {
-                    self.backup = Some(self.log.create_copy());
-                }
-                sleep(random.draw_duration(0..=2 * to_milliseconds(scenario.mean_post_gap))).await;
+            let (successor, failure) = oneshot::channel::<()>();
+            writers.push(self.run_writer(successor));
+            tokio::select! {
+                biased;
+                _ = failure => {}
+                () = async { while writers.next().await.is_some() {} } => {}
             }
-            process.kill();
-            self.restart_host();
-            sleep(random.draw_duration(0..=2000)).await;
+        }
+        writers.collect::<()>().await;
+        self.check_chain();
+    }
+
+    /// An app signs its first 128 sequences as replacements, and no run reaches the end of them.
+    async fn shorten_replacement_range(&self, replacement_end: u64) {
+        let identity = (self.key.clone(), self.grant.clone());
+        let app = ScriptedApp::new(&self.world, self.hosts[0], identity);
+        let validators = Vec::from_iter(self.world.scenario.thresholds.validator_indexes());
+        let mark = app.sign_mark(0, 0, replacement_end);
+        while self.world.is_injecting_faults()
+            && app.send_mark(mark, &validators).await < self.world.scenario.thresholds.quorum()
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+        app.process.kill();
+    }
+
+    fn start_writer(&self) -> AppWriter<'_> {
+        let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
+        let validator_count = thresholds.validator_count();
+        let fast_quorum = match self.world.scenario.has_fast_quorums {
+            true => random.draw_count(thresholds.quorum()..=validator_count),
+            false => validator_count,
+        };
+        if fast_quorum < validator_count {
+            self.world.count_event("app/lower_fast_quorum");
+        }
+        self.world.proposals.lock().add_writer(self.key.app_id());
+        AppWriter::start(self, random.choose_item(&self.hosts), fast_quorum)
+    }
+
+    fn draw_round_trips(&self, max_count: u64) -> Duration {
+        let scenario = &self.world.scenario;
+        let round_trip_ms = 2
+            * (scenario.max_latency_ms + to_milliseconds(scenario.added_app_latency))
+            + scenario.max_commit_delay_ms;
+        (self.world.random).draw_duration(0..=max_count * round_trip_ms)
+    }
+
+    async fn wait_for_next_burst(&self) {
+        let max_gap_ms = 2 * to_milliseconds(self.world.scenario.mean_post_gap);
+        sleep(self.world.random.draw_duration(0..=max_gap_ms)).await;
+    }
+
+    /// Dropping `successor` starts the next writer.
+    async fn run_writer(&self, successor: oneshot::Sender<()>) {
+        let (world, writer) = (&self.world, self.start_writer());
+        let (scenario, random) = (&world.scenario, &world.random);
+        let post_burst = || writer.process.run_task(writer.post_burst());
+        let post_until_failure = async {
+            while world.is_injecting_faults() && !random.draw_chance(scenario.app_crash_probability)
+            {
+                post_burst().await;
+                self.wait_for_next_burst().await;
+            }
+            if !world.is_injecting_faults() {
+                return;
+            }
+            let lifetime = self.draw_round_trips(random.choose_item(&ROUND_TRIP_COUNTS));
+            if random.draw_chance(scenario.overlap_probability) {
+                let start_successor = async {
+                    sleep(lifetime).await;
+                    self.disturb_old_writer(&writer);
+                    drop(successor);
+                };
+                join(post_burst(), start_successor).await;
+                for _ in 0..random.draw_count(0..=3) {
+                    if world.is_injecting_faults() {
+                        sleep(random.draw_duration(0..=1000)).await;
+                        post_burst().await;
+                    }
+                }
+                return;
+            }
+            tokio::select! {
+                biased;
+                _ = post_burst() => {}
+                () = self.wait_for_crash(&writer, lifetime) => {}
+            }
+            tracing::info!(host = writer.process.host, "writer killed");
+            world.count_event("app/killed");
+            writer.process.kill();
+            sleep(random.choose_item(&[Duration::ZERO, random.draw_duration(0..=2000)])).await;
+        };
+        join(post_until_failure, self.wipe_during_takeover()).await;
+    }
+
+    /// In its last moments a writer may reach only some validators.
+    async fn wait_for_crash(&self, writer: &AppWriter<'_>, lifetime: Duration) {
+        let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
+        let full_reach = random.draw_duration(0..=to_milliseconds(lifetime));
+        sleep(full_reach).await;
+        if random.draw_chance(0.6) {
+            let mut validators = random.shuffle_items(thresholds.validator_indexes());
+            validators.truncate(random.draw_count(1..=validators.len() - 1));
+            writer.set_unreached_validators(validators);
+        }
+        sleep(lifetime - full_reach).await;
+    }
+
+    /// The app takes `writer` for dead, with or without a reason.
+    fn disturb_old_writer(&self, writer: &AppWriter<'_>) {
+        let (world, random) = (&self.world, &self.world.random);
+        tracing::info!(host = writer.process.host, "writer gets a successor");
+        world.count_event("app/overlap");
+        let max_ms = random.choose_item(&[0, 100, 2000, 5000]);
+        writer.process.pause_for(random.draw_duration(0..=max_ms));
+    }
+
+    async fn wipe_during_takeover(&self) {
+        let (world, random) = (&self.world, &self.world.random);
+        if random.draw_chance(world.scenario.takeover_wipe_probability) {
+            sleep(self.draw_round_trips(ROUND_TRIP_COUNTS[0])).await;
+            let target = random.choose_item(&world.scenario.list_honest());
+            if world.is_injecting_faults()
+                && inject_fault(world, Fault::Wipe, target, Duration::ZERO)
+            {
+                world.count_event("app/wipe_during_takeover");
+            }
         }
     }
 
     /// P4: with all honest validators ready, a new state is certified within seconds.
     pub async fn check_progress(&self) {
-        let (process, writer) = self.start_process();
-        let mut last_error = None;
+        let (writer, mut last_error) = (self.start_writer(), None);
         let post = async {
-            while let Err(error) = self.post_next(&writer).await {
-                last_error = Some(error);
+            loop {
+                let state_root = StateRoot(self.world.random.draw_bytes());
+                match writer.post_block(writer.add_block(state_root, None)).await {
+                    Ok(()) => return,
+                    Err(error) => last_error = Some(error),
+                }
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        if (timeout(PROGRESS_TIMEOUT, process.run_task(post)).await).is_err() {
+        if (timeout(PROGRESS_TIMEOUT, writer.process.run_task(post)).await).is_err() {
             let app_id = self.key.app_id();
             let detail = format!(
                 "app {app_id} had no state certified in {PROGRESS_TIMEOUT:?}: {last_error:?}"
             );
             self.world.report_violation("P4_no_progress", detail);
         }
-        process.run_task(writer.flush()).await;
-        process.kill();
+        writer.flush_requests().await;
     }
 
-    /// Whether the honest validators alone can deny the sequence of `header`.
-    async fn is_replaceable(&self, header: &StateHeader) -> bool {
+    /// Whether a takeover may wait for the bytes of `header`, as `docs/fault-model.md` states.
+    pub async fn may_need_bytes(&self, header: &StateHeader) -> bool {
+        let scenario = &self.world.scenario;
+        let fast_quorum = self.world.proposals.lock().find_lowest_fast_quorum(header);
+        let may_be_undecided = fast_quorum.is_some_and(|fast_quorum| {
+            fast_quorum < scenario.thresholds.quorum() + scenario.byzantine.len()
+        });
+        may_be_undecided
+            || (self.world.has_expired_blob(header) && !self.is_droppable(header).await)
+    }
+
+    /// Whether a quorum of the honest validators has no binding lock at the sequence of `header`.
+    async fn is_droppable(&self, header: &StateHeader) -> bool {
         let states = list_app_states(&self.world, header.app_id).await;
-        let deniers = states.iter().filter(|state| {
+        let unlocked = states.iter().filter(|state| {
             (state.locks.get_at_sequence(header.sequence).iter()).all(|lock| !lock.is_binding())
         });
-        deniers.count() >= self.world.scenario.thresholds.quorum()
+        unlocked.count() >= self.world.scenario.thresholds.quorum()
     }
 
-    fn has_expired_blob(&self, header: &StateHeader) -> bool {
-        let timestamp = (self.world.proposals.lock()).find_latest_timestamp(header.blob_id);
-        timestamp.is_some_and(|timestamp| self.world.may_be_expired(timestamp))
+    /// The final states, by sequence.
+    pub fn list_chain(&self) -> Vec<Certifiable> {
+        let (ledger, app_id) = (self.world.ledger.lock(), self.key.app_id());
+        ((0..).map_while(|sequence| ledger.find_final_entry(app_id, sequence))).collect()
     }
 
-    fn start_process(&self) -> (Arc<Process>, Writer) {
-        let process = Process::start(&self.world, self.host);
-        let client = self.world.create_client(&process, None);
-        let writer = Writer::with_log(
-            client,
-            self.key.clone(),
-            self.grant.clone(),
-            self.log.clone(),
-        );
-        (process, writer.expect("the admin key signed the grant"))
-    }
-
-    fn restart_host(&mut self) {
-        let world = &self.world;
-        world.count_event(if self.log.has_crashed() {
-            "app/torn_log"
-        } else {
-            "app/restart"
-        });
-        self.log = self.log.create_copy();
-        if (world.random).draw_chance(world.scenario.directory_loss_probability) {
-            tracing::info!(host = self.host, "app directory lost");
-            world.count_event("app/lost_directory");
-            (self.log, self.backup, self.has_lost_directory) = (MemoryLog::default(), None, true);
-        } else if let Some(backup) = self.backup.take_if(|_| world.random.draw_chance(0.25)) {
-            tracing::info!(host = self.host, "app log restored");
-            world.count_event("app/stale_or_missing_log");
-            self.log = backup;
+    pub fn check_chain(&self) {
+        let parameters = self.world.network.parameters();
+        let may_be_expired =
+            |timestamp, now| parameters.is_expired(timestamp, now + parameters.clock_allowance);
+        let result = (self.blocks.lock()).check_chain(&self.list_chain(), may_be_expired);
+        if let Err(finding) = result {
+            self.report_finding(finding);
         }
     }
 
-    /// Posts several states at once, so that the writer pipelines them.
-    async fn post_burst(&self, writer: &Writer) {
-        let length = (self.world.random).draw_count(1..=self.world.scenario.max_burst_length);
-        if length > 1 {
-            self.world.count_event("app/burst");
+    pub async fn check_accusations(&self) {
+        let states = list_app_states(&self.world, self.key.app_id()).await;
+        if let Some(proof) = states.iter().find_map(|state| state.equivocation) {
+            (self.world).report_violation("honest_app_accused", format!("{proof:?}"));
         }
-        join_all((0..length).map(|_| self.post_next(writer))).await;
     }
 
-    async fn post_next(&self, writer: &Writer) -> Result<(), WriteError> {
-        let (result, world) = (self.post_state(writer).await, &self.world);
-        tracing::info!(result = ?result.as_ref().map(|certificate| certificate.subject), "post");
-        match &result {
-            Ok(certificate) => {
-                world.count_event("app/state_certified");
-                if !(world.ledger.lock()).is_certifiable(certificate.subject, certificate.timestamp)
-                {
-                    let detail = format!("the writer returned {certificate:?}");
-                    world.report_violation("P1_too_few_votes", detail);
-                }
-            }
-            // No writer can finish a header whose blob is in no log and has expired.
-            Err(WriteError::PendingUnrecoverable { header, .. }) => {
-                if self.has_expired_blob(header) && !self.is_replaceable(header).await {
-                    self.repeat_block(writer, header).await;
-                }
-            }
-            Err(error) if error.is_retryable() || self.log.has_crashed() => {}
-            Err(error) => world.report_violation("P4_permanent_error", error.to_string()),
+    /// The promises about blocks and sequences hold only within the budget of `f` faults.
+    pub fn report_finding(&self, (check, detail): Finding) {
+        if !self.world.scenario.is_over_budget {
+            self.world.report_violation(check, detail);
         }
-        result.map(drop)
-    }
-
-    async fn repeat_block(&self, writer: &Writer, header: &StateHeader) {
-        self.world.count_event("app/block_posted_again");
-        let block = derive_block(header.state_root);
-        let post = writer.post_block(block, header.state_root, Some(header.sequence));
-        let _ = post.await;
-    }
-
-    async fn post_state(&self, writer: &Writer) -> Result<Verified<Certificate>, WriteError> {
-        let random = &self.world.random;
-        let state_root = StateRoot(random.draw_bytes());
-        let block = derive_block(state_root);
-        if random.draw_chance(0.75) {
-            return writer.post_block(block, state_root, None).await;
-        }
-        let blob_certificate = writer.post_blob(block).await?;
-        writer.post_state(&blob_certificate, state_root, None).await
     }
 }

@@ -1,12 +1,13 @@
-//! Every vote and denial that left an honest validator, and what follows from them.
+//! Every vote that left an honest validator, and what follows from them.
 //!
 //! A subject is *certifiable* once its honest votes at one timestamp, together with a vote of every
 //! Byzantine validator, are a quorum. The checks treat it as certified, whether or not anyone has
 //! built the certificate: an app may be hiding it. So they do with every ancestor of such a header.
 
+use super::acceptors::get_next_sequence;
 use super::scenario::Scenario;
 use certda_core::{
-    AppId, BlobId, Denial, SignerBitmap, StateHeader, Subject, SubjectHash, Timestamp,
+    AppId, BlobId, RoundPromise, SignerBitmap, StateHeader, Subject, SubjectHash, Timestamp,
     ValidatorIndex,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +30,8 @@ pub(super) struct ObservedVote {
 #[derive(Clone, Copy, Debug)]
 enum Statement {
     Vote(ObservedVote),
-    Denial(ValidatorIndex),
+    /// The validator's promise of a round showed no binding lock on a header that it had voted for.
+    Omission(ValidatorIndex, Subject),
 }
 
 /// A certifiable subject at one timestamp.
@@ -39,7 +41,8 @@ pub(super) struct Certifiable {
     pub vote_timestamp: Timestamp,
     /// The blob must be kept for the retention from this time, even if the certificate is hidden.
     pub timestamp: Timestamp,
-    since: Timestamp,
+    /// When it became certifiable.
+    pub since: Timestamp,
 }
 
 impl Certifiable {
@@ -73,8 +76,6 @@ pub(super) struct Ledger {
     certifiable: Vec<Certifiable>,
     /// Every header that was sent to a validator.
     headers: BTreeMap<SubjectHash, StateHeader>,
-    /// The timestamp of each denial, and when it left the validator.
-    fences: BTreeMap<(ValidatorIndex, AppId), Vec<(Timestamp, Timestamp)>>,
     /// These may forget a vote that was not yet certifiable when they restarted.
     rolled_back_validators: BTreeSet<ValidatorIndex>,
     /// When each validator last voted for each blob at each timestamp.
@@ -156,27 +157,41 @@ impl Ledger {
         self.headers.contains_key(&header.compute_hash())
     }
 
-    pub fn add_denial(
-        &mut self,
+    pub fn list_voted_headers(
+        &self,
         validator: ValidatorIndex,
-        denial: Denial,
-        timestamp: Timestamp,
-        now: Timestamp,
-    ) -> Result<(), Finding> {
-        let key = (denial.app_id, denial.sequence);
-        (self.fences.entry((validator, denial.app_id)).or_default()).push((timestamp, now));
-        (self.slots.entry(key).or_default().statements).push(Statement::Denial(validator));
-        self.check_statements(key)
+        app_id: AppId,
+    ) -> BTreeSet<StateHeader> {
+        let slots = self.slots.range((app_id, 0)..=(app_id, u64::MAX));
+        let get_header = |statement: &Statement| match statement {
+            Statement::Vote(vote) if vote.validator == validator => {
+                vote.subject.state_header().copied()
+            }
+            _ => None,
+        };
+        (slots
+            .flat_map(|(_, slot)| &slot.statements)
+            .filter_map(get_header))
+        .collect()
     }
 
-    /// Whether `vote` is for a header that the app signed no later than a denial of this validator.
-    /// A denial after `max_fence` is from a wrong clock.
-    pub fn is_fenced(&self, vote: &ObservedVote, max_fence: Timestamp) -> bool {
-        let fences = self.fences.get(&(vote.validator, vote.subject.app_id()));
-        (vote.subject.state_header()).is_some_and(|header| !self.is_final(header))
-            && (fences.into_iter().flatten()).any(|(fence, sent_at)| {
-                (vote.signed_at..=max_fence).contains(fence) && *sent_at < vote.arrived_at
-            })
+    /// `voted_headers` are those whose votes had left `validator` before it was asked for `promise`.
+    pub fn add_promise(
+        &mut self,
+        validator: ValidatorIndex,
+        promise: &RoundPromise,
+        voted_headers: BTreeSet<StateHeader>,
+    ) -> Result<(), Finding> {
+        for header in voted_headers {
+            if header.sequence >= get_next_sequence(promise) && !promise.locks.may_be_bound(&header)
+            {
+                let key = (header.app_id, header.sequence);
+                let omission = Statement::Omission(validator, Subject::State(header));
+                self.slots.entry(key).or_default().statements.push(omission);
+                self.check_statements(key)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn add_vote(
@@ -270,10 +285,12 @@ impl Ledger {
             let mut signers = BTreeSet::new();
             for statement in &slot.statements {
                 let check = match statement {
-                    Statement::Denial(validator) if signers.contains(validator) => {
-                        "P3_false_denial"
+                    Statement::Omission(validator, subject)
+                        if *subject == entry.subject && signers.contains(validator) =>
+                    {
+                        "P3_false_promise"
                     }
-                    Statement::Denial(_) => continue,
+                    Statement::Omission(..) => continue,
                     Statement::Vote(vote) if vote.subject == entry.subject => {
                         let is_signer = vote.timestamp == entry.vote_timestamp
                             && !self.rolled_back_validators.contains(&vote.validator);
@@ -283,7 +300,7 @@ impl Ledger {
                     Statement::Vote(vote) if signers.contains(&vote.validator) => {
                         "P3_forgotten_vote"
                     }
-                    // Denials override the locks that were adopted with no sign of loss.
+                    // A replacement overrides the locks that were adopted with no sign of loss.
                     Statement::Vote(vote)
                         if entry.since < vote.process_started_at
                             && (vote.follows_detected_loss || !vote.is_replacement) =>

@@ -5,7 +5,10 @@
 //! validator. After the faults end, the `healing` phase must converge. See `docs/simulation.md`.
 
 mod abandoner;
+mod acceptors;
 mod adversaries;
+mod app_writer;
+mod blocks;
 mod chain_attacks;
 mod cluster;
 mod disk_check;
@@ -22,6 +25,7 @@ mod random;
 mod read_checks;
 #[cfg(test)]
 mod repair_tests;
+mod request_filter;
 mod scenario;
 mod scripted_app;
 mod transport;
@@ -116,7 +120,7 @@ async fn run_phases(world: &Arc<World>) {
     for index in scenario.thresholds.validator_indexes() {
         supervisors.spawn(cluster::supervise_validator(world.clone(), index));
     }
-    let mut apps: Vec<_> = (0..scenario.honest_app_count)
+    let apps: Vec<_> = (0..scenario.honest_app_count)
         .map(|_| HonestApp::new(world))
         .collect();
     let mut actors = JoinSet::new();
@@ -132,12 +136,16 @@ async fn run_phases(world: &Arc<World>) {
     if scenario.has_chain_attacker {
         actors.spawn(chain_attacks::run_chain_attacker(world.clone()));
     }
-    join_all(apps.iter_mut().map(HonestApp::post_during_faults)).await;
+    join_all(apps.iter().map(HonestApp::post_during_faults)).await;
     actors.join_all().await;
     if !scenario.is_over_budget {
         sleep_until(world.started_at + scenario.fault_duration + scenario.max_outage).await;
         tracing::info!("healing");
         healing::check_healing(world, &apps).await;
+    }
+    for app in &apps {
+        app.check_chain();
+        app.check_accusations().await;
     }
     while let Some(Err(error)) = supervisors.try_join_next() {
         world.report_violation("panic", error.to_string());

@@ -1,5 +1,6 @@
 //! Passes each request and response of the simulated network to the checks.
 
+use super::acceptors::{get_round, is_acknowledgement};
 use super::ledger::ObservedVote;
 use super::process::{Host, Process};
 use super::proposals::ProofRequest;
@@ -37,9 +38,14 @@ impl World {
                     return;
                 };
                 self.ledger.lock().add_header(*state.header());
-                if let Err(detail) = self.proposals.lock().check_header(&self.network, state) {
+                let may_be_lost =
+                    |timestamp| self.scenario.is_over_budget || self.may_be_expired(timestamp);
+                if let Err(detail) = self.proposals.lock().check_header(state, may_be_lost) {
                     self.report_violation("honest_app_equivocated", detail);
                 }
+            }
+            Request::Prepare { intent, .. } | Request::ConfirmIntent(intent) => {
+                self.proposals.lock().add_intent(self.network.id(), intent);
             }
             // A validator sends each of these to itself too, so this counts rounds.
             Request::Complete(completion) if is_own_request => match completion.receipts {
@@ -66,21 +72,18 @@ impl World {
                 .iter()
                 .all(|behavior| behavior.falsifies_app_states())
         });
-        let is_catch_up = matches!(
-            request,
-            Request::CatchUp { .. } | Request::CatchUpWithIntents { .. }
-        );
+        let is_catch_up = matches!(request, Request::CatchUp { .. });
         let create_vote = |body: &ProposalBody, timestamp| ObservedVote {
             validator,
             subject: body.subject(),
             timestamp,
             signed_at: body.timestamp(),
-            is_replacement: body.has_denials(),
+            is_replacement: matches!(body, ProposalBody::State(state) if state.is_replacement()),
             arrived_at: self.read_true_time(),
             process_started_at: START_TIME + (server.started_at - self.started_at),
             follows_detected_loss: self.cluster.lock().follows_detected_loss(server),
         };
-        let (mut vote, mut requested_denial, mut receipt_signers) = (None, None, None);
+        let (mut vote, mut receipt_signers) = (None, None);
         let (mut proof_request, mut renewal) = (None, None);
         match request {
             Request::Propose(proposal) | Request::StoreBlob(proposal) => {
@@ -91,7 +94,6 @@ impl World {
                 receipt_signers =
                     (completion.receipts.as_ref()).map(|receipts| receipts.signers.clone());
             }
-            Request::Deny { denial, timestamp } => requested_denial = Some((*denial, *timestamp)),
             Request::ProposeInvalidEncoding {
                 header,
                 proof_blob_id,
@@ -123,7 +125,11 @@ impl World {
         }
         let (world, is_completion) = (self.clone(), matches!(request, Request::Complete(_)));
         let is_store_blob = matches!(request, Request::StoreBlob(_));
+        let check_acceptor = is_honest.then(|| self.begin_round_request(validator, request));
         move |response| {
+            if let Some(check_acceptor) = check_acceptor.flatten() {
+                check_acceptor(response);
+            }
             if let Some(request) = description {
                 let (response, limit) = (format!("{response:?}"), MAX_LOGGED_CHARACTERS);
                 tracing::trace!("from {client}: {request:.limit$} => {response:.limit$}");
@@ -152,15 +158,6 @@ impl World {
                     if let Some(vote) = vote {
                         world.observe_vote(vote, is_completion, receipt_signers.as_ref());
                     }
-                    if let Some((denial, timestamp)) = requested_denial {
-                        tracing::debug!(?denial, %timestamp, "denial");
-                        let (mut ledger, now) = (world.ledger.lock(), world.read_true_time());
-                        if let Err((check, detail)) =
-                            ledger.add_denial(validator, denial, timestamp, now)
-                        {
-                            world.report_violation(check, detail);
-                        }
-                    }
                 }
                 Response::Refused(Refusal::CatchingUp)
                     if is_honest
@@ -186,6 +183,35 @@ impl World {
         }
     }
 
+    /// Like [`Self::begin_request`], for the requests of a round. `None` for any other.
+    fn begin_round_request(
+        self: &Arc<Self>,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> Option<impl FnOnce(&Response) + Send + use<>> {
+        let (round, world, request) = (get_round(request)?, self.clone(), request.clone());
+        let acknowledged = (self.acceptors.lock()).get_acknowledged(validator, round.app_id);
+        let voted_headers = (self.ledger.lock()).list_voted_headers(validator, round.app_id);
+        Some(move |response: &Response| {
+            if !is_acknowledgement(response) {
+                return;
+            }
+            (world.acceptors.lock()).add_acknowledgement(validator, &request);
+            let mut result = match response {
+                Response::RoundPromise(promise) => {
+                    (world.ledger.lock()).add_promise(validator, promise, voted_headers)
+                }
+                _ => Ok(()),
+            };
+            if !world.cluster.lock().has_ever_lost_data(validator) {
+                result = result.and_then(|()| acknowledged.check_response(round, response));
+            }
+            if let Err((check, detail)) = result {
+                world.report_violation(check, format!("validator {validator}: {detail}"));
+            }
+        })
+    }
+
     fn observe_vote(
         &self,
         vote: ObservedVote,
@@ -195,13 +221,7 @@ impl World {
         tracing::debug!(?vote.subject, %vote.timestamp, is_completion, "vote");
         self.check_vote(&vote, is_completion);
         let now = self.read_true_time();
-        let has_intact_disk = !self.cluster.lock().has_ever_lost_data(vote.validator);
-        let mut ledger = self.ledger.lock();
-        let max_fence = now + 2 * self.network.parameters().clock_allowance;
-        if has_intact_disk && ledger.is_fenced(&vote, max_fence) {
-            self.report_violation("vote_despite_fence", format!("{vote:?}"));
-        }
-        if let Err((check, detail)) = ledger.add_vote(vote, receipt_signers, now) {
+        if let Err((check, detail)) = self.ledger.lock().add_vote(vote, receipt_signers, now) {
             self.report_violation(check, detail);
         }
     }

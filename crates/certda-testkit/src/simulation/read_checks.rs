@@ -116,6 +116,9 @@ async fn check_view(world: &World, reader: &Reader, header: &StateHeader) {
         return world.count_event("read/unavailable");
     };
     world.count_event("read/view");
+    if view.equivocation.is_some() && world.proposals.lock().is_honest_app(header.app_id) {
+        world.report_violation("honest_app_accused", format!("{view:?}"));
+    }
     let locked_ends = view.pending.iter().map(|lock| lock.header().sequence + 1);
     if locked_ends.fold(view.next_sequence(), u64::max) <= header.sequence {
         world.report_violation("stale_view", format!("{view:?} omits {header:?}"));

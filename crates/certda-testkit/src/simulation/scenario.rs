@@ -55,7 +55,16 @@ pub(super) struct Scenario {
     /// The most states that an honest app posts at one time.
     pub max_burst_length: usize,
     pub added_app_latency: Duration,
-    pub directory_loss_probability: f64,
+    /// That a failing writer keeps running beside its successor.
+    pub overlap_probability: f64,
+    /// That a validator is wiped while a new writer starts, if the budget allows it.
+    pub takeover_wipe_probability: f64,
+    /// That the posts of a burst name their sequences.
+    pub sequence_probability: f64,
+    /// Each writer draws its `fast_quorum` from `q..=n`.
+    pub has_fast_quorums: bool,
+    /// The honest apps start with a mark that has this `replacement_end`.
+    pub first_replacement_end: Option<u64>,
 }
 
 impl Scenario {
@@ -111,7 +120,7 @@ impl Scenario {
             max_job_stall_ms: random.choose_item(&[0, 100, 1500]),
             honest_app_count: random.draw_count(1..=2),
             mean_post_gap: fault_duration / random.choose_item(&[2, 4, 8]),
-            app_crash_probability: random.choose_item(&[0.0, 0.2, 0.6]),
+            app_crash_probability: random.choose_item(&[0.0, 0.2, 0.6, 0.8]),
             attacks: (0..random.draw_count(0..=3))
                 .map(|_| random.choose_item(AppBehavior::list_single_write_attacks()))
                 .collect(),
@@ -120,7 +129,11 @@ impl Scenario {
             has_chain_attacker: random.draw_chance(if is_over_budget { 0.8 } else { 0.4 }),
             max_burst_length: random.choose_item(&[1, 1, 1, 1, 1, 3, 3, 3, 6, 6, 6, 12]),
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
-            directory_loss_probability: random.choose_item(&[0.0, 0.1, 0.5]),
+            overlap_probability: random.choose_item(&[0.0, 0.1, 0.5]),
+            takeover_wipe_probability: random.choose_item(&[0.0, 0.0, 0.5]),
+            sequence_probability: random.choose_item(&[0.0, 0.5, 1.0]),
+            has_fast_quorums: random.draw_chance(0.5),
+            first_replacement_end: random.choose_item(&[None, Some(0), Some(0), Some(2)]),
         }
     }
 

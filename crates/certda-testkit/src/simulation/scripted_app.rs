@@ -6,9 +6,10 @@ use super::world::World;
 use bytes::Bytes;
 use certda_client::Client;
 use certda_core::{
-    AppGrant, BlobProposal, Certificate, Credential, Denial, Denials, Ed25519SecretKey, Fragment,
-    Principal, Proposal, ProposalBody, Request, Response, StateHeader, StateProposal, StateRoot,
-    Statement, Timestamp, ValidatorIndex, VoteAggregator, VoteMessage,
+    AppGrant, BlobProposal, Certificate, Credential, Ed25519SecretKey, Fragment, Intent,
+    IntentKind, Mark, Principal, Proposal, ProposalBody, Request, Response, RoundPromise,
+    StateHeader, StateProposal, StateRoot, Subject, Timestamp, ValidatorIndex, VoteAggregator,
+    VoteMessage, WriterRound,
 };
 use certda_net::CallError;
 use futures::future::join_all;
@@ -124,14 +125,18 @@ impl ScriptedApp {
         draft.fragments[index.to_usize()].clone()
     }
 
-    pub fn sign_header(
+    pub fn sign_header(&self, draft: &Draft, timestamp: Timestamp) -> ProposalBody {
+        self.sign_proposal(draft, timestamp, false)
+    }
+
+    pub fn sign_proposal(
         &self,
         draft: &Draft,
         timestamp: Timestamp,
-        denials: Option<Denials>,
+        is_replacement: bool,
     ) -> ProposalBody {
-        let network_id = self.world.network.id();
-        let state = StateProposal::sign(&self.key, network_id, draft.header, timestamp, denials);
+        let (network_id, header) = (self.world.network.id(), draft.header);
+        let state = StateProposal::sign(&self.key, network_id, header, timestamp, is_replacement);
         self.world.ledger.lock().add_header(draft.header);
         self.record_signature(ProposalBody::State(state))
     }
@@ -174,7 +179,8 @@ impl ScriptedApp {
                 fragment: Some(self.get_fragment(draft, target)),
             })
         };
-        (self.collect_votes(body.subject(), body.timestamp(), targets, create_request)).await
+        let responses = self.call_targets(targets, create_request).await;
+        self.build_certificate(body.subject(), body.timestamp(), responses)
     }
 
     pub async fn propose_blob(
@@ -186,39 +192,87 @@ impl ScriptedApp {
         self.propose_body(&body, draft, targets).await
     }
 
-    /// Sends all headers at once. The first has `denials`.
+    /// Sends all headers at once.
     pub async fn propose_chain(
         &self,
         chain: &[Draft],
-        mut denials: Option<Denials>,
+        targets: &[ValidatorIndex],
+    ) -> Vec<Option<Certificate>> {
+        self.propose_headers(chain, false, targets).await
+    }
+
+    pub async fn propose_headers(
+        &self,
+        chain: &[Draft],
+        is_replacement: bool,
         targets: &[ValidatorIndex],
     ) -> Vec<Option<Certificate>> {
         let now = self.world.read_true_time();
         let propose = |draft| {
-            let body = self.sign_header(draft, now, denials.take());
+            let body = self.sign_proposal(draft, now, is_replacement);
             async move { self.propose_body(&body, draft, targets).await }
         };
         join_all(chain.iter().map(propose)).await
     }
 
-    pub async fn collect_denials(
-        &self,
-        sequence: u64,
-        targets: &[ValidatorIndex],
-    ) -> Option<Denials> {
-        let (app_id, timestamp) = (self.grant.app_id, self.world.read_true_time());
-        let denial = Denial { app_id, sequence };
-        let create_request = |_| Request::Deny { denial, timestamp };
-        (self.collect_votes(denial, timestamp, targets, create_request)).await
+    pub fn sign_round(&self, number: u64) -> WriterRound {
+        WriterRound::sign(
+            &self.key,
+            self.world.network.id(),
+            number,
+            Default::default(),
+        )
     }
 
-    async fn collect_votes<S: Statement + Copy>(
+    pub fn sign_mark(&self, round_number: u64, next_sequence: u64, replacement_end: u64) -> Mark {
+        let (network_id, round) = (self.world.network.id(), self.sign_round(round_number));
+        Mark::sign(&self.key, network_id, round, next_sequence, replacement_end)
+    }
+
+    /// Returns how many of `targets` accepted it.
+    pub async fn send_mark(&self, mark: Mark, targets: &[ValidatorIndex]) -> usize {
+        let (mark, head) = (Box::new(mark), None);
+        let request = Request::AcceptMark { mark, head };
+        self.call_targets(targets, |_| request.clone()).await.len()
+    }
+
+    pub async fn collect_promises(
         &self,
-        statement: S,
-        timestamp: Timestamp,
+        round_number: u64,
+        targets: &[ValidatorIndex],
+    ) -> Vec<RoundPromise> {
+        let request = Request::PromiseRound(self.sign_round(round_number));
+        let get_promise = |(_, response)| match response {
+            Response::RoundPromise(promise) => Some(*promise),
+            _ => None,
+        };
+        let responses = self.call_targets(targets, |_| request.clone()).await;
+        responses.into_iter().filter_map(get_promise).collect()
+    }
+
+    /// Announces `draft` as a replacement, and claims that a quorum stores its blob.
+    pub async fn confirm_replacement(
+        &self,
+        round_number: u64,
+        draft: &Draft,
+        targets: &[ValidatorIndex],
+    ) {
+        let kind = IntentKind::Confirmed {
+            timestamp: self.world.read_true_time(),
+            is_replacement: true,
+        };
+        let (network_id, round) = (self.world.network.id(), self.sign_round(round_number));
+        let intent = Intent::sign(&self.key, network_id, round, draft.header, kind);
+        let request = Request::ConfirmIntent(Box::new(intent));
+        self.call_targets(targets, |_| request.clone()).await;
+    }
+
+    /// The responses that are not refusals.
+    async fn call_targets(
+        &self,
         targets: &[ValidatorIndex],
         create_request: impl Fn(ValidatorIndex) -> Request,
-    ) -> Option<Certificate<S>> {
+    ) -> Vec<(ValidatorIndex, Response)> {
         let call = |&target| {
             let response = (self.client.transport).call(target, &create_request(target));
             async move {
@@ -229,18 +283,18 @@ impl ScriptedApp {
             }
         };
         let responses = join_all(targets.iter().map(call)).await;
-        self.build_certificate(statement, timestamp, responses.into_iter().flatten())
+        responses.into_iter().flatten().collect()
     }
 
     /// Adds the Byzantine validators' votes to the honest ones among `responses`.
-    pub fn build_certificate<S: Statement + Copy>(
+    pub fn build_certificate(
         &self,
-        statement: S,
+        subject: Subject,
         timestamp: Timestamp,
         responses: impl IntoIterator<Item = (ValidatorIndex, Response)>,
-    ) -> Option<Certificate<S>> {
+    ) -> Option<Certificate> {
         let world = &self.world;
-        let mut aggregator = VoteAggregator::new(world.network.clone(), statement, timestamp);
+        let mut aggregator = VoteAggregator::new(world.network.clone(), subject, timestamp);
         for (voter, response) in responses {
             if let Response::Vote(vote) = response
                 && world.scenario.is_honest(voter)
@@ -251,7 +305,7 @@ impl ScriptedApp {
         if aggregator.vote_count() < world.ledger.lock().get_required_vote_count() {
             return None;
         }
-        let message = VoteMessage::new(world.network.id(), &statement, timestamp);
+        let message = VoteMessage::new(world.network.id(), &subject, timestamp);
         for accomplice in world.scenario.byzantine.keys() {
             let key = &world.validator_keys[accomplice.to_usize()].vote_key;
             aggregator.add_vote(*accomplice, &message.sign(key));

@@ -1,6 +1,7 @@
 //! What all parts of one run share: time, network conditions, the validators and the observations.
 
 use super::Violation;
+use super::acceptors::Acceptors;
 use super::cluster::Cluster;
 use super::ledger::Ledger;
 use super::process::{Host, Process};
@@ -11,8 +12,8 @@ use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
 use certda_client::Client;
 use certda_core::{
-    AppGrant, Ed25519SecretKey, Network, Quota, Timestamp, ValidatorIndex, ValidatorKeys, encode,
-    hash_with_domain,
+    AppGrant, Ed25519SecretKey, Network, Quota, StateHeader, Timestamp, ValidatorIndex,
+    ValidatorKeys, encode, hash_with_domain,
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ pub(super) struct World {
     pub cluster: Mutex<Cluster>,
     pub ledger: Mutex<Ledger>,
     pub proposals: Mutex<Proposals>,
+    pub acceptors: Mutex<Acceptors>,
     /// Cancelled by the first violation, which ends the run.
     pub failure: CancellationToken,
     pub admin_key: Ed25519SecretKey,
@@ -86,6 +88,7 @@ impl World {
             cluster: Mutex::new(Cluster::new(&network)),
             ledger: Mutex::new(Ledger::new(&scenario)),
             proposals: Mutex::default(),
+            acceptors: Mutex::default(),
             started_at: Instant::now(),
             failure: CancellationToken::new(),
             conditions: Mutex::default(),
@@ -169,6 +172,12 @@ impl World {
             timestamp,
             self.read_true_time() + parameters.clock_allowance,
         )
+    }
+
+    /// Whether the blob of `header` may have expired since its first intent or signature.
+    pub fn has_expired_blob(&self, header: &StateHeader) -> bool {
+        let timestamp = self.proposals.lock().find_first_timestamp(header);
+        timestamp.is_some_and(|timestamp| self.may_be_expired(timestamp))
     }
 
     pub fn draw_latency(&self) -> Duration {

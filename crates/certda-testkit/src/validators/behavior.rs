@@ -41,6 +41,12 @@ pub enum ValidatorBehavior {
     Slow,
     /// Completes proposals with other timestamps or without the app's signature, and hides the votes
     LyingCompleter,
+    /// Acknowledges prepares, blobs, intents and marks, and stores none of them
+    DiscardPrepares,
+    /// Omits, replays or forges the intents, marks, locks and heads of its promises
+    PromiseLies,
+    /// Refuses every writer with a round that is forged, foreign or not higher
+    FalsePreemptions,
 }
 
 impl ValidatorBehavior {
@@ -75,7 +81,7 @@ impl ValidatorBehavior {
         exchange: Exchange,
     ) -> Response {
         match self {
-            Self::Honest | Self::Mixed => exchange.honest_response.await,
+            Self::Honest | Self::Mixed | Self::DiscardPrepares => exchange.honest_response.await,
             Self::SignEverything => sign_everything::answer_request(adversary, exchange).await,
             Self::SignForApps => sign_for_apps::answer_request(adversary, exchange).await,
             Self::SignAndDiscard => sign_and_discard::answer_request(adversary, exchange).await,
@@ -92,6 +98,8 @@ impl ValidatorBehavior {
             Self::LyingRepairer => lying_repairer::answer_request(adversary, exchange).await,
             Self::RepairFlood => repair_flood::answer_request(exchange).await,
             Self::LyingCompleter => lying_completer::answer_request(adversary, exchange).await,
+            Self::PromiseLies => promise_lies::answer_request(adversary, exchange).await,
+            Self::FalsePreemptions => false_preemptions::answer_request(adversary, exchange).await,
             Self::Slow => slow::answer_request(adversary, exchange).await,
         }
     }

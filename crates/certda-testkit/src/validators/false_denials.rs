@@ -1,7 +1,7 @@
 //! Votes honestly, and claims with full authority to know no blob, state or app.
 
 use super::Exchange;
-use certda_core::{AppState, FragmentAnswer, List, Response, StatesAnswer};
+use certda_core::{AppState, FragmentAnswer, List, Response, RoundPromise, StatesAnswer};
 
 pub(super) async fn answer_request(exchange: Exchange) -> Response {
     let mut response = exchange.honest_response.await;
@@ -17,10 +17,15 @@ pub(super) async fn answer_request(exchange: Exchange) -> Response {
             }
         }
         Response::Apps(page) => (page.apps.0, page.has_more) = (Vec::new(), false),
+        Response::RoundPromise(promise) => {
+            let round = promise.intents.round;
+            **promise = RoundPromise::default();
+            promise.intents.round = round;
+        }
         Response::Summaries(summaries) => summaries.0.clear(),
         Response::CertificateKeys(keys) => keys.0.clear(),
         Response::Certificates(certificates) => certificates.0.clear(),
-        Response::UnresolvedAge { age_ms } => *age_ms = 0,
+        Response::UnresolvedAge { age_ms, .. } => *age_ms = 0,
         Response::Promises(promises) => promises.0.fill(None),
         _ => {}
     }

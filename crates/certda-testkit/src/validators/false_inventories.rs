@@ -32,7 +32,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
             certificates.0 = keys.0.iter().map(forge).collect();
             tokio::time::sleep(STALL_DURATION * u32::from(adversary.select_variant(2))).await;
         }
-        (_, Response::UnresolvedAge { age_ms }) => *age_ms = u64::MAX,
+        (_, Response::UnresolvedAge { age_ms, .. }) => *age_ms = u64::MAX,
         (_, Response::Promises(promises)) => promises.0.fill(Some(Timestamp(u64::MAX))),
         _ => {}
     }

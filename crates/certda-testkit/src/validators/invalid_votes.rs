@@ -1,9 +1,13 @@
 //! Answers proposals at once, with votes that invalidate the client's first aggregate.
 
+use super::discard_prepares::acknowledge_request;
 use super::{ByzantineValidator, Exchange};
 use certda_core::{Response, Timestamp, Vote};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
+    if let Some(response) = acknowledge_request(&exchange.request) {
+        return exchange.answer_early(adversary, response);
+    }
     let Some((subject, timestamp)) = exchange.get_requested_vote(adversary) else {
         return exchange.honest_response.await;
     };

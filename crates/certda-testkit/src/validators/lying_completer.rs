@@ -16,14 +16,21 @@ const COMPLETION_INTERVAL: Duration = Duration::from_millis(300);
 const RECENT_PROPOSAL_COUNT: usize = 16;
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
-    if let Request::Propose(proposal) = &exchange.request {
+    let body = match &exchange.request {
+        Request::Propose(proposal) | Request::StoreBlob(proposal) => Some(proposal.body.clone()),
+        Request::Prepare { intent, .. } | Request::ConfirmIntent(intent) => {
+            BlobProposal::from_intent(intent).map(ProposalBody::Blob)
+        }
+        _ => None,
+    };
+    if let Some(body) = body {
         let mut proposals = adversary.recent_proposals.lock();
         proposals.truncate(RECENT_PROPOSAL_COUNT - 1);
-        proposals.push_front(proposal.body.clone());
+        proposals.push_front(body);
     }
     let mut response = exchange.honest_response.await;
     match &mut response {
-        Response::UnresolvedAge { age_ms } => *age_ms = 0,
+        Response::UnresolvedAge { age_ms, .. } => *age_ms = 0,
         Response::Promises(promises) => promises.0.fill(Some(Timestamp(u64::MAX))),
         _ => {}
     }

@@ -6,11 +6,14 @@
 mod behavior;
 mod catch_up_lies;
 mod corrupt_fragments;
+mod discard_prepares;
 mod false_denials;
 mod false_inventories;
+mod false_preemptions;
 mod invalid_votes;
 mod lying_completer;
 mod lying_repairer;
+mod promise_lies;
 mod repair_flood;
 mod sign_and_discard;
 mod sign_everything;
@@ -24,9 +27,9 @@ pub use behavior::ValidatorBehavior;
 
 use certda_client::Client;
 use certda_core::{
-    AppId, AppState, BlobId, Certificate, ChannelBinding, Credential, Principal, ProposalBody,
-    Refusal, Request, Response, Statement, Subject, Timestamp, ValidatorIndex, ValidatorKeys,
-    VoteMessage,
+    AppId, AppState, AppsPage, BlobId, Certificate, ChannelBinding, Credential, Intents, List,
+    Principal, ProposalBody, Refusal, Request, Response, Statement, Subject, Timestamp,
+    ValidatorIndex, ValidatorKeys, VoteMessage, WriterRound,
 };
 use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
@@ -53,6 +56,9 @@ pub struct ByzantineValidator {
     recent_proposals: Mutex<VecDeque<ProposalBody>>,
     /// The first head that was reported for each app.
     stale_heads: Mutex<BTreeMap<AppId, Option<Certificate>>>,
+    /// The first round that each app took, while the behavior is `FalsePreemptions`.
+    first_rounds: Mutex<BTreeMap<AppId, WriterRound>>,
+    replayed_items: Mutex<BTreeMap<AppId, promise_lies::ReplayedItems>>,
 }
 
 impl ByzantineValidator {
@@ -72,6 +78,8 @@ impl ByzantineValidator {
             recent_blob_ids: Mutex::default(),
             recent_proposals: Mutex::default(),
             stale_heads: Mutex::default(),
+            first_rounds: Mutex::default(),
+            replayed_items: Mutex::default(),
         })
     }
 
@@ -163,7 +171,7 @@ impl Exchange {
     }
 
     /// The honest response, with `edit` applied to every app state in it. It claims to be current and
-    /// complete, or readers would not count it.
+    /// complete, or readers would not count it. It promises every round, and reports no intent.
     async fn edit_app_states(self, mut edit: impl FnMut(AppId, &mut AppState)) -> Response {
         let mut response = self.honest_response.await;
         match (&self.request, &mut response) {
@@ -176,10 +184,28 @@ impl Exchange {
                     edit(*app_id, state);
                 }
             }
+            (Request::GetIntents { .. }, response) => {
+                *response = Response::RoundPromise(Box::default());
+            }
+            (Request::PromiseRound(round), response) => {
+                let mut state = AppState::default();
+                if let Response::RoundPromise(promise) = response {
+                    (state.head, state.locks) = (promise.head.clone(), promise.locks.clone());
+                }
+                edit(round.app_id, &mut state);
+                state.intents.round = Some(*round);
+                *response = Response::RoundPromise(Box::new(state.create_round_promise()));
+            }
             _ => {}
         }
         response
     }
+}
+
+/// The answer to a catch-up query that reports no round, mark or intent.
+pub(crate) fn omit_intents(page: AppsPage) -> Response {
+    let intents = List(vec![Intents::EMPTY; page.apps.0.len()]);
+    Response::AppsWithIntents { page, intents }
 }
 
 struct ByzantineSession {
@@ -214,8 +240,12 @@ impl Session for ByzantineSession {
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
         let (adversary, session) = (self.adversary.clone(), self.honest_session.clone());
-        if let Request::Propose(proposal) | Request::StoreBlob(proposal) = &request {
-            adversary.record_blob(proposal.body.subject().blob_id());
+        match &request {
+            Request::Propose(proposal) | Request::StoreBlob(proposal) => {
+                adversary.record_blob(proposal.body.subject().blob_id());
+            }
+            Request::Prepare { intent, .. } => adversary.record_blob(intent.header.blob_id),
+            _ => {}
         }
         let behavior = *adversary.behavior.borrow();
         // A true status lets a test observe the process. Readers use only its time.
@@ -223,26 +253,30 @@ impl Session for ByzantineSession {
         if behavior == ValidatorBehavior::Honest || is_exempt || is_one_way {
             return session.handle_request(request, is_one_way);
         }
-        // A writer counts a vote like `Done`, so each behavior treats both requests alike.
-        let request = match request {
-            Request::StoreBlob(proposal) => Request::Propose(proposal),
-            request => request,
-        };
+        if behavior == ValidatorBehavior::DiscardPrepares
+            && let Some(response) = discard_prepares::acknowledge_request(&request)
+        {
+            return Box::pin(std::future::ready(response));
+        }
         // The real validator refuses `CatchUp` once a certificate holds a vote that the adversary
         // signed without it. `ListApps` returns the same page, and is not refused.
         let forwarded_request = match request {
-            Request::CatchUp { after } | Request::CatchUpWithIntents { after }
-                if behavior.falsifies_app_states() =>
-            {
+            Request::CatchUp { after } if behavior.falsifies_app_states() => {
                 Request::ListApps { after }
             }
             _ => request.clone(),
         };
+        let expects_intents = matches!(request, Request::CatchUp { .. });
         let exchange = Exchange {
             honest_response: session.handle_request(forwarded_request, is_one_way),
             request,
         };
-        Box::pin(async move { behavior.answer_request(&adversary, exchange).await })
+        Box::pin(async move {
+            match behavior.answer_request(&adversary, exchange).await {
+                Response::Apps(page) if expects_intents => omit_intents(page),
+                response => response,
+            }
+        })
     }
 
     fn get_owner(&self) -> ConnectionOwner {

@@ -5,7 +5,11 @@ use certda_core::{Request, Response};
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     match exchange.request {
-        Request::Propose(_) | Request::Complete(_) | Request::ProposeInvalidEncoding { .. } => {
+        Request::Propose(_)
+        | Request::StoreBlob(_)
+        | Request::Prepare { .. }
+        | Request::Complete(_)
+        | Request::ProposeInvalidEncoding { .. } => {
             sign_everything::answer_request(adversary, exchange).await
         }
         Request::GetFragments { .. }

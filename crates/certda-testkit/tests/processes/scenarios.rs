@@ -57,6 +57,10 @@ fn byzantine_validators_and_dishonest_apps_break_no_promise() {
         "forged-predecessor",
         "undispersed-blob",
         "foreign-replay",
+        "unsigned-intents",
+        "prepare-on-few",
+        "prepare-invalid-encoding",
+        "confirm-without-blob",
     ] {
         assert_eq!(count_certificates(&report, attack), 0, "{attack}: {report}");
     }
@@ -190,13 +194,22 @@ fn lost_directories_neither_block_a_chain_nor_cause_a_finding() {
 }
 
 #[test]
-fn lost_directories_without_intents_neither_block_a_chain_nor_cause_a_finding() {
-    let scenario = "lost-directories-without-intents";
+fn lost_directories_with_a_fast_quorum_neither_block_a_chain_nor_cause_a_finding() {
+    let scenario = "lost-directories-with-fast-quorum";
     let (directory, report) = run_scenario_with_options(scenario, 7, " --request-quota 400");
     let kills = &report["gateway_kills"];
     assert_eq!(kills["kills"], 22, "{report}");
     assert!(kills["pipelined_kills"].as_u64() > Some(0), "{report}");
     assert!(kills["validator_restarts"].as_u64() > Some(0), "{report}");
+    let has_fast_quorum = |operation: &Operation| {
+        matches!(
+            operation,
+            Operation::Intent {
+                fast_quorum: Some(5),
+                ..
+            }
+        )
+    };
     let events = read_history(directory.path());
-    assert!(list_tallies(&events).any(|tally| tally.denials.is_some()));
+    assert!(events.iter().any(|event| has_fast_quorum(&event.operation)));
 }

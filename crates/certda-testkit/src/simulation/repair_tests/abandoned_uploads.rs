@@ -126,7 +126,7 @@ async fn an_invalid_encoding_on_k_holders_gets_a_certified_proof() {
         let (app, signers) = (create_app(&world), to_indexes(&[1, 2, 3]));
         let chain = [app.create_draft(None, false)];
         let certificate = match has_state {
-            true => app.propose_chain(&chain, None, &signers).await.remove(0),
+            true => app.propose_chain(&chain, &signers).await.remove(0),
             false => app.propose_blob(&chain[0], &signers).await,
         };
         let blob_id = certificate.unwrap().subject.blob_id();

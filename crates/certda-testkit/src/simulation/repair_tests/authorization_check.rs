@@ -82,7 +82,7 @@ async fn only_an_honest_vote_for_a_proof_authorizes_its_completion() {
     for is_renewal in [false, true] {
         let fixture = Fixture::new().await;
         let Fixture { app, draft, vote } = &fixture;
-        let body = app.sign_header(draft, app.world.read_true_time(), None);
+        let body = app.sign_header(draft, app.world.read_true_time());
         let request = match is_renewal {
             true => fixture.create_renewal(body),
             false => fixture.create_proof_proposal(),
@@ -122,18 +122,18 @@ async fn a_renewal_needs_a_signed_and_unexpired_state() {
     let Fixture { app, draft, vote } = &fixture;
     let now = app.world.read_true_time();
     let expired_timestamp = now - (RETENTION.unwrap() + Duration::from_secs(1));
-    let mut forged = app.sign_header(draft, now, None);
+    let mut forged = app.sign_header(draft, now);
     if let ProposalBody::State(state) = &mut forged {
         state.signed_header.header.state_root = StateRoot([1; 32]);
     }
     for (body, expected) in [
         (forged, VIOLATION),
         (
-            app.sign_header(&app.create_draft(None, false), expired_timestamp, None),
+            app.sign_header(&app.create_draft(None, false), expired_timestamp),
             VIOLATION,
         ),
         (app.sign_blob(draft, now), VIOLATION),
-        (app.sign_header(draft, now, None), None),
+        (app.sign_header(draft, now), None),
     ] {
         let request = fixture.create_renewal(body);
         assert_eq!(fixture.observe_exchange(TARGET, &request, vote), expected);

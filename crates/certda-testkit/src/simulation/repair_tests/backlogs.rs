@@ -43,12 +43,7 @@ impl App {
         assert!(inject_fault(&world, Fault::Kill, TARGET, 3600 * SECOND));
         let (host, (key, grant)) = (world.add_host(), world.admit_app("honest"));
         let client = world.create_client(&Process::start(&world, host), None);
-        let writer = Writer::with_log(
-            client.with_timeout(timeout),
-            key,
-            grant,
-            MemoryLog::default(),
-        );
+        let writer = Writer::new(client.with_timeout(timeout), key, grant);
         let app = Self {
             world: world.clone(),
             host,

@@ -18,7 +18,7 @@ async fn hide_chain(
     length: usize,
 ) -> Vec<Certificate> {
     let chain = app.create_chain(previous, length, 1.0);
-    let certificates = app.propose_chain(&chain, None, &to_indexes(&SIGNERS)).await;
+    let certificates = app.propose_chain(&chain, &to_indexes(&SIGNERS)).await;
     certificates.into_iter().map(Option::unwrap).collect()
 }
 
@@ -113,7 +113,7 @@ async fn the_rival_of_an_ancestor_is_not_completed() {
     let world = start_beside_liars(ValidatorBehavior::Honest).await;
     let app = create_app(&world);
     let rival = app.create_chain(None, 1, 1.0);
-    (app.propose_chain(&rival, None, &to_indexes(&[0, 4, 5, 6]))).await;
+    (app.propose_chain(&rival, &to_indexes(&[0, 4, 5, 6]))).await;
     let certificates = hide_chain(&app, None, 2).await;
     let validators = to_indexes(&[0, 1, 2, 3, 4, 5, 6]);
     app.submit_certificate(&certificates[1], &validators).await;
@@ -131,7 +131,7 @@ async fn ancestors_survive_wipes_of_their_signers_in_turn() {
     let world = start_custom_network(4, &[], None).await;
     let (app, signers) = (create_app(&world), to_indexes(&SIGNERS));
     let chain = app.create_chain(None, CHAIN_LENGTH, 1.0);
-    let certificates = app.propose_chain(&chain, None, &signers).await;
+    let certificates = app.propose_chain(&chain, &signers).await;
     let certificates = Vec::from_iter(certificates.into_iter().map(Option::unwrap));
     (app.submit_certificate(&certificates[CHAIN_LENGTH - 1], &signers)).await;
     for signer in signers {
@@ -150,11 +150,11 @@ async fn ancestors_survive_wipes_of_their_signers_in_turn() {
 /// Each proposal reaches it before the certificate of its predecessor exists.
 #[tokio::test(start_paused = true)]
 async fn a_restarted_validator_rejoins_a_full_pipeline() {
-    check_validator_rejoins_pipeline(true, 1).await;
-    check_validator_rejoins_pipeline(false, 2).await;
+    check_validator_rejoins_pipeline(3).await;
+    check_validator_rejoins_pipeline(4).await;
 }
 
-async fn check_validator_rejoins_pipeline(is_single_round_trip: bool, round_trip_count: u32) {
+async fn check_validator_rejoins_pipeline(fast_quorum: usize) {
     const WINDOW_LENGTH: usize = 64;
     let world = start_custom_network(4, &[], None).await;
     let process = Process::start(&world, world.add_host());
@@ -164,14 +164,13 @@ async fn check_validator_rejoins_pipeline(is_single_round_trip: bool, round_trip
     };
     let (key, grant) = world.admit_app_with_quota("pipelining", quota);
     let client = world.create_client(&process, None);
-    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
-    let writer = writer.with_single_round_trip(is_single_round_trip);
-    let votes_per_state = 2 - u64::from(is_single_round_trip);
+    let writer = Writer::new(client, key, grant).unwrap();
+    let writer = writer.with_fast_quorum(fast_quorum).unwrap();
     // A block takes 600 ms, so the window is always full.
     world.set_added_latency(
         process.host,
         world.scenario.list_honest(),
-        Duration::from_millis(300) / round_trip_count,
+        Duration::from_millis(150),
     );
     let post = |index: u64| {
         let (writer, block) = (writer.clone(), index.to_le_bytes().to_vec());
@@ -196,7 +195,7 @@ async fn check_validator_rejoins_pipeline(is_single_round_trip: bool, round_trip
             "{state_count} states"
         );
         assert!(
-            10 * vote_count >= (10 * votes_per_state - 1) * state_count,
+            10 * vote_count >= 9 * state_count,
             "{vote_count} votes for {state_count} states"
         );
     };
@@ -214,13 +213,12 @@ async fn a_post_waits_for_the_recovery_of_a_lost_window() {
     let world = start_custom_network(4, &[], None).await;
     let (app, validators) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 4, 1.0);
-    app.propose_chain(&chain, None, &validators).await;
+    app.propose_chain(&chain, &validators).await;
     // No validator completes a header.
     world.block_links(&[0, 1, 2, 3], &[0, 1, 2, 3], Duration::from_secs(60));
     world.set_added_latency(app.process.host, validators, Duration::from_millis(150));
     let client = world.create_client(&app.process, None);
-    let log = MemoryLog::default();
-    let writer = Writer::with_log(client, app.key.clone(), app.grant.clone(), log).unwrap();
+    let writer = Writer::new(client, app.key.clone(), app.grant.clone()).unwrap();
     let result = (writer.post_block(vec![1].into(), StateRoot::ZERO, Some(4))).await;
     assert_eq!(result.unwrap().subject.state_header().unwrap().sequence, 4);
     finish_test(&world);
@@ -233,7 +231,7 @@ async fn known_issue_a_hidden_state_with_rival_locks_is_never_completed() {
     let world = start_beside_liars(ValidatorBehavior::Silent).await;
     let app = create_app(&world);
     let rival = app.create_chain(None, 1, 1.0);
-    app.propose_chain(&rival, None, &to_indexes(&[0, 4])).await;
+    app.propose_chain(&rival, &to_indexes(&[0, 4])).await;
     let hidden = hide_chain(&app, None, 1).await.remove(0);
     wait_for_all_holders(&world, hidden.subject.blob_id(), 60).await;
     sleep(Duration::from_secs(120)).await;
@@ -252,9 +250,8 @@ async fn a_header_that_needs_an_upload_after_its_first_round_is_completed() {
     let world = start_custom_network(4, &[], None).await;
     let app = create_app(&world);
     let [chain, rival] = [(); 2].map(|()| app.create_chain(None, 1, 1.0));
-    app.propose_chain(&rival, None, &to_indexes(&[2])).await;
-    app.propose_chain(&chain, None, &to_indexes(&[0, 1, 2]))
-        .await;
+    app.propose_chain(&rival, &to_indexes(&[2])).await;
+    app.propose_chain(&chain, &to_indexes(&[0, 1, 2])).await;
     let is_final = || world.ledger.lock().is_final(&chain[0].header);
     assert!(world.wait_until(Duration::from_secs(7), is_final).await);
     finish_test(&world);

@@ -166,7 +166,7 @@ async fn an_expired_head_on_an_idle_network_does_not_delay_ready() {
         let world = start_custom_network(4, &[], Some(SHORT_RETENTION)).await;
         let (app, all) = (create_app(&world), world.scenario.list_honest());
         let certificates = app
-            .propose_chain(&app.create_chain(None, 1, 1.0), None, &all)
+            .propose_chain(&app.create_chain(None, 1, 1.0), &all)
             .await;
         app.submit_certificate(certificates[0].as_ref().unwrap(), &all)
             .await;
@@ -234,7 +234,7 @@ async fn list_holders_after_disk_replacement(offset: Duration) -> Vec<ValidatorI
     let (app, all) = (create_app(&world), world.scenario.list_honest());
     step_all_clocks(&world, offset).await;
     let chain = app.create_chain(None, 1, 1.0);
-    assert!(app.propose_chain(&chain, None, &all).await[0].is_some());
+    assert!(app.propose_chain(&chain, &all).await[0].is_some());
     step_all_clocks(&world, Duration::ZERO).await;
     let blob_id = chain[0].header.blob_id;
     assert_stored(&world, &[blob_id]).await;
@@ -330,7 +330,7 @@ async fn votes_that_a_step_of_all_clocks_expires_delay_ready_only_after_a_step_b
     let world = start_custom_network(4, &[], Some(HOUR)).await;
     let (app, all) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 4, 1.0);
-    let certificates = app.propose_chain(&chain[..3], None, &all[1..]).await;
+    let certificates = app.propose_chain(&chain[..3], &all[1..]).await;
     (app.submit_certificate(certificates[1].as_ref().unwrap(), &all)).await;
     app.propose_blob(&chain[3], &all[1..]).await.unwrap();
     step_all_clocks(&world, DAY).await;

@@ -49,7 +49,7 @@ async fn a_header_is_completed_on_voters_in_byte_debt() {
     (limited_app.propose_blob(&large_draft, &to_indexes(&[2, 3]))).await;
 
     let chain = [create_unique_draft(&app)];
-    let body = app.sign_header(&chain[0], world.read_true_time(), None);
+    let body = app.sign_header(&chain[0], world.read_true_time());
     for voter in to_indexes(&[2, 3]) {
         let response = (limited_app.send_proposal(body.clone(), &chain[0], voter)).await;
         assert!(

@@ -48,7 +48,7 @@ async fn an_outage_causes_no_round_while_it_lasts_and_about_one_for_each_proposa
     let (validators, mut blob_ids) = (world.scenario.list_honest(), Vec::new());
     for app in &apps {
         let chain = app.create_chain(None, 20, 1.0);
-        app.propose_chain(&chain[..10], None, &validators).await;
+        app.propose_chain(&chain[..10], &validators).await;
         for draft in &chain[10..] {
             app.propose_blob(draft, &validators).await;
         }

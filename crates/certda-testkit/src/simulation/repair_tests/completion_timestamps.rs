@@ -39,10 +39,10 @@ async fn a_header_that_liars_certify_late_keeps_its_blob_for_the_retention_of_th
     let world = start_custom_network(7, &liars, RETENTION).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (draft, rival) = (app.create_draft(None, true), [app.create_draft(None, true)]);
-    let body = app.sign_header(&draft, world.read_true_time(), None);
+    let body = app.sign_header(&draft, world.read_true_time());
     let signers = to_indexes(&[0, 1, 2]);
     app.propose_body(&body, &draft, &signers[..2]).await;
-    (app.propose_chain(&rival, None, &to_indexes(&[3, 4, 5, 6]))).await;
+    (app.propose_chain(&rival, &to_indexes(&[3, 4, 5, 6]))).await;
     app.propose_blob(&draft, &signers).await;
     sleep(Duration::from_secs(200)).await;
     let certified_at = world.read_true_time();

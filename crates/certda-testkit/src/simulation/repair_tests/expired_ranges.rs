@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 async fn post_drafts(world: &World, app: &ScriptedApp, drafts: &[Draft], age: Duration) {
     let validators = world.scenario.list_honest();
     for draft in drafts {
-        let body = app.sign_header(draft, world.read_true_time() - age, None);
+        let body = app.sign_header(draft, world.read_true_time() - age);
         let certificate = app.propose_body(&body, draft, &validators).await.unwrap();
         app.submit_certificate(&certificate, &validators).await;
     }

@@ -2,44 +2,36 @@
 
 use super::super::probe::list_app_states;
 use super::super::process::Host;
+use super::super::request_filter::filter_requests;
 use super::*;
 use bytes::Bytes;
 use certda_client::WriteError;
-use certda_core::{AppGrant, AppState, Credential, Ed25519SecretKey, LockKind, StateHeader};
-use certda_net::{CallError, SharedTransport, Transport};
-use futures::future::BoxFuture;
+use certda_core::{AppGrant, AppState, Ed25519SecretKey, LockKind, StateHeader};
 
 /// Far above the promised seconds, and above every wait of completion and catch-up.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) enum WriteFlow {
-    SingleRoundTrip,
     OneCall,
+    /// `OneCall` with a `fast_quorum` of `q`.
+    FastQuorum,
     TwoCalls,
-    TwoCallsWithoutIntent,
-}
-
-pub(super) struct AppHost {
-    pub host: Host,
-    log: MemoryLog,
-}
-
-impl AppHost {
-    /// Has a correct clock and an empty log.
-    fn new(world: &World) -> Self {
-        let (host, log) = (world.add_host(), MemoryLog::default());
-        world.set_clock_offset(host, Duration::ZERO);
-        Self { host, log }
-    }
 }
 
 pub(super) struct FailoverApp {
     pub world: Arc<World>,
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
-    /// Has the log of sequence 0.
-    pub primary: AppHost,
+    /// Has posted sequence 0.
+    pub primary: Host,
+}
+
+/// The new host has a correct clock.
+fn add_host(world: &World) -> Host {
+    let host = world.add_host();
+    world.set_clock_offset(host, Duration::ZERO);
+    host
 }
 
 impl FailoverApp {
@@ -47,39 +39,70 @@ impl FailoverApp {
     pub async fn start_chain(world: &Arc<World>) -> Self {
         (0..world.count_hosts()).for_each(|host| world.set_clock_offset(host, Duration::ZERO));
         let ((key, grant), world) = (world.admit_app("honest"), world.clone());
-        let primary = AppHost::new(&world);
+        world.proposals.lock().add_honest_app(key.app_id());
+        let primary = add_host(&world);
         let app = Self {
             world,
             key,
             grant,
             primary,
         };
-        assert_eq!(app.continue_chain(&app.primary).await.unwrap(), 0);
+        assert_eq!(app.continue_chain(app.primary).await.unwrap(), 0);
         app
     }
 
-    pub fn add_host(&self) -> AppHost {
-        AppHost::new(&self.world)
+    pub fn add_host(&self) -> Host {
+        add_host(&self.world)
     }
 
-    /// Starts a post whose headers reach only `voters`.
-    pub fn start_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) -> Arc<Process> {
-        let recipients = to_indexes(voters);
-        let (process, writer) = self.start_writer(host, move |validator, request| {
-            find_proposed_header(request).is_none() || recipients.contains(&validator)
+    /// Starts a post whose requests reach only `recipients` if `is_restricted` accepts them.
+    fn start_post(
+        &self,
+        host: Host,
+        flow: WriteFlow,
+        recipients: &[u16],
+        is_restricted: fn(&Request) -> bool,
+    ) -> (Arc<Process>, StateRoot) {
+        let recipients = to_indexes(recipients);
+        let (process, mut writer) = self.start_writer(host, move |validator, request| {
+            !is_restricted(request) || recipients.contains(&validator)
         });
-        let writer = writer.with_single_round_trip(matches!(
-            flow,
-            WriteFlow::SingleRoundTrip | WriteFlow::TwoCallsWithoutIntent
-        ));
+        if let WriteFlow::FastQuorum = flow {
+            let quorum = self.world.scenario.thresholds.quorum();
+            writer = writer.with_fast_quorum(quorum).unwrap();
+        }
         let state_root = StateRoot(self.world.random.draw_bytes());
         process.spawn(async move { drop(post_state(&writer, flow, state_root).await) });
-        process
+        (process, state_root)
     }
 
-    /// Kills the process of [`Self::start_post`] once all `voters` have voted.
-    pub async fn interrupt_post(&self, host: &AppHost, flow: WriteFlow, voters: &[u16]) {
-        let process = self.start_post(host, flow, voters);
+    /// Kills a writer whose prepared intent has reached only `holders`. Returns its state root.
+    pub async fn interrupt_prepare(
+        &self,
+        host: Host,
+        flow: WriteFlow,
+        holders: &[u16],
+    ) -> StateRoot {
+        let is_prepare = |request: &Request| matches!(request, Request::Prepare { .. });
+        let (process, state_root) = self.start_post(host, flow, holders, is_prepare);
+        let (codec, block) = (self.world.network.codec(), create_block(state_root));
+        let blob_id = codec
+            .encode_blob(self.grant.app_id, block)
+            .unwrap()
+            .blob_id();
+        let check_holders = async || match list_holders(&self.world, blob_id).await {
+            found if found == to_indexes(holders) => Ok(()),
+            found => Err(format!("the prepared blob is on {found:?}")),
+        };
+        wait_for_success(5, check_holders).await;
+        process.kill();
+        state_root
+    }
+
+    /// Kills a writer whose signed header has reached only `voters`, once they have voted.
+    pub async fn interrupt_post(&self, host: Host, flow: WriteFlow, voters: &[u16]) {
+        let is_header = |request: &Request| find_proposed_header(request).is_some();
+        let (process, _) = self.start_post(host, flow, voters, is_header);
         let check_votes = async || {
             let states = self.list_states().await;
             let has_voted = |voter: &u16| {
@@ -94,7 +117,7 @@ impl FailoverApp {
     }
 
     /// Posts a new state, with retries for [`PROGRESS_TIMEOUT`]. Returns its sequence, or the last error.
-    pub async fn continue_chain(&self, host: &AppHost) -> Result<u64, WriteError> {
+    pub async fn continue_chain(&self, host: Host) -> Result<u64, WriteError> {
         let (process, writer) = self.start_writer(host, |_, _| true);
         let state_root = StateRoot(self.world.random.draw_bytes());
         let deadline = Instant::now() + PROGRESS_TIMEOUT;
@@ -117,20 +140,18 @@ impl FailoverApp {
     /// The writer's requests reach a validator only if `is_delivered` accepts them.
     pub fn start_writer(
         &self,
-        host: &AppHost,
+        host: Host,
         is_delivered: impl Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static,
     ) -> (Arc<Process>, Writer) {
-        let process = Process::start(&self.world, host.host);
-        let mut client = self.world.create_client(&process, None);
-        let inner = client.transport;
-        client.transport = Arc::new(RequestFilter {
-            inner,
-            is_delivered,
-        });
-        let (key, grant) = (self.key.clone(), self.grant.clone());
-        let writer = Writer::with_log(client, key, grant, host.log.clone());
+        let process = Process::start(&self.world, host);
+        let client = filter_requests(self.world.create_client(&process, None), is_delivered);
+        let writer = Writer::new(client, self.key.clone(), self.grant.clone());
         (process, writer.unwrap())
     }
+}
+
+pub(super) fn create_block(state_root: StateRoot) -> Bytes {
+    Bytes::copy_from_slice(&state_root.0)
 }
 
 pub(super) async fn post_state(
@@ -138,12 +159,12 @@ pub(super) async fn post_state(
     flow: WriteFlow,
     state_root: StateRoot,
 ) -> Result<u64, WriteError> {
-    let block = Bytes::copy_from_slice(&state_root.0);
+    let block = create_block(state_root);
     let certificate = match flow {
-        WriteFlow::SingleRoundTrip | WriteFlow::OneCall => {
+        WriteFlow::OneCall | WriteFlow::FastQuorum => {
             writer.post_block(block, state_root, None).await?
         }
-        WriteFlow::TwoCalls | WriteFlow::TwoCallsWithoutIntent => {
+        WriteFlow::TwoCalls => {
             let blob_certificate = writer.post_blob(block).await?;
             (writer.post_state(&blob_certificate, state_root, None)).await?
         }
@@ -155,39 +176,5 @@ pub(super) fn find_proposed_header(request: &Request) -> Option<StateHeader> {
     match request {
         Request::Propose(proposal) => proposal.body.subject().state_header().copied(),
         _ => None,
-    }
-}
-
-struct RequestFilter<F> {
-    inner: SharedTransport,
-    is_delivered: F,
-}
-
-impl<F: Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static> Transport
-    for RequestFilter<F>
-{
-    fn add_credential(&self, credential: Credential) {
-        self.inner.add_credential(credential);
-    }
-
-    fn call(
-        &self,
-        validator: ValidatorIndex,
-        request: &Request,
-    ) -> BoxFuture<'static, Result<Response, CallError>> {
-        match (self.is_delivered)(validator, request) {
-            true => self.inner.call(validator, request),
-            false => Box::pin(std::future::pending()),
-        }
-    }
-
-    fn notify(&self, validator: ValidatorIndex, request: &Request) {
-        if (self.is_delivered)(validator, request) {
-            self.inner.notify(validator, request);
-        }
-    }
-
-    fn received_bytes(&self) -> u64 {
-        self.inner.received_bytes()
     }
 }

@@ -1,10 +1,12 @@
-//! An honest app that loses its directory continues its chain from its key and grant (S16).
+//! A new writer continues the chain of a killed one from the key and the grant (S18).
 //!
 //! Each `known_issue_` test asserts that promise in a case that breaks it. See journal/bugs/.
 
-use super::failover_app::WriteFlow::{OneCall, SingleRoundTrip, TwoCalls, TwoCallsWithoutIntent};
-use super::failover_app::{AppHost, FailoverApp};
+use super::super::process::Host;
+use super::failover_app::WriteFlow::{FastQuorum, OneCall, TwoCalls};
+use super::failover_app::{FailoverApp, create_block};
 use super::*;
+use certda_client::WriteError;
 use certda_core::{ProposalBody, Record, SignedHeader};
 use certda_store::Store;
 
@@ -60,11 +62,11 @@ async fn restart_with_version_1_lock(world: &World, header: SignedHeader) {
 
 /// The lost header is at sequence 1.
 async fn assert_lost_header_is_finished(app: &FailoverApp) {
-    assert_eq!(app.continue_chain(&app.add_host()).await.unwrap(), 2);
+    assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
     finish_test(&app.world);
 }
 
-async fn assert_chain_continues(app: &FailoverApp, host: &AppHost, issue: &str) {
+async fn assert_chain_continues(app: &FailoverApp, host: Host, issue: &str) {
     let result = app.continue_chain(host).await;
     finish_test(&app.world);
     assert!(result.is_ok(), "known issue: {issue}: {result:?}");
@@ -72,41 +74,41 @@ async fn assert_chain_continues(app: &FailoverApp, host: &AppHost, issue: &str) 
 
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_after_two_interrupted_failovers() {
-    for flow in [TwoCalls, TwoCallsWithoutIntent] {
+    for is_signed in [true, false] {
         let (world, app) = start_app(4, &[], None).await;
         let [second, third] = [(); 2].map(|()| app.add_host());
-        app.interrupt_post(&app.primary, flow, &[0]).await;
-        run_during_pause(&world, 0, app.interrupt_post(&second, TwoCalls, &[1])).await;
-        if matches!(flow, TwoCalls) {
-            run_during_pause(&world, 1, app.interrupt_post(&third, TwoCalls, &[2])).await;
-        } else {
-            // The replacement's intent has no quorum during this pause, so nothing may be signed.
-            let process = app.start_post(&third, TwoCalls, &[2]);
-            run_during_pause(&world, 1, std::future::ready(())).await;
-            process.kill();
-            assert_eq!(app.list_states().await[2].locks.len(), 0);
-        }
-        // The restarted writer's first quorum then includes validator 1, which has any replacement.
-        world.set_added_latency(third.host, to_indexes(&[0]), Duration::from_millis(50));
-        assert_eq!(app.continue_chain(&third).await.unwrap(), 2);
+        interrupt_on_first_validator(&app, is_signed).await;
+        run_during_pause(&world, 0, app.interrupt_post(second, TwoCalls, &[1])).await;
+        run_during_pause(&world, 1, app.interrupt_post(third, TwoCalls, &[2])).await;
+        // The restarted writer's first quorum then includes validator 1, which has the second writer's header.
+        world.set_added_latency(third, to_indexes(&[0]), Duration::from_millis(50));
+        assert_eq!(app.continue_chain(third).await.unwrap(), 2);
         finish_test(&world);
+    }
+}
+
+/// Leaves a signed header, or only a prepared intent, on validator 0.
+async fn interrupt_on_first_validator(app: &FailoverApp, is_signed: bool) {
+    match is_signed {
+        true => app.interrupt_post(app.primary, TwoCalls, &[0]).await,
+        false => drop(app.interrupt_prepare(app.primary, OneCall, &[0]).await),
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_after_a_failover_to_a_slower_clock() {
-    for flow in [TwoCalls, TwoCallsWithoutIntent] {
+    for is_signed in [true, false] {
         let (world, app) = start_app(4, &[], None).await;
         let standby = app.add_host();
         // Within the clock allowance, and longer than the failover takes.
-        world.set_clock_offset(app.primary.host, Duration::from_secs(4));
-        app.interrupt_post(&app.primary, flow, &[0]).await;
-        run_during_pause(&world, 0, app.interrupt_post(&standby, TwoCalls, &[1, 2])).await;
-        // Validator 3 gets the completion of the lost header before that of any replacement.
+        world.set_clock_offset(app.primary, Duration::from_secs(4));
+        interrupt_on_first_validator(&app, is_signed).await;
+        run_during_pause(&world, 0, app.interrupt_post(standby, TwoCalls, &[1, 2])).await;
+        // Validator 3 gets the first writer's completion before the second one's.
         let partition_duration = Duration::from_secs(30);
         world.block_links(&[1, 2], &[3], partition_duration);
         sleep(partition_duration).await;
-        assert_eq!(app.continue_chain(&standby).await.unwrap(), 2);
+        assert_eq!(app.continue_chain(standby).await.unwrap(), 2);
         finish_test(&world);
     }
 }
@@ -114,17 +116,16 @@ async fn a_chain_continues_after_a_failover_to_a_slower_clock() {
 #[tokio::test(start_paused = true)]
 async fn a_validator_votes_again_once_its_clock_is_corrected() {
     let (world, app) = start_app(4, &[], None).await;
-    // After a writer without intents, the standby asks for denials.
-    let (_process, writer) = app.start_writer(&app.primary, |_, _| true);
-    let writer = writer.with_single_round_trip(true);
-    assert_eq!(writer.synchronize().await.unwrap(), 1);
     let standby = app.add_host();
-    let set_offset = |offset| [0, standby.host].map(|host| world.set_clock_offset(host, offset));
+    let set_offset = |offset| [0, standby].map(|host| world.set_clock_offset(host, offset));
     let clock_error = Duration::from_secs(8 * 3600);
     set_offset(clock_error);
-    assert_eq!(app.continue_chain(&standby).await.unwrap(), 1);
+    assert_eq!(app.continue_chain(standby).await.unwrap(), 1);
     set_offset(Duration::ZERO);
-    assert!(app.list_states().await[0].fence > Some(world.read_true_time() + clock_error / 2));
+    // The standby's round is ahead of every round that a correct clock starts with.
+    let signer = ScriptedApp::new(&world, standby, (app.key.clone(), app.grant.clone()));
+    let round_number = (world.read_true_time() + clock_error / 2).0;
+    assert_eq!(signer.collect_promises(round_number, &[TARGET]).await, []);
     // The simulation's check of the vote window assumes correct clocks.
     let failed_check = world.take_results().0.map(|violation| violation.check);
     assert!(matches!(failed_check, None | Some("vote_outside_window")));
@@ -136,29 +137,29 @@ async fn a_validator_votes_again_once_its_clock_is_corrected() {
         ValidatorIndex(3),
         clock_error
     ));
-    assert_eq!(app.continue_chain(&standby).await.unwrap(), 2);
+    assert_eq!(app.continue_chain(standby).await.unwrap(), 2);
     finish_test(&world);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_header_is_finished_after_a_disk_replacement() {
     let (world, app) = start_app(4, &[], None).await;
-    app.interrupt_post(&app.primary, OneCall, &[0]).await;
+    app.interrupt_post(app.primary, OneCall, &[0]).await;
     replace_disk(&world, ValidatorIndex(1)).await;
     assert_lost_header_is_finished(&app).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_chain_continues_if_a_liar_denies_and_does_not_vote() {
+async fn a_chain_continues_if_a_liar_promises_and_does_not_vote() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::InvalidVotes)], None).await;
-    app.interrupt_post(&app.primary, OneCall, &[0]).await;
+    app.interrupt_post(app.primary, OneCall, &[0]).await;
     assert_lost_header_is_finished(&app).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_after_a_failover_with_a_silent_validator() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
-    app.interrupt_post(&app.primary, OneCall, &[0]).await;
+    app.interrupt_post(app.primary, OneCall, &[0]).await;
     assert_lost_header_is_finished(&app).await;
 }
 
@@ -166,17 +167,17 @@ async fn a_chain_continues_after_a_failover_with_a_silent_validator() {
 #[should_panic(expected = "known issue: a lock outlasts its blob")]
 async fn known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires() {
     let (world, app) = start_app(4, &[], RETENTION).await;
-    app.interrupt_post(&app.primary, OneCall, &[0, 1]).await;
+    app.interrupt_post(app.primary, OneCall, &[0, 1]).await;
     world.block_links(&[0, 1], &[2, 3], EXPIRY_DURATION);
     sleep(EXPIRY_DURATION).await;
-    assert_chain_continues(&app, &app.add_host(), "a lock outlasts its blob").await;
+    assert_chain_continues(&app, app.add_host(), "a lock outlasts its blob").await;
 }
 
 /// `n = 5`, so `q = 4` and `k = 3`.
 #[tokio::test(start_paused = true)]
 async fn a_chain_continues_with_a_lost_header_on_two_of_five_validators() {
     let (_, app) = start_app(5, &[], None).await;
-    app.interrupt_post(&app.primary, OneCall, &[0, 1]).await;
+    app.interrupt_post(app.primary, OneCall, &[0, 1]).await;
     assert_lost_header_is_finished(&app).await;
 }
 
@@ -188,7 +189,7 @@ async fn known_issue_a_header_with_one_vote_is_replaced_after_the_upgrade() {
     let header = sign_next_header(&app, &[0]).await;
     restart_with_version_1_lock(&world, header).await;
     let issue = "an adopted version 1 lock is binding";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+    assert_chain_continues(&app, app.add_host(), issue).await;
 }
 
 /// Release 0.1.0 completed no proposal, so its validators keep a lock whose fragments have expired.
@@ -211,9 +212,9 @@ async fn a_head_reads_as_expired_after_an_upgrade_with_an_expired_lock() {
 async fn sign_next_header(app: &FailoverApp, voters: &[u16]) -> SignedHeader {
     let (world, identity) = (&app.world, (app.key.clone(), app.grant.clone()));
     let head = create_reader(world).get_head(app.grant.app_id).await;
-    let signer = ScriptedApp::new(world, app.add_host().host, identity);
+    let signer = ScriptedApp::new(world, app.add_host(), identity);
     let draft = signer.create_draft(head.unwrap().subject.state_header(), true);
-    let body = signer.sign_header(&draft, world.read_true_time(), None);
+    let body = signer.sign_header(&draft, world.read_true_time());
     for voter in to_indexes(voters) {
         let response = signer.send_proposal(body.clone(), &draft, voter).await;
         assert!(matches!(response, Some(Ok(Response::Vote(_)))));
@@ -226,53 +227,92 @@ async fn sign_next_header(app: &FailoverApp, voters: &[u16]) -> SignedHeader {
 
 /// The control of the cases above: the same loss, with no second fault.
 #[tokio::test(start_paused = true)]
-async fn a_lost_header_on_one_validator_is_replaced_or_finished() {
-    for (flow, expected_sequence) in [(SingleRoundTrip, 1), (OneCall, 2), (TwoCalls, 2)] {
-        let (world, app) = start_app(4, &[], None).await;
-        app.interrupt_post(&app.primary, flow, &[0]).await;
-        let sequence = app.continue_chain(&app.add_host()).await.unwrap();
-        assert_eq!(sequence, expected_sequence);
-        finish_test(&world);
+async fn a_lost_header_on_one_validator_is_finished() {
+    for flow in [FastQuorum, OneCall, TwoCalls] {
+        let (_, app) = start_app(4, &[], None).await;
+        app.interrupt_post(app.primary, flow, &[0]).await;
+        assert_lost_header_is_finished(&app).await;
+    }
+}
+
+/// The prepared intent is at sequence 1.
+async fn assert_prepared_intent_is_dropped(app: &FailoverApp) {
+    assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 1);
+    finish_test(&app.world);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_intent_on_one_validator_is_dropped() {
+    for flow in [FastQuorum, OneCall] {
+        let (_, app) = start_app(4, &[], None).await;
+        app.interrupt_prepare(app.primary, flow, &[0]).await;
+        assert_prepared_intent_is_dropped(&app).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an adopted lock refuses the denial")]
-async fn known_issue_in_one_round_trip_a_chain_continues_after_a_disk_replacement() {
-    let (world, app) = start_app(4, &[], None).await;
-    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
-        .await;
-    replace_disk(&world, ValidatorIndex(1)).await;
-    let issue = "an adopted lock refuses the denial";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+async fn a_prepared_intent_is_dropped_after_a_disk_replacement() {
+    for flow in [FastQuorum, OneCall] {
+        let (world, app) = start_app(4, &[], None).await;
+        app.interrupt_prepare(app.primary, flow, &[0]).await;
+        replace_disk(&world, ValidatorIndex(1)).await;
+        assert_prepared_intent_is_dropped(&app).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the replacement needs the liar's vote")]
-async fn known_issue_in_one_round_trip_a_chain_continues_if_a_liar_denies_and_does_not_vote() {
-    let (_, app) = start_app(4, &[(3, ValidatorBehavior::InvalidVotes)], None).await;
-    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
-        .await;
-    let issue = "the replacement needs the liar's vote";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+async fn a_prepared_intent_is_dropped_beside_a_liar_that_does_not_vote() {
+    for flow in [FastQuorum, OneCall] {
+        let (_, app) = start_app(4, &[(3, ValidatorBehavior::InvalidVotes)], None).await;
+        app.interrupt_prepare(app.primary, flow, &[0]).await;
+        assert_prepared_intent_is_dropped(&app).await;
+    }
+}
+
+/// `n = 5`, so `q = 4` and `k = 3`.
+#[tokio::test(start_paused = true)]
+async fn a_prepared_intent_on_two_of_five_validators_is_dropped() {
+    for flow in [FastQuorum, OneCall] {
+        let (_, app) = start_app(5, &[], None).await;
+        app.interrupt_prepare(app.primary, flow, &[0, 1]).await;
+        assert_prepared_intent_is_dropped(&app).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the denials need the silent validator")]
-async fn known_issue_in_one_round_trip_a_chain_continues_with_a_silent_validator() {
+async fn a_prepared_intent_is_dropped_beside_a_silent_validator() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
-    app.interrupt_post(&app.primary, SingleRoundTrip, &[0])
-        .await;
-    let issue = "the denials need the silent validator";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+    app.interrupt_prepare(app.primary, OneCall, &[0]).await;
+    assert_prepared_intent_is_dropped(&app).await;
 }
 
+/// The header may be signed: by validator 0, the silent one, and one that lies.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: too few fragments and too few denials")]
-async fn known_issue_in_one_round_trip_a_chain_continues_with_a_lost_header_on_two_of_five() {
-    let (_, app) = start_app(5, &[], None).await;
-    app.interrupt_post(&app.primary, SingleRoundTrip, &[0, 1])
-        .await;
-    let issue = "too few fragments and too few denials";
-    assert_chain_continues(&app, &app.add_host(), issue).await;
+async fn with_a_fast_quorum_a_takeover_beside_a_silent_validator_needs_the_bytes() {
+    let (world, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
+    let state_root = app.interrupt_prepare(app.primary, FastQuorum, &[0]).await;
+    let standby = app.add_host();
+    let result = app.continue_chain(standby).await;
+    assert!(
+        matches!(&result, Err(WriteError::PendingUnrecoverable { header, .. }) if header.state_root == state_root),
+        "{result:?}"
+    );
+    let (process, writer) = app.start_writer(standby, |_, _| true);
+    let post = writer.post_block(create_block(state_root), state_root, Some(1));
+    post.await.unwrap();
+    process.kill();
+    assert_eq!(app.continue_chain(standby).await.unwrap(), 2);
+    finish_test(&world);
+}
+
+/// The header is signed on the strength of the liar's answer, and reaches one validator.
+#[tokio::test(start_paused = true)]
+async fn a_signed_header_is_finished_beside_each_liar() {
+    for behavior in ValidatorBehavior::list_adversaries() {
+        for flow in [FastQuorum, OneCall] {
+            let (_, app) = start_app(4, &[(3, *behavior)], None).await;
+            app.interrupt_post(app.primary, flow, &[0]).await;
+            assert_lost_header_is_finished(&app).await;
+        }
+    }
 }

@@ -174,10 +174,7 @@ async fn after_a_forced_recovery_ancestors_are_completed_once_their_blobs_are_po
     let world = start_custom_network(4, &[], None).await;
     let (app, validators) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 6, 1.0);
-    let head = app
-        .propose_chain(&chain, None, &validators[..3])
-        .await
-        .pop();
+    let head = app.propose_chain(&chain, &validators[..3]).await.pop();
     (app.submit_certificate(&head.unwrap().unwrap(), &validators[2..3])).await;
     wipe_and_force_recovery(&world, &validators[..2], 1).await;
     sleep(Duration::from_secs(300)).await;

@@ -59,7 +59,7 @@ async fn a_liar_cannot_prove_the_rival_of_an_ancestor() {
         app.create_chain(None, 3, 1.0),
     );
     let top = app
-        .propose_chain(&chain, None, &to_indexes(&[1, 2]))
+        .propose_chain(&chain, &to_indexes(&[1, 2]))
         .await
         .remove(3);
     app.submit_certificate(&top.unwrap(), &[TARGET]).await;
@@ -73,7 +73,7 @@ async fn a_liar_cannot_prove_the_rival_of_an_ancestor() {
         let response = liar.call(TARGET, &Request::ProveAncestors { headers });
         assert_eq!(response.await.is_ok(), is_final);
         let now = world.read_true_time();
-        let body = app.sign_header(drafts[2], now - Duration::from_secs(3), None);
+        let body = app.sign_header(drafts[2], now - Duration::from_secs(3));
         let has_voted = send_completion(&liar, &app, (&body, drafts[2]), now, TARGET);
         assert_eq!(has_voted.await, is_final);
     }
@@ -87,7 +87,7 @@ async fn a_forged_completion_does_not_wait_for_its_predecessor() {
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let draft = app.create_chain(None, 2, 1.0).remove(1);
     let signed_at = world.read_true_time() - Duration::from_secs(3);
-    let mut body = app.sign_header(&draft, signed_at, None);
+    let mut body = app.sign_header(&draft, signed_at);
     if let ProposalBody::State(state) = &mut body {
         state.signed_header.header.state_root = StateRoot::ZERO;
     }

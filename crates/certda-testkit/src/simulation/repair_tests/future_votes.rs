@@ -24,7 +24,7 @@ async fn hidden_states_and_blobs_from_clocks_that_were_ahead_outlast_all_disks()
         let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
         step_all_clocks(&world, DAY).await;
         let drafts = app.create_chain(None, 4, 1.0);
-        let certificates = app.propose_chain(&drafts[..3], None, &signers).await;
+        let certificates = app.propose_chain(&drafts[..3], &signers).await;
         assert!(certificates.iter().all(Option::is_some));
         app.propose_blob(&drafts[3], &signers).await.unwrap();
         world.set_common_clock_offset(Duration::ZERO);
@@ -82,7 +82,7 @@ async fn a_liar_cannot_complete_a_future_proposal_that_no_correct_validator_acce
         let (draft, voters) = (app.create_draft(None, true), world.scenario.list_honest());
         app.propose_blob(&draft, &voters).await.unwrap();
         let signed_at = world.read_true_time() + DAY;
-        let header = app.sign_header(&draft, signed_at, None);
+        let header = app.sign_header(&draft, signed_at);
         for body in [app.sign_blob(&draft, signed_at), header] {
             for timestamp in [world.read_true_time(), signed_at] {
                 let has_voted = send_completion(&liar, &app, (&body, &draft), timestamp, TARGET);
@@ -111,7 +111,7 @@ async fn a_completer_with_a_fast_clock_promises_nothing_from_that_time() {
     let mut blob_ids = Vec::new();
     for app in (0..16).map(|_| create_app(&world)) {
         let chain = app.create_chain(None, 1, 1.0);
-        (app.propose_chain(&chain, None, &world.scenario.list_honest())).await;
+        (app.propose_chain(&chain, &world.scenario.list_honest())).await;
         blob_ids.push(chain[0].header.blob_id);
     }
     world.set_clock_error(TARGET.to_usize(), 100_000);
@@ -135,7 +135,7 @@ async fn states_that_are_completed_while_all_clocks_are_behind_keep_their_retent
         let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
         step_all_clocks(&world, DAY).await;
         let chain = app.create_chain(None, 5, 1.0);
-        let certificates = app.propose_chain(&chain, None, &signers).await;
+        let certificates = app.propose_chain(&chain, &signers).await;
         let head = certificates[4].as_ref().unwrap();
         if is_head_submitted {
             app.submit_certificate(head, &signers).await;
@@ -161,7 +161,7 @@ async fn a_future_header_gets_no_vote_on_the_receipts_of_its_blob() {
     let (draft, voters) = (app.create_draft(None, true), world.scenario.list_honest());
     step_all_clocks(&world, DAY).await;
     let signed_at = world.read_true_time();
-    let header = app.sign_header(&draft, signed_at, None);
+    let header = app.sign_header(&draft, signed_at);
     app.propose_body(&header, &draft, &voters).await.unwrap();
     world.set_common_clock_offset(Duration::ZERO);
     let create_request = |body: &ProposalBody, timestamp, receipts| {
@@ -200,7 +200,7 @@ async fn the_proof_of_a_hidden_invalid_blob_from_clocks_that_were_ahead_lasts_as
         step_all_clocks(&world, DAY).await;
         let chain = [app.create_draft(None, false)];
         let hidden = match has_state {
-            true => app.propose_chain(&chain, None, &signers).await.remove(0),
+            true => app.propose_chain(&chain, &signers).await.remove(0),
             false => app.propose_blob(&chain[0], &signers).await,
         };
         let hidden = hidden.unwrap();

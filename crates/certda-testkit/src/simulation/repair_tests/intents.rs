@@ -11,11 +11,14 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Every writer has an empty log and a wrong clock, and cannot reach `f` validators. Two of three
+/// Every writer has a wrong clock, and cannot reach `f` validators. Two of three
 /// are killed after a number of requests that covers each step of a failover and of two posts.
 #[tokio::test(start_paused = true)]
 async fn writers_that_are_killed_at_every_step_sign_one_chain() {
-    for validator_count in [4, 5, 7] {
+    for (validator_count, has_fast_quorum) in [4, 5, 7]
+        .into_iter()
+        .flat_map(|count| [(count, false), (count, true)])
+    {
         let (world, app) = start_app(validator_count, &[], None).await;
         let (validator_count, max_faulty) = (
             usize::from(validator_count),
@@ -27,13 +30,15 @@ async fn writers_that_are_killed_at_every_step_sign_one_chain() {
             (0..max_request_count).flat_map(|limit| [limit, max_request_count - limit, usize::MAX]);
         for (index, request_limit) in request_limits.enumerate() {
             let (host, signed_headers) = (app.add_host(), headers.clone());
-            world.set_clock_offset(host.host, Duration::from_secs(index as u64 % 5));
+            world.set_clock_offset(host, Duration::from_secs(index as u64 % 5));
             let request_count = AtomicUsize::new(0);
-            let (process, writer) = app.start_writer(&host, move |validator, request| {
+            let (process, writer) = app.start_writer(host, move |validator, request| {
                 signed_headers.lock().extend(find_proposed_header(request));
                 request_count.fetch_add(1, Ordering::Relaxed) < request_limit
                     && (validator.to_usize() + index) % validator_count >= max_faulty
             });
+            let fast_quorum = validator_count - max_faulty * usize::from(has_fast_quorum);
+            let writer = writer.with_fast_quorum(fast_quorum).unwrap();
             let post = |flow| post_state(&writer, flow, StateRoot(world.random.draw_bytes()));
             let posts = join_all([OneCall, TwoCalls].map(post));
             if request_limit == usize::MAX {
@@ -54,14 +59,14 @@ async fn writers_that_are_killed_at_every_step_sign_one_chain() {
 #[tokio::test(start_paused = true)]
 async fn an_intent_outlasts_the_disks_of_all_validators() {
     let (world, app) = start_app(4, &[], None).await;
-    let (process, writer) = app.start_writer(&app.primary, |_, request| {
+    let (process, writer) = app.start_writer(app.primary, |_, request| {
         find_proposed_header(request).is_none()
     });
     let state_root = StateRoot([1; 32]);
     post_state(&writer, OneCall, state_root).await.unwrap_err();
     process.kill();
     replace_disks(&world, &[0, 1, 2, 3]).await;
-    assert_eq!(app.continue_chain(&app.add_host()).await.unwrap(), 2);
+    assert_eq!(app.continue_chain(app.add_host()).await.unwrap(), 2);
     let state = create_reader(&world).get_state(app.grant.app_id, 1).await;
     assert_eq!(
         state.unwrap().subject.state_header().unwrap().state_root,
@@ -74,7 +79,7 @@ async fn an_intent_outlasts_the_disks_of_all_validators() {
 #[tokio::test(start_paused = true)]
 async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_died() {
     let (world, app) = start_app(4, &[], None).await;
-    let (process, writer) = app.start_writer(&app.primary, |validator, request| {
+    let (process, writer) = app.start_writer(app.primary, |validator, request| {
         validator.0 != 3 && !matches!(request, Request::SubmitCertificate { .. })
     });
     assert_eq!(
@@ -87,10 +92,13 @@ async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_d
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(3600));
     let promise_count = Arc::new(AtomicUsize::new(0));
     let counter = promise_count.clone();
-    let (process, writer) = app.start_writer(&app.add_host(), move |_, request| {
-        let is_new_round = matches!(request, Request::PromiseRound { round: Some(_), .. });
+    let (process, writer) = app.start_writer(app.add_host(), move |_, request| {
+        let is_new_round = matches!(request, Request::PromiseRound(_));
         counter.fetch_add(is_new_round.into(), Ordering::Relaxed);
-        !matches!(request, Request::Propose(_) | Request::AcceptIntent(_))
+        !matches!(
+            request,
+            Request::Propose(_) | Request::StoreBlob(_) | Request::ConfirmIntent(_)
+        )
     });
     tokio::time::timeout(Duration::from_secs(1), writer.synchronize())
         .await

@@ -17,7 +17,7 @@ pub(super) async fn put_app_in_debt(world: &Arc<World>, app: &ScriptedApp) {
     let (network_id, app_id, label) = (world.network.id(), app.grant.app_id, "debt".to_owned());
     let grant = AppGrant::sign(&world.admin_key, network_id, app_id, label, 1, quota);
     let client = world.create_client(&app.process, None);
-    let writer = Writer::with_log(client, app.key.clone(), grant, MemoryLog::default()).unwrap();
+    let writer = Writer::new(client, app.key.clone(), grant).unwrap();
     writer.post_blob(vec![0; 100_000].into()).await.unwrap();
     writer.flush().await;
 }

@@ -63,7 +63,7 @@ async fn a_repeated_vote_for_a_header_delays_ready_again() {
     let world = start_custom_network(7, &[(6, LIAR)], None).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let draft = app.create_draft(None, true);
-    let body = app.sign_header(&draft, world.read_true_time(), None);
+    let body = app.sign_header(&draft, world.read_true_time());
     app.propose_body(&body, &draft, &to_indexes(&[1, 2])).await;
     sleep(Duration::from_secs(600)).await;
     let now = world.read_true_time();
@@ -91,7 +91,7 @@ async fn refused_completions_store_no_more_than_the_quota() {
     let started_at = Instant::now();
     for _ in 0..300 {
         let draft = app.create_draft(Some(&unknown), true);
-        let body = app.sign_header(&draft, read_overdue_time(&world), None);
+        let body = app.sign_header(&draft, read_overdue_time(&world));
         let now = world.read_true_time();
         assert!(!send_completion(&liar, &app, (&body, &draft), now, TARGET).await);
         sleep(Duration::from_millis(20)).await;
@@ -196,7 +196,7 @@ async fn check_limit_of_overdue_ancestors(peer_latency: Duration) {
     'attack: for _ in 0..8 {
         let mut top = None;
         for draft in app.create_chain(previous.as_ref(), 100, 1.0) {
-            let body = app.sign_header(&draft, read_overdue_time(&world), None);
+            let body = app.sign_header(&draft, read_overdue_time(&world));
             let now = world.read_true_time();
             let send = |voter: &_| send_completion(&liar, &app, (&body, &draft), now, *voter);
             if join_all(signers.iter().map(send)).await.contains(&false) {
@@ -304,13 +304,13 @@ async fn the_blob_of_an_expired_ancestor_that_a_liar_certifies_again_is_complete
     let world = start_network_with_parameters(7, &[(6, LIAR)], parameters).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (chain, validators) = (app.create_chain(None, 2, 1.0), world.scenario.list_honest());
-    for certificate in app.propose_chain(&chain, None, &validators).await {
+    for certificate in app.propose_chain(&chain, &validators).await {
         (app.submit_certificate(&certificate.unwrap(), &validators)).await;
     }
     sleep(2 * RETENTION.unwrap()).await;
     let (draft, signed_at) = (&chain[0], read_overdue_time(&world));
     assert_eq!(list_holders(&world, draft.header.blob_id).await, []);
-    let body = app.sign_header(draft, signed_at, None);
+    let body = app.sign_header(draft, signed_at);
     for &voter in &validators[..4] {
         assert!(send_completion(&liar, &app, (&body, draft), signed_at, voter).await);
     }
@@ -325,7 +325,7 @@ async fn known_issue_a_state_that_is_certified_just_before_its_signature_expires
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (draft, now) = (app.create_draft(None, true), world.read_true_time());
     let signed_at = now + Duration::from_secs(2) - RETENTION.unwrap();
-    let body = app.sign_header(&draft, signed_at, None);
+    let body = app.sign_header(&draft, signed_at);
     for voter in world.scenario.list_honest() {
         assert!(send_completion(&liar, &app, (&body, &draft), now, voter).await);
     }
@@ -364,7 +364,7 @@ async fn later_votes_of_two_kinds_do_not_replace_those_of_a_hidden_certificate()
         .map(|size| app.encode_draft(None, StateRoot::ZERO, vec![1; size].into(), true));
     app.propose_blob(&draft, &validators[..4]).await.unwrap();
     let now = world.read_true_time();
-    let body = app.sign_header(&draft, now + Duration::from_secs(2) - retention, None);
+    let body = app.sign_header(&draft, now + Duration::from_secs(2) - retention);
     for &voter in &validators[..2] {
         assert!(send_completion(&liar, &app, (&body, &draft), now, voter).await);
     }
@@ -383,9 +383,9 @@ async fn the_completion_of_an_old_header_supports_no_vote_for_its_successor() {
         let (app, liar) = (create_app(&world), connect_liar(&world));
         let chain = app.create_chain(None, 2, 1.0);
         let now = world.read_true_time();
-        let old = app.sign_header(&chain[0], now - Duration::from_secs(100), None);
+        let old = app.sign_header(&chain[0], now - Duration::from_secs(100));
         assert!(send_completion(&liar, &app, (&old, &chain[0]), now, TARGET).await);
-        let successor = app.sign_header(&chain[1], world.read_true_time(), None);
+        let successor = app.sign_header(&chain[1], world.read_true_time());
         app.propose_body(&successor, &chain[1], &[TARGET]).await;
         assert_eq!(get_status(&world).unwrap().vote_count, 1);
         finish_test(&world);

@@ -64,7 +64,7 @@ async fn votes_outlast_read_errors_on_all_their_fragments() {
     post_blobs(&world, 50, None).await;
     let drafts = app.create_chain(None, 4, 1.0);
     let head = app
-        .propose_chain(&drafts[..3], None, &validators[..3])
+        .propose_chain(&drafts[..3], &validators[..3])
         .await
         .pop();
     (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
@@ -150,7 +150,7 @@ async fn no_ancestor_blob_is_denied_during_read_errors() {
     // They fill the first block of each log.
     post_blobs(&world, 50, None).await;
     let drafts = app.create_chain(None, 4, 1.0);
-    let head = (app.propose_chain(&drafts, None, &validators[..3]).await).pop();
+    let head = (app.propose_chain(&drafts, &validators[..3]).await).pop();
     (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
     sleep(Duration::from_secs(2)).await;
     for index in &validators {
@@ -232,7 +232,7 @@ async fn a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one() {
         }
         flip_fragment_bit(&world, TARGET, blob_id).await;
         let body = match is_state {
-            true => app.sign_header(&draft, world.read_true_time(), None),
+            true => app.sign_header(&draft, world.read_true_time()),
             false => app.sign_blob(&draft, world.read_true_time()),
         };
         let fragment = None;

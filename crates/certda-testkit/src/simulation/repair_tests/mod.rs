@@ -9,6 +9,7 @@ mod completion_limits;
 mod completion_load;
 mod completion_timestamps;
 mod debt_checks;
+mod dishonest_intents;
 mod expired_ranges;
 mod failover_app;
 mod failovers;
@@ -51,8 +52,8 @@ use super::scripted_app::{Draft, ScriptedApp};
 use super::world::World;
 use crate::apps::{AppBehavior, Attack, DishonestApp};
 use crate::history::History;
-use crate::validators::ValidatorBehavior;
-use certda_client::{MemoryLog, ReadError, Reader, Writer};
+use crate::validators::{ValidatorBehavior, omit_intents};
+use certda_client::{ReadError, Reader, Writer};
 use certda_core::{
     AppId, BlobId, Bucket, CertificateKey, FragmentAnswer, List, Parameters, Request, Response,
     StateRoot, SubjectHash, Thresholds, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus,
@@ -153,7 +154,7 @@ async fn post_sized_blobs(
     let process = Process::start(world, world.add_host());
     let (key, grant) = world.admit_app("honest");
     let client = world.create_client(&process, reachable);
-    let writer = &Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    let writer = &Writer::new(client, key, grant).unwrap();
     let posts = (0..count).map(|index| async move {
         sleep(Duration::from_millis(20 * index)).await;
         let mut blob = index.to_le_bytes().to_vec();
@@ -210,7 +211,7 @@ fn create_writer(world: &Arc<World>) -> (Arc<Process>, Writer) {
     let process = Process::start(world, world.add_host());
     let (key, grant) = world.admit_app("honest");
     let client = world.create_client(&process, None);
-    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    let writer = Writer::new(client, key, grant).unwrap();
     (process, writer)
 }
 

@@ -19,7 +19,7 @@ async fn start_with_app(is_connected: bool) -> (Arc<World>, ScriptedApp) {
 async fn post_without_target(app: &ScriptedApp, count: usize) -> Vec<(ProposalBody, Draft)> {
     let (validators, mut proposals) = (to_indexes(&[1, 2, 3]), Vec::new());
     for draft in app.create_chain(None, count, 1.0) {
-        let body = app.sign_header(&draft, app.world.read_true_time(), None);
+        let body = app.sign_header(&draft, app.world.read_true_time());
         let pause = sleep(Duration::from_secs(1));
         let certificate = app.propose_body(&body, &draft, &validators).await.unwrap();
         app.submit_certificate(&certificate, &validators).await;

@@ -35,7 +35,7 @@ fn create_state_completion(app: &ScriptedApp, draft: &Draft) -> Box<Completion> 
     Box::new(Completion {
         grant: app.grant.clone(),
         proposal: Proposal {
-            body: app.sign_header(draft, timestamp - Duration::from_secs(3), None),
+            body: app.sign_header(draft, timestamp - Duration::from_secs(3)),
             fragment: None,
         },
         timestamp,
@@ -77,7 +77,7 @@ async fn an_earlier_proof_gets_no_vote_for_its_state() {
 #[tokio::test(start_paused = true)]
 async fn a_completer_renews_the_proof_before_it_certifies_the_state() {
     let (world, app, draft, _) = certify_old_proof().await;
-    let body = app.sign_header(&draft, world.read_true_time(), None);
+    let body = app.sign_header(&draft, world.read_true_time());
     app.propose_body(&body, &draft, &to_indexes(&[1])).await;
     sleep(Duration::from_secs(280)).await;
     let reader = create_reader(&world);
@@ -251,8 +251,7 @@ async fn an_adopted_lock_on_an_oversized_proof_does_not_keep_peers_from_ready() 
     app.propose_blob(&draft, &to_indexes(&[1, 2, 3])).await;
     sleep(Duration::from_secs(30)).await;
     draft.header.blob_id = (read_proof_certificate(&world, &draft).await.subject).stored_blob_id();
-    let ProposalBody::State(proposal) = app.sign_header(&draft, world.read_true_time(), None)
-    else {
+    let ProposalBody::State(proposal) = app.sign_header(&draft, world.read_true_time()) else {
         panic!("expected a state proposal");
     };
     let state = AppState {
@@ -272,8 +271,8 @@ async fn an_adopted_lock_on_an_oversized_proof_does_not_keep_peers_from_ready() 
         is_current: true,
     };
     script_responses(&world, ValidatorIndex(6), move |request| match request {
-        Request::CatchUpWithIntents { .. } => Some(Response::Apps(page.clone())),
-        Request::GetUnresolvedAge => Some(Response::Refused(Refusal::Overloaded)),
+        Request::CatchUp { .. } => Some(omit_intents(page.clone())),
+        Request::GetUnresolvedAge { .. } => Some(Response::Refused(Refusal::Overloaded)),
         _ => None,
     });
     // The full pass then needs the liar's answer.

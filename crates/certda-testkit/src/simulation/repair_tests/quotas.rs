@@ -131,8 +131,8 @@ async fn a_liar_cannot_renew_a_blob_or_a_header_for_ever() {
     let app = create_app(&world);
     let [blob, header, rival] = [(); 3].map(|()| [app.create_draft(None, true)]);
     (app.propose_blob(&blob[0], &to_indexes(&[0, 1, 2, 3, 4, 5, 6]))).await;
-    (app.propose_chain(&header, None, &to_indexes(&[0, 1, 5, 6]))).await;
-    (app.propose_chain(&rival, None, &to_indexes(&[2, 3, 4]))).await;
+    (app.propose_chain(&header, &to_indexes(&[0, 1, 5, 6]))).await;
+    (app.propose_chain(&rival, &to_indexes(&[2, 3, 4]))).await;
     let count_votes = || get_status(&world).unwrap().vote_count;
     sleep(retention + Duration::from_secs(1)).await;
     let vote_count = count_votes();

@@ -51,7 +51,7 @@ async fn a_repeated_blob_is_completed_and_survives_the_replacement_of_its_signer
 #[tokio::test(start_paused = true)]
 async fn a_repeated_header_is_completed() {
     let world = start_default_network(None).await;
-    hide_and_repeat(&world, |app, draft, now| app.sign_header(draft, now, None)).await;
+    hide_and_repeat(&world, |app, draft, now| app.sign_header(draft, now)).await;
     wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
 }

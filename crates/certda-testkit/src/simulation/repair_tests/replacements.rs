@@ -1,4 +1,4 @@
-//! An honest app that has lost its log crashes between a certificate and its submission. `n = 4`.
+//! A writer that has taken over crashes between a certificate and its submission. `n = 4`.
 
 use super::proof_retention::replace_disks;
 use super::*;
@@ -13,15 +13,19 @@ async fn read_first_header(app: &ScriptedApp) -> Option<StateHeader> {
 
 /// One signer stops, so the completion needs the validator that has not voted too.
 #[tokio::test(start_paused = true)]
-async fn a_denial_of_the_next_sequence_does_not_block_a_completion() {
+async fn a_mark_and_a_replacement_of_the_next_sequence_do_not_block_a_completion() {
     let world = start_custom_network(4, &[], None).await;
     let app = create_app(&world);
     let chain = app.create_chain(None, 1, 1.0);
-    let certificates = app
-        .propose_chain(&chain, None, &to_indexes(&[0, 1, 2]))
-        .await;
+    let certificates = app.propose_chain(&chain, &to_indexes(&[0, 1, 2])).await;
     assert!(certificates[0].is_some());
-    app.collect_denials(1, &world.scenario.list_honest()).await;
+    let validators = world.scenario.list_honest();
+    assert_eq!(
+        app.send_mark(app.sign_mark(1, 0, 128), &validators).await,
+        4
+    );
+    let successor = app.create_draft(Some(&chain[0].header), true);
+    app.confirm_replacement(1, &successor, &validators).await;
     (world.cluster.lock().get_node(TARGET)).stop_for(Duration::from_secs(3600));
     sleep(Duration::from_secs(30)).await;
     assert_eq!(read_first_header(&app).await, Some(chain[0].header));
@@ -29,18 +33,15 @@ async fn a_denial_of_the_next_sequence_does_not_block_a_completion() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_denial_waits_for_the_certificate_of_its_predecessor() {
+async fn a_mark_needs_the_certificate_of_its_predecessor() {
     let world = start_custom_network(4, &[], None).await;
     let (app, validators) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 1, 1.0);
-    let certificates = app.propose_chain(&chain, None, &validators).await;
-    let submit_later = async {
-        sleep(Duration::from_millis(250)).await;
-        app.submit_certificate(certificates[0].as_ref().unwrap(), &validators)
-            .await;
-    };
-    let (denials, ()) = tokio::join!(app.collect_denials(1, &validators), submit_later);
-    assert_eq!(denials.unwrap().signers.signer_count(), 4);
+    let certificates = app.propose_chain(&chain, &validators).await;
+    let mark = app.sign_mark(1, 1, 129);
+    assert_eq!(app.send_mark(mark, &validators).await, 0);
+    (app.submit_certificate(certificates[0].as_ref().unwrap(), &validators)).await;
+    assert_eq!(app.send_mark(mark, &validators).await, 4);
     finish_test(&world);
 }
 
@@ -51,11 +52,9 @@ async fn known_issue_a_hidden_replacement_is_completed_after_a_signer_loses_its_
     let world = start_custom_network(4, &[], None).await;
     let (app, signers) = (create_app(&world), to_indexes(&[1, 2, 3]));
     let [lost, replacement] = [(); 2].map(|()| app.create_chain(None, 1, 1.0));
-    app.propose_chain(&lost, None, &[TARGET]).await;
-    let denials = app.collect_denials(0, &signers).await.unwrap();
-    let certificates = app
-        .propose_chain(&replacement, Some(denials), &signers)
-        .await;
+    app.propose_chain(&lost, &[TARGET]).await;
+    assert_eq!(app.send_mark(app.sign_mark(1, 0, 128), &signers).await, 3);
+    let certificates = app.propose_headers(&replacement, true, &signers).await;
     assert!(certificates[0].is_some());
     replace_disks(&world, &[3]).await;
     wait_for_all_holders(&world, replacement[0].header.blob_id, 60).await;

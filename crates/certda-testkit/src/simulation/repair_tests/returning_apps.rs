@@ -12,7 +12,7 @@ async fn certificates_from_before_a_forced_recovery_halt_no_validator() {
     for signers in [&validators[..3], &validators[1..]] {
         let app = create_app(&world);
         let chain = app.create_chain(None, 1, 1.0);
-        let certificate = app.propose_chain(&chain, None, signers).await.remove(0);
+        let certificate = app.propose_chain(&chain, signers).await.remove(0);
         lost_heads.push((app, certificate.unwrap()));
     }
     for &index in &validators {
@@ -38,7 +38,7 @@ async fn certificates_from_before_a_forced_recovery_halt_no_validator() {
     for (app, certificate) in lost_heads {
         app.submit_certificate(&certificate, &validators).await;
         let successor = app.create_draft(certificate.subject.state_header(), true);
-        let body = app.sign_header(&successor, world.read_true_time(), None);
+        let body = app.sign_header(&successor, world.read_true_time());
         for &index in &validators {
             let response = app.send_proposal(body.clone(), &successor, index).await;
             assert!(

@@ -12,7 +12,7 @@ const LIAR: ValidatorIndex = ValidatorIndex(6);
 const VOTERS: [u16; 4] = [0, 1, 2, 3];
 
 fn sign_proposal(app: &ScriptedApp, draft: &Draft, timestamp: Timestamp) -> StateProposal {
-    match app.sign_header(draft, timestamp, None) {
+    match app.sign_header(draft, timestamp) {
         ProposalBody::State(proposal) => proposal,
         body => panic!("expected a state, found {body:?}"),
     }
@@ -40,9 +40,7 @@ fn report_locks(app: &ScriptedApp, proposals: Vec<StateProposal>, voter: Validat
         is_current: true,
     };
     script_responses(world, LIAR, move |request| match request {
-        Request::CatchUp { after: None } | Request::CatchUpWithIntents { after: None } => {
-            Some(Response::Apps(page.clone()))
-        }
+        Request::CatchUp { after: None } => Some(omit_intents(page.clone())),
         Request::GetAttestedHeaders { .. } => {
             Some(Response::AttestedHeaders(List(vec![attested.clone()])))
         }
@@ -59,8 +57,8 @@ async fn check_hidden_ancestor(create_lies: impl Fn(&ScriptedApp, &Draft) -> Vec
         app.create_chain(None, 1, 1.0),
         app.create_chain(None, 2, 1.0),
     );
-    app.propose_chain(&rival, None, &to_indexes(&[4, 5])).await;
-    let certificates = app.propose_chain(&chain, None, &to_indexes(&VOTERS)).await;
+    app.propose_chain(&rival, &to_indexes(&[4, 5])).await;
+    let certificates = app.propose_chain(&chain, &to_indexes(&VOTERS)).await;
     for (step, voter) in VOTERS.repeat(3).into_iter().enumerate() {
         let lies = create_lies(&app, &chain[0]);
         let is_forged = (VOTERS.len()..2 * VOTERS.len()).contains(&step);
@@ -137,7 +135,7 @@ async fn an_adopted_ancestor_withholds_the_denial_of_a_foreign_blob_only_until_i
     let locks = &list_app_states(&world, app.grant.app_id).await[0].locks;
     assert!(locks.find_lock(&rival.header).is_some_and(Lock::is_binding));
     let chain = app.create_chain(None, 3, 1.0);
-    let head = (app.propose_chain(&chain, None, &validators[1..]).await).pop();
+    let head = (app.propose_chain(&chain, &validators[1..]).await).pop();
     (app.submit_certificate(&head.unwrap().unwrap(), &validators)).await;
     sleep(Duration::from_secs(2)).await;
     let answer = read_fragment_answer(&world, blob_id).await;

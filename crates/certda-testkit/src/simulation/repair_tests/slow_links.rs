@@ -50,11 +50,7 @@ async fn ancestors_delay_ready_for_as_long_as_their_completion_makes_progress() 
     let (app, signers) = (create_app(&world), to_indexes(&[0, 1, 2]));
     let (chain, mut top) = (app.create_chain(None, 120, 1.0), None);
     for drafts in chain.chunks(20) {
-        top = app
-            .propose_chain(drafts, None, &signers)
-            .await
-            .pop()
-            .unwrap();
+        top = app.propose_chain(drafts, &signers).await.pop().unwrap();
     }
     app.submit_certificate(&top.unwrap(), &signers).await;
     wipe_target(&world);
@@ -79,7 +75,7 @@ async fn a_crashed_apps_window_of_states_is_completed_in_15_s_on_a_distant_netwo
     set_peer_latency(&world, Duration::from_millis(75));
     let (app, signers) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 64, 1.0);
-    let certificates = app.propose_chain(&chain, None, &signers).await;
+    let certificates = app.propose_chain(&chain, &signers).await;
     assert!(certificates.iter().all(Option::is_some));
     wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
@@ -91,7 +87,7 @@ async fn a_window_of_ancestors_is_completed_in_15_s_on_a_distant_network() {
     set_peer_latency(&world, Duration::from_millis(150));
     let (app, signers) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 64, 1.0);
-    let top = app.propose_chain(&chain, None, &signers).await.pop();
+    let top = app.propose_chain(&chain, &signers).await.pop();
     app.submit_certificate(&top.unwrap().unwrap(), &signers)
         .await;
     let duration = wait_for_success(240, async || check_convergence(&world).await).await;
@@ -114,10 +110,7 @@ async fn ancestors_on_k_validators_are_completed_in_15_s_on_a_distant_network() 
         app.submit_certificate(&certificate, &validators).await;
     }
     set_peer_latency(&world, Duration::from_millis(150));
-    let top = app
-        .propose_chain(&chain, None, &validators[..3])
-        .await
-        .pop();
+    let top = app.propose_chain(&chain, &validators[..3]).await.pop();
     (app.submit_certificate(&top.unwrap().unwrap(), &validators)).await;
     wait_for_success(15, async || check_convergence(&world).await).await;
     finish_test(&world);
@@ -137,9 +130,7 @@ async fn measure_window_completion(
     let world = start_network_with_parameters(7, &silent, parameters).await;
     let (app, validators) = (create_app(&world), world.scenario.list_honest());
     let chain = app.create_chain(None, 64, 1.0);
-    let certificates = app
-        .propose_chain(&chain, None, &validators[..signer_count])
-        .await;
+    let certificates = app.propose_chain(&chain, &validators[..signer_count]).await;
     assert!(certificates.iter().all(Option::is_some));
     world.block_links(&[0, 1, 2, 3], &[4], outage);
     sleep(outage).await;
@@ -192,7 +183,7 @@ async fn hundreds_of_overdue_ancestors_are_completed_beside_silent_validators() 
         for window in chain.chunks(100) {
             let mut top = None;
             for drafts in window.chunks(20) {
-                top = (app.propose_chain(drafts, None, &validators[..3]).await).pop();
+                top = (app.propose_chain(drafts, &validators[..3]).await).pop();
             }
             (app.submit_certificate(&top.unwrap().unwrap(), &validators)).await;
         }

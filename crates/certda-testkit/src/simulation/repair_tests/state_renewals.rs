@@ -11,7 +11,7 @@ use certda_core::Certificate;
 const SIGNERS: [u16; 3] = [0, 1, 2];
 
 async fn certify_chain(app: &ScriptedApp, chain: &[Draft], signers: &[u16]) -> Vec<Certificate> {
-    let certificates = app.propose_chain(chain, None, &to_indexes(signers)).await;
+    let certificates = app.propose_chain(chain, &to_indexes(signers)).await;
     certificates.into_iter().map(Option::unwrap).collect()
 }
 
@@ -132,7 +132,7 @@ async fn renewals_that_a_liar_requests_are_charged_to_the_app() {
     let mut vote_count = 0;
     for draft in &chain {
         let signed_at = world.read_true_time() - Duration::from_secs(3);
-        let body = app.sign_header(draft, signed_at, None);
+        let body = app.sign_header(draft, signed_at);
         let request = send_completion(&liar, &app, (&body, draft), signed_at, TARGET);
         vote_count += u64::from(futures::join!(request, sleep(Duration::from_millis(100))).0);
     }

@@ -191,13 +191,14 @@ async fn after_an_undetected_rollback_a_hidden_blob_is_repaired_before_ready_and
     finish_test(&world);
 }
 
-/// Proposes a header to `voters`, rolls `TARGET` back, and returns whether a quorum with it denies the header.
+/// Proposes a header to `voters`, rolls `TARGET` back, and returns whether a quorum with it promises a round
+/// without a binding lock on the header.
 async fn is_header_denied_after_rollback(voters: &[u16]) -> bool {
     let world = start_network(None).await;
     take_backup(&world, TARGET);
     let app = create_app(&world);
     let draft = app.create_draft(None, true);
-    let body = app.sign_header(&draft, world.read_true_time(), None);
+    let body = app.sign_header(&draft, world.read_true_time());
     for index in to_indexes(voters) {
         let response = app.send_proposal(body.clone(), &draft, index).await;
         assert!(
@@ -208,9 +209,10 @@ async fn is_header_denied_after_rollback(voters: &[u16]) -> bool {
     roll_back_target(&world);
     wait_until_ready(&world).await;
     let quorum = to_indexes(&[0, 2, 3, 4, 5, 6, 7, 8, 9]);
-    let denials = app.collect_denials(0, &quorum).await;
+    let promises = app.collect_promises(1, &quorum).await;
     world.cluster.lock().stop_all();
-    denials.is_some()
+    assert_eq!(promises.len(), quorum.len());
+    (promises.iter()).all(|promise| !promise.locks.may_be_bound(&draft.header))
 }
 
 #[tokio::test(start_paused = true)]

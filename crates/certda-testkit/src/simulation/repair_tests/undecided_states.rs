@@ -13,11 +13,7 @@ async fn post_before_outage(
 ) -> Vec<Draft> {
     let (app, signers) = (create_app(world), to_indexes(signers));
     let chain = app.create_chain(None, 5, 1.0);
-    let head = app
-        .propose_chain(&chain, None, &signers)
-        .await
-        .remove(4)
-        .unwrap();
+    let head = app.propose_chain(&chain, &signers).await.remove(4).unwrap();
     if is_head_submitted {
         app.submit_certificate(&head, &signers).await;
     }

@@ -321,8 +321,7 @@ async fn a_later_promise_of_fewer_than_k_validators_adds_no_backlog() {
     for reachable in [None, Some([1, 2, 4].map(ValidatorIndex).into())] {
         let has_quorum = reachable.is_none();
         let client = world.create_client(&process, reachable);
-        let log = MemoryLog::default();
-        let writer = Writer::with_log(client, key.clone(), grant.clone(), log).unwrap();
+        let writer = Writer::new(client, key.clone(), grant.clone()).unwrap();
         let result = writer.post_blob(vec![7].into()).await;
         assert_eq!(result.is_ok(), has_quorum);
         writer.flush().await;
