@@ -93,8 +93,12 @@ fn list_finishable_blocks<'a>(commit: &str, app: &'a App) -> &'a [String] {
     }
 }
 
+/// Follows the changelog's procedure, with a crash after the migration.
 fn check_whole_network(commit: &str, expected_app_count: usize) {
     let workspace = start_fixture(&format!("networks/{commit}"));
+    workspace.run_json("localnet kill --dir net");
+    workspace.run_json("localnet up --dir net");
+    workspace.wait_until_ready();
     assert_exit_code(&workspace.run_command("audit verify-export export"), 0);
     let app_count = check_apps(&workspace, |app| {
         let finished = finish_pending_blocks(&workspace, app);
@@ -105,7 +109,6 @@ fn check_whole_network(commit: &str, expected_app_count: usize) {
         }
     });
     assert_eq!(app_count, expected_app_count);
-    workspace.wait_until_ready();
 
     // An equivocation finding gives another exit code.
     workspace.run_json("audit replay --all");
@@ -113,7 +116,8 @@ fn check_whole_network(commit: &str, expected_app_count: usize) {
     assert_exit_code(&workspace.run_command("audit verify-export export"), 0);
 }
 
-/// Every quorum then has each validator with a single lock, whose bytes only the app's log has.
+/// The apps start before any validator is `ready`. Every quorum has each validator with a single
+/// lock, whose bytes only the app's log has.
 fn check_without_last_validator(commit: &str) {
     let workspace = start_fixture(&format!("networks/{commit}"));
     workspace.run_json("localnet kill --dir net 3");
