@@ -38,10 +38,12 @@ impl GatewayContext {
     /// Waits until the states before `sequence` are in the writer's window. May take a round.
     pub async fn wait_for_turn(&self, app: &HeldApp, sequence: u64) -> Result<(), ApiError> {
         let turn = app.writer.wait_for_turn(sequence);
-        Ok((self
-            .waiting_writes
-            .run_wait(app.writer.app_id(), sequence, turn))
-        .await??)
+        let result = (self.waiting_writes).run_wait(app.writer.app_id(), sequence, turn);
+        result.await?.map_err(|error| match error {
+            // Nothing of this write was sent, so its outcome is known.
+            WriteError::Timeout { .. } => Reason::Overloaded.with_message(error),
+            error => error.into(),
+        })
     }
 
     pub async fn receive_body(

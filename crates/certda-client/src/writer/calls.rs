@@ -83,6 +83,8 @@ pub(super) struct Gap {
     pub since: Instant,
     /// A post of `sequence` is being received, or will probably be retried.
     pub is_expected: bool,
+    /// A post of `sequence` is being received.
+    pub is_announced: bool,
 }
 
 /// In their order of arrival.
@@ -148,6 +150,8 @@ impl Calls {
     pub fn find_gap_expiry(&self, call: &Call, gap: Gap) -> Option<Instant> {
         let sequence = call.sequence.filter(|own| *own > gap.sequence)?;
         let since = match sequence <= self.compute_max_sequence(gap) {
+            // It holds no block, so it can wait for a slow upload until its deadline.
+            true if gap.is_announced && matches!(call.kind, CallKind::WaitForTurn) => return None,
             true => call.arrived_at.max(gap.since),
             false => call.arrived_at,
         };
@@ -190,6 +194,12 @@ impl Calls {
             ))
         });
         self.refuse_later_calls(timed_out_sequence);
-        self.0.iter().map(|call| get_expiry(self, call)).min()
+        // Nothing signals the end of an announcement.
+        let recheck_at = (gap.filter(|gap| gap.is_announced)).map(|_| now + GAP_TIMEOUT);
+        self.0
+            .iter()
+            .map(|call| get_expiry(self, call))
+            .chain(recheck_at)
+            .min()
     }
 }

@@ -181,6 +181,7 @@ impl Driver {
             sequence,
             since: self.advanced_at,
             is_expected: self.expected_posts.is_expected(sequence),
+            is_announced: self.expected_posts.is_announced(sequence),
         })
     }
 
@@ -190,10 +191,9 @@ impl Driver {
             self.has_calls().then_some(now)
         } else {
             let gap = self.find_gap().filter(|_| self.chain.is_window_empty())?;
-            let is_announced = self.expected_posts.is_announced(gap.sequence);
             let find_time = |call: &Call| {
                 let expiry = self.calls.find_gap_expiry(call, gap)?;
-                Some(if is_announced {
+                Some(if gap.is_announced {
                     expiry
                 } else {
                     call.arrived_at + REORDERING_DELAY

@@ -2,13 +2,15 @@
 
 use crate::support::*;
 use certda_client::Writer;
-use certda_core::{AppId, ProposalBody, Request, StateRoot};
+use certda_core::{AppId, ProposalBody, Refusal, Request, StateRoot};
 use certda_gateway::GatewayConfig;
-use futures::future::join_all;
+use certda_net::CallError;
+use futures::future::{FutureExt, join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A writer that reaches neither validator 3 nor, with a signed header, any other. Also returns the
 /// sequences that it has signed.
@@ -48,6 +50,32 @@ pub async fn leave_pending_blocks(
         results = posts => panic!("expected pending posts, found {results:?}"),
         () = wait_until("the intents", has_all_intents) => writer.app_id(),
     }
+}
+
+/// A gateway with budgets of one largest blob, which must retrieve each pending block: validator 2 is
+/// down, and validator 3 denies its fragment even after its peers have completed the blob. Unless
+/// `can_retrieve`, a retrieval gets only one fragment.
+async fn start_retrieving_gateway(network: &TestNetwork, can_retrieve: bool) -> TestGateway {
+    network.run_localnet("kill 2");
+    let client = network.create_intercepted_client(move |validator, request| match request {
+        Request::StoreBlob(proposal) if validator.0 == 3 && proposal.fragment.is_none() => {
+            let blob_id = proposal.body.subject().blob_id();
+            let refusal = CallError::Refused(Refusal::MissingFragment { blob_id });
+            Some(std::future::ready(Err(refusal)).boxed())
+        }
+        Request::GetFragments { .. } if !can_retrieve && validator.0 != 0 => {
+            Some(std::future::pending().boxed())
+        }
+        _ => None,
+    });
+    let mut config = GatewayConfig::default();
+    (config.apps.directories).push(network.get_path("apps/app-0"));
+    config.limits.max_buffered_bytes = MAX_BLOB_BYTES as u64;
+    config.limits.client_timeout = Duration::from_secs(600);
+    let client = client.with_timeout(Duration::from_secs(120));
+    let mut gateway = network.start_gateway("--app-dir apps/app-0").await;
+    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
+    gateway
 }
 
 async fn expect_largest_blocks(gateway: &TestGateway, block_count: u8) {
@@ -93,7 +121,6 @@ async fn slow_large_uploads_delay_no_small_blocks_of_an_added_app_with_pending_b
     let directory = network.get_path("added");
     std::fs::rename(network.get_path("apps/app-0"), &directory).unwrap();
     let app_id = leave_pending_blocks(&network, "added", 0..4, 640 << 10).await;
-    // Validator 3 then needs the retrieved blocks.
     network.run_localnet("kill 2");
 
     let options = "--apps-dir apps --max-buffered 4MiB --timeout 3s --client-timeout 600s";
@@ -113,9 +140,7 @@ async fn slow_large_uploads_delay_no_small_blocks_of_an_added_app_with_pending_b
 async fn a_takeover_ends_while_a_body_fills_the_write_budget() {
     let network = TestNetwork::start();
     leave_pending_blocks(&network, "apps/app-0", 0..8, MAX_BLOB_BYTES).await;
-    network.run_localnet("kill 2");
-    let options = "--app-dir apps/app-0 --max-buffered 1MiB --client-timeout 600s --timeout 2m";
-    let gateway = network.start_gateway(options).await;
+    let gateway = start_retrieving_gateway(&network, true).await;
     let header = format!("Content-Length: {MAX_BLOB_BYTES}");
     let _upload = (gateway.begin_request("PUT", "/v1/apps/{app}/blobs", &header)).await;
     (gateway.wait_for_metric("buffered_write_bytes", MAX_BLOB_BYTES)).await;
@@ -126,31 +151,12 @@ async fn a_takeover_ends_while_a_body_fills_the_write_budget() {
 async fn a_takeover_keeps_to_the_write_budget() {
     let network = TestNetwork::start();
     leave_pending_blocks(&network, "apps/app-0", 0..8, MAX_BLOB_BYTES).await;
-    let mut gateway = network.start_gateway("--app-dir apps/app-0").await;
-    network.run_localnet("kill 2");
-    let uploaded_blob_ids = Arc::new(Mutex::new(BTreeSet::new()));
-    let blob_ids = uploaded_blob_ids.clone();
-    // No upload ends, so each retrieved block stays in memory.
-    let client = network.create_filtered_client(move |_, request| {
-        let Request::StoreBlob(proposal) = request else {
-            return true;
-        };
-        let fragment = proposal.fragment.as_ref();
-        (blob_ids.lock()).extend(fragment.map(|_| proposal.body.subject().blob_id()));
-        fragment.is_none()
-    });
-    let mut config = GatewayConfig::default();
-    (config.apps.directories).push(network.get_path("apps/app-0"));
-    config.limits.max_buffered_bytes = MAX_BLOB_BYTES as u64;
-    let client = client.with_timeout(std::time::Duration::from_secs(10));
-    gateway.url = format!("http://{}", spawn_gateway(client, config).await);
-    wait_until("an upload", async || {
-        expect_status(gateway.synchronize_app(), 503).await;
-        !uploaded_blob_ids.lock().is_empty()
-    })
-    .await;
-    // One block fills the write budget, and one more may use the read budget.
-    assert!(uploaded_blob_ids.lock().len() <= 2, "{uploaded_blob_ids:?}");
+    let gateway = start_retrieving_gateway(&network, false).await;
+    tokio::spawn(gateway.synchronize_app().send());
+    // One block fills the write budget, and one more uses the read budget.
+    for name in ["buffered_write_bytes", "buffered_read_bytes"] {
+        gateway.wait_for_metric(name, MAX_BLOB_BYTES).await;
+    }
 }
 
 #[tokio::test]
@@ -167,8 +173,7 @@ async fn a_takeover_finishes_state_posts_whose_blobs_exceed_the_write_budget() {
         results = join_all(blobs.iter().zip(0..).map(post_state)) => panic!("expected pending posts, found {results:?}"),
         () = wait_until("the intents", async || signed_sequences.lock().len() == 3) => {}
     }
-    network.run_localnet("kill 2");
-    let gateway = (network.start_gateway("--app-dir apps/app-0 --max-buffered 1MiB")).await;
+    let gateway = start_retrieving_gateway(&network, true).await;
     expect_largest_blocks(&gateway, 3).await;
     gateway.wait_for_metric("buffered_write_bytes", 0).await;
 }

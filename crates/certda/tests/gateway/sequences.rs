@@ -34,6 +34,8 @@ async fn a_write_waits_for_the_upload_of_its_predecessor() {
         for _ in 0..2 {
             expect_error(gateway.put_block(1000, "ahead"), 409, "sequence_gap").await;
         }
+        // And more than a third, in which no other request has the writer take a round.
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
         socket.write_all(b"x").await.unwrap();
         read_until_closed(socket).await
     };
@@ -65,9 +67,9 @@ async fn writes_that_wait_for_a_predecessor_leave_connections_to_other_requests(
         let response = read_until_closed(socket).await;
         assert!(response.starts_with("HTTP/1.1 429"), "{response}");
     }
-    // The retry of the stalled upload needs a connection.
+    // The retry of the stalled upload needs a connection, and may displace one more write.
     expect_json(gateway.put_block(0, "x")).await;
-    for socket in waiting_sockets {
+    for socket in waiting_sockets.into_iter().skip(1) {
         let response = read_until_closed(socket).await;
         assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     }

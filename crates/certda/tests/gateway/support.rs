@@ -6,7 +6,7 @@ use certda_client::{Client, read_network_file};
 use certda_core::{Credential, Request, ValidatorIndex};
 use certda_gateway::{Gateway, GatewayConfig};
 use certda_net::{CallError, SharedTransport, Transport};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use reqwest::{Method, RequestBuilder, Response, ResponseBuilderExt};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
 use serde_json::Value;
@@ -62,10 +62,20 @@ impl TestNetwork {
         &self,
         is_delivered: impl Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static,
     ) -> Client {
+        self.create_intercepted_client(move |validator, request| {
+            (!is_delivered(validator, request)).then(|| std::future::pending().boxed())
+        })
+    }
+
+    /// A client whose requests are not sent if `intercept` returns a reply for them.
+    pub fn create_intercepted_client(
+        &self,
+        intercept: impl Fn(ValidatorIndex, &Request) -> Option<Reply> + Send + Sync + 'static,
+    ) -> Client {
         let mut client = self.create_client();
-        client.transport = Arc::new(FilteredTransport {
+        client.transport = Arc::new(InterceptedTransport {
             transport: client.transport,
-            is_delivered,
+            intercept,
         });
         client
     }
@@ -83,31 +93,28 @@ impl TestNetwork {
     }
 }
 
-struct FilteredTransport<F> {
+type Reply = BoxFuture<'static, Result<certda_core::Response, CallError>>;
+
+struct InterceptedTransport<F> {
     transport: SharedTransport,
-    is_delivered: F,
+    intercept: F,
 }
 
-impl<F: Fn(ValidatorIndex, &Request) -> bool + Send + Sync + 'static> Transport
-    for FilteredTransport<F>
+impl<F> Transport for InterceptedTransport<F>
+where
+    F: Fn(ValidatorIndex, &Request) -> Option<Reply> + Send + Sync + 'static,
 {
     fn add_credential(&self, credential: Credential) {
         self.transport.add_credential(credential);
     }
 
-    fn call(
-        &self,
-        validator: ValidatorIndex,
-        request: &Request,
-    ) -> BoxFuture<'static, Result<certda_core::Response, CallError>> {
-        match (self.is_delivered)(validator, request) {
-            true => self.transport.call(validator, request),
-            false => Box::pin(std::future::pending()),
-        }
+    fn call(&self, validator: ValidatorIndex, request: &Request) -> Reply {
+        (self.intercept)(validator, request)
+            .unwrap_or_else(|| self.transport.call(validator, request))
     }
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
-        if (self.is_delivered)(validator, request) {
+        if (self.intercept)(validator, request).is_none() {
             self.transport.notify(validator, request);
         }
     }
