@@ -3,10 +3,10 @@
 //! A header is named by its path from sequence 0: `"aa"` and `"ab"` both follow `"a"`.
 
 use certda_core::{
-    AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate, Denial,
-    Ed25519Signature, Intent, Lock, LockKind, Locks, Record, SignedHeader, SignerBitmap,
-    StateHeader, StateProposal, StateRoot, Subject, Timestamp, Verified, WriterRound,
-    remove_attestations,
+    AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate,
+    Ed25519Signature, Intent, IntentKind, Lock, LockKind, Locks, Mark, ProposalKind, Record,
+    SignedHeader, SignerBitmap, StateHeader, StateProposal, StateRoot, Subject, Timestamp,
+    Verified, WriterRound, remove_attestations,
 };
 
 /// Its state root is the start of `path`, for traces.
@@ -26,13 +26,6 @@ pub fn create_header(path: &str) -> StateHeader {
         ));
     }
     header.expect("path is not empty")
-}
-
-pub fn create_denial(sequence: u64) -> Denial {
-    Denial {
-        app_id: AppId::ZERO,
-        sequence,
-    }
 }
 
 /// Has the vote of validator 0.
@@ -55,14 +48,16 @@ pub fn create_proposal(
     is_replacement: bool,
 ) -> Verified<StateProposal> {
     let header = create_header(path);
-    let create_denials = || Box::new(create_certificate(create_denial(header.sequence)));
     Verified::new_unchecked(StateProposal {
         signed_header: SignedHeader {
             header,
             timestamp,
             signature: Ed25519Signature::ZERO,
         },
-        denials: is_replacement.then(create_denials),
+        kind: match is_replacement {
+            true => ProposalKind::Replacement,
+            false => ProposalKind::Ordinary,
+        },
     })
 }
 
@@ -70,20 +65,37 @@ pub fn create_round(number: u8) -> WriterRound {
     WriterRound {
         app_id: AppId::ZERO,
         number: number.into(),
-        replacement_end: 0,
-        nonce: [0; 16],
+        nonce: (0, [0; 16]),
         signature: Ed25519Signature::ZERO,
     }
 }
 
-pub fn create_intent(path: &str, round_number: u8, is_replacement: bool) -> Intent {
-    let proposal = create_proposal(path, Timestamp(0), is_replacement).into_inner();
-    Intent {
+pub fn create_mark(round_number: u8, next_sequence: u64, replacement_end: u64) -> Mark {
+    Mark {
         round: create_round(round_number),
-        header: *proposal.header(),
-        denials: proposal.denials,
+        next_sequence,
+        replacement_end,
         signature: Ed25519Signature::ZERO,
     }
+}
+
+/// A confirmed one.
+pub fn create_intent(path: &str, round_number: u8, is_replacement: bool) -> Intent {
+    Intent {
+        round: create_round(round_number),
+        header: create_header(path),
+        kind: IntentKind::Confirmed {
+            timestamp: Timestamp(0),
+            is_replacement,
+        },
+        signature: Ed25519Signature::ZERO,
+    }
+}
+
+/// As an earlier release has stored it.
+pub fn create_fence(timestamp: Timestamp) -> Record {
+    let app_id = AppId::ZERO;
+    Record::Fence { app_id, timestamp }
 }
 
 pub fn create_lock(path: &str, kind: LockKind) -> Lock {
@@ -106,7 +118,11 @@ pub fn merge_answer(
         state.apply_record(&Record::Certificate(head.clone()));
     }
     let locks = state.list_adoptable_locks(&answer.locks, kind);
-    let intent_records = state.list_intent_records(&answer.intents);
+    let mut intent_records = state.list_intent_records(&answer.intents);
+    intent_records.retain(|record| match record {
+        Record::Intent(intent) => kind != LockKind::Restart || intent.is_confirmed(),
+        _ => true,
+    });
     if let Some(record) = concurrent_record {
         state.apply_record(record);
     }

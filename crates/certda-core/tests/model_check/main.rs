@@ -1,14 +1,12 @@
 //! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes of CPU time.
 //!
 //! [`model`] covers one sequence with clocks, syncs and catch-up rounds; its scenarios are in this file.
-//! [`chains`] covers the safety of chained votes, [`intents`] the progress of an honest app, and
-//! [`replacement`] that of one which signs without intents.
+//! [`chains`] covers the safety of chained votes, and [`intents`] the progress of an honest app.
 
 mod chains;
 mod fixtures;
 mod intents;
 mod model;
-mod replacement;
 mod rules;
 mod search;
 mod state_table;

@@ -1,4 +1,4 @@
-//! Unit tests of the voting, locking and denial rules.
+//! Unit tests of the voting, locking and intent rules.
 
 use crate::fixtures::*;
 use certda_core::LockKind::{Loss, Own, Restart};
@@ -27,13 +27,6 @@ fn cast_vote_at(
 
 fn cast_vote(state: &mut AppState, path: &str) -> Result<(), Refusal> {
     cast_vote_at(state, (path, false), START, START)
-}
-
-fn deny_sequence(state: &mut AppState, sequence: u64, timestamp: Timestamp) -> Result<(), Refusal> {
-    let denial = create_denial(sequence);
-    let accepted = state.handle_denial(denial, timestamp, &Parameters::default(), START)?;
-    (accepted.record.iter()).for_each(|record| state.apply_record(record));
-    Ok(())
 }
 
 fn create_state(paths: &[&str], kind: LockKind) -> AppState {
@@ -86,34 +79,43 @@ fn only_an_own_vote_without_a_rival_is_an_ancestor() {
 }
 
 #[test]
-fn a_denial_fences_every_signature_up_to_its_timestamp() {
+fn a_stored_fence_refuses_every_signature_up_to_its_timestamp_until_the_first_mark() {
     let (fence, later) = (Timestamp(5), Timestamp(6));
     let mut state = AppState::default();
-    assert_eq!(deny_sequence(&mut state, 0, fence), Ok(()));
-    assert_eq!(deny_sequence(&mut state, 0, START), Ok(()));
-    let result = cast_vote_at(&mut state, ("a", false), fence, later);
-    assert_eq!(result, Err(Refusal::Fenced { fence }));
-    assert_eq!(cast_vote_at(&mut state, ("a", false), later, later), Ok(()));
+    state.apply_record(&create_fence(fence));
+    state.apply_record(&create_fence(START));
+    let vote = |state: &AppState, at| cast_vote_at(&mut state.clone(), ("a", true), at, later);
+    assert_eq!(vote(&state, fence), Err(Refusal::Fenced { fence }));
+    assert_eq!(vote(&state, later), Ok(()));
+    state.apply_record(&Record::Mark(create_mark(0, 0, LOCK_WINDOW)));
+    state.apply_record(&create_fence(fence));
+    assert_eq!(vote(&state, fence), Ok(()));
 }
 
 #[test]
-fn a_denial_needs_a_current_timestamp_and_an_uncertified_sequence() {
-    let mut state = AppState::default();
-    let future = Timestamp((START + Parameters::default().clock_allowance).0 + 1);
-    assert!(deny_sequence(&mut state, 0, future).is_err());
+fn a_mark_needs_its_head_and_discards_the_intents_of_lower_rounds() {
+    let (mut state, mark) = (AppState::default(), create_mark(1, 1, 0));
+    let [lower, own] =
+        [("aa", 0), ("aaa", 1)].map(|(path, round)| create_intent(path, round, false));
+    assert_eq!(accept_intent(&mut state, &lower), Ok(()));
+    assert_eq!(accept_intent(&mut state, &own), Ok(()));
+    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
+    assert_eq!(state.handle_mark(mark), Err(refusal));
     state.apply_record(&create_head_record("a"));
-    assert!(deny_sequence(&mut state, 0, START).is_err());
-    assert!(deny_sequence(&mut state, 1, START).is_ok());
+    assert!(state.handle_mark(create_mark(0, 1, 0)).is_err());
+    state.apply_record(&state.handle_mark(mark).unwrap().record.unwrap());
+    state.apply_record(&Record::Intent(lower));
+    assert_eq!(state.intents.accepted, [own]);
 }
 
 #[test]
-fn denials_override_only_restart_locks() {
+fn a_replacement_overrides_only_restart_locks() {
     for kind in [Restart, Loss, Own] {
         let state = create_state(&["a"], kind);
         assert!(cast_vote(&mut state.clone(), "b").is_err());
-        let denial = deny_sequence(&mut state.clone(), 0, START);
+        let intent = accept_intent(&mut state.clone(), &create_intent("b", 0, true));
         let replacement = cast_vote_at(&mut state.clone(), ("b", true), START, START);
-        assert_eq!([denial.is_ok(), replacement.is_ok()], [kind == Restart; 2]);
+        assert_eq!([intent.is_ok(), replacement.is_ok()], [kind == Restart; 2]);
     }
 }
 
@@ -138,7 +140,7 @@ fn a_saturated_sequence_abstains_until_a_certificate_covers_it() {
     assert_eq!(state.locks, create_locks(&ORPHANS, Loss));
     assert!(state.may_have_voted(&create_header("aa")));
     assert!(cast_vote(&mut state, "aa").is_err());
-    assert!(deny_sequence(&mut state, 1, START).is_err());
+    assert!(accept_intent(&mut state, &create_intent("aa", 0, true)).is_err());
     state.apply_record(&create_head_record("aa"));
     assert!(cast_vote(&mut state, "aaa").is_ok());
 }
@@ -192,10 +194,7 @@ fn a_second_replay_changes_nothing() {
         create_lock_record("aa", Own),
         create_lock_record("aaa", Own),
         create_lock_record("b", Restart),
-        Record::Fence {
-            app_id: create_denial(0).app_id,
-            timestamp: START,
-        },
+        create_fence(START),
         create_head_record("b"),
         create_lock_record("ba", Restart),
         create_lock_record("ba", Own),
@@ -241,12 +240,9 @@ fn a_restart_needs_2f_answers() {
 
 #[test]
 fn no_fence_of_a_higher_sequence_blocks_a_repeated_vote() {
-    let (mut state, timestamp) = (create_state(&["a"], Own), Timestamp(5));
-    let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
-    assert_eq!(deny_sequence(&mut state, 1, timestamp), Err(refusal));
-    // An earlier release has stored that denial's fence.
-    let app_id = create_denial(1).app_id;
-    state.apply_record(&Record::Fence { app_id, timestamp });
+    let mut state = create_state(&["a"], Own);
+    // An earlier release has denied sequence 1.
+    state.apply_record(&create_fence(Timestamp(5)));
     assert_eq!(cast_vote(&mut state, "a"), Ok(()));
 }
 
@@ -323,7 +319,7 @@ fn accept_intent(state: &mut AppState, intent: &Intent) -> Result<(), Refusal> {
 }
 
 #[test]
-fn intents_are_kept_only_for_the_head_and_the_lock_window() {
+fn intents_are_kept_only_for_the_lock_window() {
     let (mut state, path) = (AppState::default(), "a".repeat(129));
     let refusal = Refusal::MissingPredecessor { next_sequence: 0 };
     let [first, last] = ["a", &path].map(|path| create_intent(path, 0, false));
@@ -332,9 +328,9 @@ fn intents_are_kept_only_for_the_head_and_the_lock_window() {
     state.apply_record(&create_head_record("a"));
     assert_eq!(accept_intent(&mut state, &first), Ok(()));
     assert_eq!(accept_intent(&mut state, &last), Ok(()));
-    assert_eq!(state.intents.accepted, [first, last.clone()]);
-    state.apply_record(&create_head_record("aa"));
     assert_eq!(state.intents.accepted, [last]);
+    state.apply_record(&create_head_record(&path));
+    assert_eq!(state.intents.accepted, []);
 }
 
 #[test]

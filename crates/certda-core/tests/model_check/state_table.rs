@@ -90,10 +90,6 @@ pub enum Input {
     /// A writer merges the promise of a validator with this state.
     Promise(StateId),
     Proposal(SignedPath),
-    Denial {
-        sequence: usize,
-        timestamp: u8,
-    },
     Certificate(Path),
     /// See [`merge_attestations`].
     Attestations {
@@ -164,23 +160,14 @@ impl StateTable {
                 let result = state.handle_proposal(&proposal, NOW, &parameters, NOW);
                 result.ok()?.record
             }
-            Input::Denial {
-                sequence,
-                timestamp,
-            } => {
-                let (denial, timestamp) =
-                    (create_denial(sequence as u64), Timestamp(timestamp.into()));
-                let result = state.handle_denial(denial, timestamp, &parameters, NOW);
-                result.ok()?.record
-            }
-            Input::Round(number) => state.handle_round(create_round(number)).record,
+            Input::Round(number) => state.handle_round(create_round(number)).ok()?.record,
             Input::Intent(intended) => {
                 let path = intended.path.as_str();
                 let intent = create_intent(path, intended.round, intended.is_replacement);
                 state.handle_intent(&intent).ok()?.record
             }
             Input::Promise(validator) => {
-                let RoundPromise { head, intents } =
+                let RoundPromise { head, intents, .. } =
                     self.get_state(validator).create_round_promise();
                 let answer = AppState {
                     head,
@@ -211,9 +198,7 @@ impl StateTable {
             } => {
                 let peer = self.get_state(answer);
                 let mut answer = peer.create_report();
-                if kind == LockKind::Loss {
-                    answer.intents = peer.intents.clone();
-                }
+                answer.intents = peer.intents.clone();
                 let record = concurrent_head.map(|path| create_head_record(path.as_str()));
                 merge_answer(&mut state, &answer, kind, record.as_ref());
                 None

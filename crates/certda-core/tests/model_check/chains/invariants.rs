@@ -8,8 +8,8 @@ use crate::fixtures::create_header;
 pub struct Knowledge {
     /// A reader does not count the node's answer as lacking these.
     possible_votes: HeaderSet,
-    /// The node would deny the sequences of these.
-    deniable: HeaderSet,
+    /// The node would accept the intent of a replacement for these.
+    replaceable: HeaderSet,
     /// The node keeps these for a completion.
     pub kept: HeaderSet,
     /// The node would keep these once a certificate covers them.
@@ -27,17 +27,18 @@ impl Chains {
         }
         let mut knowledge = Knowledge::default();
         for (bit, path) in Vec::from_iter(self.list_paths(HeaderSet::MAX)) {
-            let denial = Input::Denial {
-                sequence: path.len() - 1,
-                timestamp: 0,
-            };
-            let is_deniable = self.table.apply_input(id, denial).is_some();
+            let replacement = Input::Intent(IntendedPath {
+                path: path.truncate_to(path.len() - 1).append_letter(b'z'),
+                round: 0,
+                is_replacement: true,
+            });
+            let is_replaceable = self.table.apply_input(id, replacement).is_some();
             let (state, header) = (self.table.get_state(id), create_header(path.as_str()));
             let is_kept = state.locks.find_lock(&header).is_some_and(Lock::is_binding)
                 || state.unresolved.ancestors.contains_key(&header);
             knowledge.possible_votes |=
                 bit * u16::from(state.create_report().may_have_voted(&header));
-            knowledge.deniable |= bit * u16::from(is_deniable);
+            knowledge.replaceable |= bit * u16::from(is_replaceable);
             knowledge.kept |= bit * u16::from(is_kept);
             let mut attested = state.attested.get_at_sequence(header.sequence).iter();
             let is_attested = attested.any(|attested| *attested.proposal.header() == header);
@@ -74,8 +75,8 @@ impl Chains {
             if node.faulty_until_sequence.is_none() {
                 let headers = self.add_ancestors(node.certified_votes);
                 require_invariant(
-                    headers & knowledge.deniable == 0,
-                    "a correct signer denies no sequence up to its certificate's",
+                    headers & knowledge.replaceable == 0,
+                    "a correct signer accepts no intent for a rival of the certified header or an ancestor",
                 )?;
                 require_invariant(
                     headers & !knowledge.possible_votes == 0,

@@ -1,15 +1,15 @@
 //! A dishonest app proposes a tree of headers and hides certificates, while validators lose disks.
 //!
-//! Byzantine validators are not nodes: they sign and deny everything, and report any signed locks.
+//! Byzantine validators are not nodes: they sign everything, and report any signed locks.
 //! A full pass is one step, which ends the vote window; [`crate::model`] checks its rounds and clocks.
-//! The app has denials for every sequence and signs after every fence, which includes replayed denials.
+//! The app signs every header in both domains.
 
 mod invariants;
 mod scenarios;
 
 use crate::fixtures::{create_locks, list_peer_sets};
 use crate::search::System;
-use crate::state_table::{Input, Path, SignedPath, StateId, StateTable};
+use crate::state_table::{Input, IntendedPath, Path, SignedPath, StateId, StateTable};
 use certda_core::{AppState, Lock, LockKind, Thresholds};
 use invariants::Knowledge;
 use rustc_hash::FxHashMap;
@@ -87,13 +87,13 @@ struct Chains {
 }
 
 fn normalize_state(state: &mut AppState) {
-    (state.equivocation, state.fence) = (None, None);
-    // Only equivocation findings read a lock's denials.
-    let clear_denials = |lock: &Lock| Lock {
+    state.equivocation = None;
+    // Only equivocation findings read a lock's domain.
+    let clear_domain = |lock: &Lock| Lock {
         proposal: lock.proposal.signed_header.into(),
         kind: lock.kind,
     };
-    state.locks = state.locks.iter().map(clear_denials).collect();
+    state.locks = state.locks.iter().map(clear_domain).collect();
 }
 
 impl State {
@@ -133,7 +133,7 @@ impl Chains {
         (paths.map(|(index, path)| (1 << index, *path))).filter(move |(bit, _)| headers & bit != 0)
     }
 
-    /// The node's state after a vote for `path`, with or without denials.
+    /// The node's state after a vote for `path`, signed in either domain.
     fn cast_vote(&mut self, state: &State, id: StateId, path: Path) -> Option<StateId> {
         let next_sequence = self.table.get_state(id).next_sequence();
         if (path.len() as u64) < next_sequence {

@@ -2,7 +2,7 @@
 //!
 //! Each writer takes a round, extends the intents in the promises to a chain, and signs its headers
 //! in order as quorums accept them. Any earlier intent or proposal can reach any validator at any
-//! time, as from a slow link or a completer. No fence refuses anything, which covers all clocks.
+//! time, as from a slow link or a completer.
 //!
 //! Liars are not nodes: they promise, accept and vote for everything, and report any signed intent.
 //! Progress must need none of that, so they also stand for paused validators.
@@ -14,12 +14,6 @@ use crate::search::System;
 use crate::state_table::{Input, IntendedPath, Path, SignedPath, StateId, StateTable};
 use certda_core::{LockKind, Thresholds, UnresolvedVotes};
 
-/// Earlier than every signature.
-const DENIAL: Input = Input::Denial {
-    sequence: 0,
-    timestamp: 0,
-};
-
 #[derive(Clone, Copy)]
 struct Scenario {
     validator_count: usize,
@@ -30,15 +24,13 @@ struct Scenario {
     wipe_count: u8,
     /// Whether validators restart, any number of times.
     has_restarts: bool,
-    /// Whether the first writer signs its one header without an intent, so that others replace it.
-    has_unannounced_header: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     state: StateId,
-    /// Bit `s` stands for the acceptance of the writer's intent at sequence `s`, or bits 0 and 1
-    /// for its promise and its denial.
+    /// Bit `s` stands for the acceptance of the writer's intent at sequence `s`, or bit 0 for its
+    /// promise.
     answers: u8,
 }
 
@@ -70,7 +62,6 @@ enum Action {
     SendIntents { needs_liars: bool },
     Sign { needs_liars: bool },
     Certify { needs_liars: bool },
-    FinishLockedHeader,
     Wipe,
     Crash,
 }
@@ -116,10 +107,7 @@ impl State {
     fn send_intents(&mut self, head: Path, adopted: &[(Path, bool)], scenario: &Scenario) {
         let (mut top, mut adopted) = (head, adopted.iter().copied());
         while top.len() < scenario.chain_length {
-            let new_header = (
-                top.append_letter(b'a' + self.round),
-                scenario.has_unannounced_header,
-            );
+            let new_header = (top.append_letter(b'a' + self.round), false);
             let (path, is_replacement) = adopted.next().unwrap_or(new_header);
             self.intents.push(IntendedPath {
                 path,
@@ -168,7 +156,6 @@ impl Intents {
         inputs.extend(state.certified.iter().copied().map(Input::Certificate));
         if let Phase::TakingRound(_) = state.phase {
             inputs.push(Input::Round(state.round));
-            inputs.extend(self.scenario.has_unannounced_header.then_some(DENIAL));
         }
         let peers = state.nodes.iter().filter(|_| self.scenario.has_restarts);
         inputs.extend(peers.map(|peer| create_answer(peer.state, LockKind::Restart)));
@@ -186,7 +173,6 @@ impl Intents {
                     let merged = self.apply_input(merged, Input::Promise(id));
                     (Phase::TakingRound(merged), 1)
                 }
-                (DENIAL, _) => (state.phase, 1 << 1),
                 (Input::Intent(IntendedPath { path, round, .. }), Phase::Signing(sequence))
                     if round == state.round && path.len() > sequence =>
                 {
@@ -235,24 +221,16 @@ impl Intents {
             let needs_liars = needs_liars || claim != StateId::default();
             let merged = self.apply_input(merged, Input::Promise(claim));
             let merged = self.table.get_state(merged);
-            let mut intents = merged.intents.clone();
-            intents.retain_chain(merged.head_header());
-            let adopted = (intents.accepted.iter())
-                .map(|intent| (Path::from_header(&intent.header), intent.denials.is_some()));
             let head = (merged.head_header().map(Path::from_header)).unwrap_or_default();
-            let mut add_step = |needs_liars, adopted: &[_]| {
-                let send = |next: &mut State| next.send_intents(head, adopted, &self.scenario);
-                steps.push(state.create_step(Action::SendIntents { needs_liars }, send));
-            };
-            let adopted = Vec::from_iter(adopted);
-            if !(self.scenario.has_unannounced_header && adopted.is_empty()) {
-                add_step(needs_liars, &adopted);
-                continue;
+            let (mut top, mut adopted) = (head, Vec::new());
+            while let Some(intent) = merged.intents.get_at_sequence(top.len() as u64)
+                && Path::from_header(&intent.header).is_successor_of(top)
+            {
+                top = Path::from_header(&intent.header);
+                adopted.push((top, intent.is_replacement()));
             }
-            add_step(needs_liars, &[(Path::new("a"), false)]);
-            if let Some(needs_false_denials) = self.check_quorum(state.count_answers(1)) {
-                add_step(needs_liars || needs_false_denials, &[]);
-            }
+            let send = |next: &mut State| next.send_intents(head, &adopted, &self.scenario);
+            steps.push(state.create_step(Action::SendIntents { needs_liars }, send));
         }
     }
 
@@ -266,22 +244,6 @@ impl Intents {
                 next.sign_header(intended.path, intended.is_replacement);
                 next.phase = Phase::Signing(sequence + 1);
                 (next.nodes.iter_mut()).for_each(|node| node.answers &= !(1 << sequence));
-            }));
-        }
-        let is_refused =
-            |node: &&Node| (self.table.apply_input(node.state, Input::Intent(intended))).is_none();
-        if state.nodes.iter().filter(is_refused).count() <= self.thresholds.max_faulty()
-            || !intended.is_replacement
-        {
-            return;
-        }
-        let head = intended.path.truncate_to(sequence);
-        let is_original =
-            |signed: &&SignedPath| signed.path.is_successor_of(head) && !signed.is_replacement;
-        for signed in state.proposals.iter().filter(is_original) {
-            steps.push(state.create_step(Action::FinishLockedHeader, |next| {
-                next.round += 1;
-                next.send_intents(head, &[(signed.path, false)], &self.scenario);
             }));
         }
     }
@@ -383,7 +345,7 @@ impl System for Intents {
                     && (state.intents.iter())
                         .any(|own| (own.round, own.path) == (state.round, signed.path))
             }
-            Action::Deliver(_) | Action::FinishLockedHeader => true,
+            Action::Deliver(_) => true,
             Action::SendIntents { needs_liars }
             | Action::Sign { needs_liars }
             | Action::Certify { needs_liars } => !needs_liars,

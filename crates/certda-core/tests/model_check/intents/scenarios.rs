@@ -10,7 +10,6 @@ const FOUR_WITH_A_LIAR: Scenario = Scenario {
     crash_count: 1,
     wipe_count: 0,
     has_restarts: false,
-    has_unannounced_header: false,
 };
 
 fn find_blocked_trace(scenario: Scenario) -> Option<String> {
@@ -25,13 +24,6 @@ fn find_blocked_trace(scenario: Scenario) -> Option<String> {
         certified: Vec::new(),
     };
     initial_state.send_intents(Path::default(), &[], &scenario);
-    if scenario.has_unannounced_header {
-        for intended in std::mem::take(&mut initial_state.intents) {
-            initial_state.sign_header(intended.path, false);
-        }
-        (initial_state.round, initial_state.crash_count) = (1, 1);
-        initial_state.set_phase(Phase::TakingRound(StateId::default()));
-    }
     let mut graph = Graph::explore_states(Intents::new(scenario), initial_state);
     let is_last = |path: &Path| path.len() == scenario.chain_length;
     graph.find_blocked_trace(|state| state.certified.iter().any(is_last))
@@ -90,36 +82,4 @@ fn five_and_seven_validators_beside_liars_and_a_wipe() {
             ..FOUR_WITH_A_LIAR
         });
     }
-}
-
-#[test]
-fn a_header_without_an_intent_is_finished_or_replaced_through_two_crashes() {
-    check_scenario(Scenario {
-        byzantine_count: 0,
-        crash_count: 2,
-        has_unannounced_header: true,
-        ..FOUR_WITH_A_LIAR
-    });
-}
-
-#[test]
-#[ignore = "takes minutes of CPU time"]
-fn a_header_without_an_intent_is_finished_or_replaced_beside_restarts() {
-    check_scenario(Scenario {
-        byzantine_count: 0,
-        crash_count: 2,
-        has_restarts: true,
-        has_unannounced_header: true,
-        ..FOUR_WITH_A_LIAR
-    });
-}
-
-/// Its holder never votes for the replacement, whose certificate can thus need the liar.
-#[test]
-#[should_panic(expected = "violated: the correct validators alone can complete")]
-fn a_header_without_an_intent_leaves_its_replacement_to_a_liar() {
-    check_scenario(Scenario {
-        has_unannounced_header: true,
-        ..FOUR_WITH_A_LIAR
-    });
 }
