@@ -11,7 +11,7 @@ use certda_core::{
 use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Announcement {
     pub round: WriterRound,
     pub header: StateHeader,

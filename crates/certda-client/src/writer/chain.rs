@@ -11,6 +11,8 @@
 //! Each header in the window is announced, then signed, then certified. Announcements overlap, but a
 //! header is signed only after all before it, in this round: a certificate of its predecessor is no
 //! substitute, since another writer may have signed another child of that.
+//!
+//! certda-core's model check compiles this file too, so it imports nothing else of this crate.
 
 use super::announcement::Announcement;
 use certda_core::{
@@ -38,7 +40,7 @@ pub(super) enum Event {
     Certified(Box<Verified<Certificate>>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct MarkPlan {
     pub round: WriterRound,
     pub head: Option<Verified<Certificate>>,
@@ -47,7 +49,7 @@ pub(super) struct MarkPlan {
 }
 
 /// What the chain's driver must do, in order.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Step {
     /// Submit a head that this writer has not obtained itself.
     SubmitHead(Verified<Certificate>),
@@ -75,6 +77,7 @@ pub(super) enum Step {
     Release(Verified<Certificate>),
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 enum ChainState {
     Idle,
     Promising(WriterRound),
@@ -82,6 +85,7 @@ enum ChainState {
     Running(Session),
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Takeover {
     round: WriterRound,
     promises: Box<Promises>,
@@ -91,13 +95,14 @@ struct Takeover {
     awaited: Option<StateHeader>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct CandidateBlob {
     stored_at: Option<Timestamp>,
     absent: BTreeSet<ValidatorIndex>,
     needs_offer: bool,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Session {
     mark: Box<MarkPlan>,
     is_marked: bool,
@@ -105,6 +110,7 @@ struct Session {
     has_rival: bool,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 enum Stage {
     Announcing,
     Announced,
@@ -112,12 +118,14 @@ enum Stage {
     Certified(Box<Verified<Certificate>>),
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Entry {
     header: StateHeader,
     is_replacement: bool,
     stage: Stage,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Chain {
     app_id: AppId,
     state: ChainState,
