@@ -236,9 +236,9 @@ impl Promises {
         }
     }
 
-    /// Whether a writer of this release has ended a takeover of the app.
-    pub fn has_mark(&self) -> bool {
-        self.intents.mark.is_some()
+    /// That of the last writer to have ended a takeover.
+    pub fn get_marked_round(&self) -> Option<WriterRound> {
+        self.intents.mark.map(|mark| mark.round)
     }
 
     /// Whether a header at `sequence` or above is locked.

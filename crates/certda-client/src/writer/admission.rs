@@ -327,6 +327,15 @@ impl Drop for Reservation {
 }
 
 impl Permit {
+    /// Replaces the prediction with which the write started.
+    pub fn set_round_trip_count(&mut self, round_trip_count: u32) {
+        let mut state = self.admission.state.lock();
+        if let Some(write) = state.running.iter_mut().find(|own| **own == self.write) {
+            write.round_trip_count = round_trip_count;
+        }
+        self.write.round_trip_count = round_trip_count;
+    }
+
     pub fn record_certificate(&self) {
         let mut state = self.admission.state.lock();
         let latency = self.write.compute_latency();

@@ -6,10 +6,17 @@ use super::context::Context;
 use super::error::Interruption;
 use super::exchange::{Exchange, Fragments};
 use certda_core::{
-    BlobId, EncodedBlob, Intent, IntentKind, Request, StateHeader, Timestamp, WriterRound,
+    Certificate, EncodedBlob, Intent, IntentKind, Request, StateHeader, Timestamp, Verified,
+    WriterRound,
 };
 use std::sync::Arc;
-use tokio::time::{Instant, timeout_at};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A blob is stored again once the retention divided by this has passed.
+const RENEWAL_DIVISOR: u32 = 8;
+/// An older blob may have been lost with more than `f` disks, and its header would block the chain.
+const MAX_UNCHECKED_BLOB_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Announcement {
@@ -18,15 +25,34 @@ pub(super) struct Announcement {
     pub is_replacement: bool,
 }
 
-/// Has a quorum promise the blob anew. Validators that hold their fragments get no upload.
+/// Has a quorum promise the blob of `header` anew. Validators that hold their fragments get no upload.
 pub(super) fn create_storage_exchange(
     context: &Arc<Context>,
-    blob_id: BlobId,
+    header: &StateHeader,
     fragments: Fragments,
 ) -> Exchange {
+    let blob_id = header.blob_id;
     Exchange::new(context, fragments, move |context, timestamp| {
         Request::StoreBlob(create_blob_proposal(context, blob_id, timestamp))
     })
+    .in_chain(header.sequence, None)
+}
+
+/// Returns the timestamp of the new promises.
+pub(super) async fn store_blob(
+    context: &Arc<Context>,
+    header: &StateHeader,
+    fragments: Fragments,
+) -> Result<Timestamp, Interruption> {
+    let mut exchange = create_storage_exchange(context, header, fragments);
+    (exchange.collect_acceptances(context.thresholds().quorum())).await?;
+    Ok(exchange.timestamp())
+}
+
+/// A later writer may have to finish the header, so its blob must not be about to expire.
+pub(super) fn is_renewal_due(context: &Context, blob_age: Duration) -> bool {
+    let retention = context.client.network.parameters().retention;
+    retention.is_some_and(|retention| blob_age > retention / RENEWAL_DIVISOR)
 }
 
 impl Announcement {
@@ -56,6 +82,26 @@ impl Announcement {
             .in_chain(self.header.sequence, Some(self.round))
             .collect_acceptances(context.thresholds().quorum())
             .await
+    }
+
+    /// For the blob of `certificate`.
+    pub async fn announce_state(
+        self,
+        context: &Arc<Context>,
+        certificate: Box<Verified<Certificate>>,
+    ) -> Result<(), Interruption> {
+        let (mut timestamp, sequence) = (certificate.timestamp, self.header.sequence);
+        let age = context.get_corrected_time().duration_since(timestamp);
+        if age > MAX_UNCHECKED_BLOB_AGE || is_renewal_due(context, age) {
+            let storage = store_blob(context, &self.header, Fragments::OfCertificate(certificate));
+            timestamp = storage.await.map_err(|interruption| match interruption {
+                Interruption::BlobUnavailable(error) => {
+                    Interruption::UnreadableBlob { sequence, error }
+                }
+                interruption => interruption,
+            })?;
+        }
+        self.confirm_intent(context, timestamp).await
     }
 
     /// Uploads the fragments with the intent. It takes one round trip if a fast quorum answers, and
@@ -90,33 +136,28 @@ impl Announcement {
                 collector.list_unanswered(),
             )
         };
-        if missing_count == 0 {
-            return Ok(());
-        }
-        let timestamp = upload.timestamp();
-        let wait = (context.observations.lock()).select_fast_quorum_wait(
-            &unanswered,
-            missing_count,
-            upload.get_elapsed(),
-        );
-        if let Some(wait) = wait {
-            let result = timeout_at(
-                Instant::now() + wait,
-                upload.collect_acceptances(fast_quorum),
+        let (timestamp, elapsed) = (upload.timestamp(), upload.get_elapsed());
+        let select_wait = || {
+            (context.observations.lock()).select_fast_quorum_wait(
+                &unanswered,
+                missing_count,
+                elapsed,
             )
-            .await;
-            context
-                .observations
-                .lock()
-                .record_fast_quorum_wait(result.is_ok());
-            if let Ok(result) = result {
-                return result;
-            }
+        };
+        if missing_count > 0
+            && let Some(wait) = select_wait()
+        {
+            let result = timeout(wait, upload.collect_acceptances(fast_quorum)).await;
+            let is_fast = result.ok().transpose()?.is_some();
+            let unanswered = upload.collector().list_unanswered();
+            (context.observations.lock()).record_fast_quorum_wait(is_fast, unanswered);
         }
-        tokio::select! {
+        let is_confirmed = tokio::select! {
             biased;
-            result = upload.collect_acceptances(fast_quorum) => result,
-            result = self.confirm_intent(context, timestamp) => result,
-        }
+            result = upload.collect_acceptances(fast_quorum) => result.map(|()| false)?,
+            result = self.confirm_intent(context, timestamp) => result.map(|()| true)?,
+        };
+        context.observations.lock().was_last_block_confirmed = is_confirmed;
+        Ok(())
     }
 }

@@ -149,6 +149,7 @@ impl CallQueue {
         }
         state.new_calls.push(Call {
             index,
+            needs_view: matches!(kind, CallKind::Synchronize),
             kind,
             requested_sequence: sequence,
             sequence,

@@ -72,6 +72,8 @@ pub(super) struct Call {
     pub deadline: Instant,
     /// A quorum has accepted the writer's round while this call waited.
     pub has_held_round: bool,
+    /// Its answer depends on whether another writer has been active, which only a new round shows.
+    pub needs_view: bool,
     pub answer: oneshot::Sender<Result<Answer, WriteError>>,
 }
 

@@ -66,6 +66,7 @@ pub(super) enum Step {
     /// Cancel the takeover's remaining steps. Every header below `next_sequence` is certified.
     EndTakeover {
         next_sequence: u64,
+        marked_round: Option<WriterRound>,
     },
     SendMark(Box<MarkPlan>),
     Sign {
@@ -423,7 +424,10 @@ impl Chain {
             next_sequence,
             replacement_end: promises.compute_replacement_end(next_sequence, has_lost_header),
         });
-        self.steps.push_back(Step::EndTakeover { next_sequence });
+        self.steps.push_back(Step::EndTakeover {
+            next_sequence,
+            marked_round: promises.get_marked_round(),
+        });
         self.steps.push_back(Step::SendMark(mark.clone()));
         ChainState::Running(Session {
             mark,

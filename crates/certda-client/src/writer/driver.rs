@@ -3,6 +3,7 @@
 //! Its task runs only while a call waits. A header that is still in flight then is left to the next
 //! takeover, so an idle writer holds no block.
 
+use super::announcement::{is_renewal_due, store_blob};
 use super::ballot::{Ballot, certify_header};
 use super::calls::{Answer, Call, CallKind, Calls, Gap, WINDOW_LENGTH};
 use super::chain::{Chain, Event, Step};
@@ -136,11 +137,11 @@ impl Driver {
                 is_new: false,
             }))
         });
-        while let Some(index) = self
-            .find_due_synchronization()
-            .filter(|own| *own < self.view_index)
+        while let Some(call) = self.find_call_with_empty_window()
+            && matches!(call.kind, CallKind::Synchronize)
+            && !self.lacks_view(call)
         {
-            let sequence = self.chain.next_sequence();
+            let (index, sequence) = (call.index, self.chain.next_sequence());
             let answer = || {
                 Ok(Answer {
                     sequence,
@@ -169,10 +170,14 @@ impl Driver {
         [round_at, expiry, repeat_at].into_iter().flatten().min()
     }
 
-    fn find_due_synchronization(&self) -> Option<u64> {
-        let call = self.calls.find_next_call(self.chain.end_sequence())?;
-        let is_due = self.chain.is_marked() && self.chain.is_window_empty();
-        (is_due && matches!(call.kind, CallKind::Synchronize)).then_some(call.index)
+    /// The call whose turn it is, if nothing is in flight.
+    fn find_call_with_empty_window(&self) -> Option<&Call> {
+        let is_empty = self.chain.is_marked() && self.chain.is_window_empty();
+        (self.calls.find_next_call(self.chain.end_sequence())).filter(|_| is_empty)
+    }
+
+    fn lacks_view(&self, call: &Call) -> bool {
+        call.needs_view && call.index >= self.view_index
     }
 
     fn find_gap(&self) -> Option<Gap> {
@@ -187,7 +192,9 @@ impl Driver {
 
     /// When a waiting call needs a new round: for the lack of one, or for a current view of the chain.
     fn find_round_time(&self, now: Instant) -> Option<Instant> {
-        let needed_at = if self.chain.is_idle() || self.find_due_synchronization().is_some() {
+        let next_call = self.find_call_with_empty_window();
+        let needed_at = if self.chain.is_idle() || next_call.is_some_and(|own| self.lacks_view(own))
+        {
             self.has_calls().then_some(now)
         } else {
             let gap = self.find_gap().filter(|_| self.chain.is_window_empty())?;
@@ -285,9 +292,16 @@ impl Driver {
                         })
                     });
                 }
-                Step::EndTakeover { next_sequence } => {
+                Step::EndTakeover {
+                    next_sequence,
+                    marked_round,
+                } => {
+                    let is_foreign =
+                        marked_round.is_some_and(|own| !self.rounds.is_own_round(&own));
                     self.cancel_steps();
-                    self.history.lock().finish_takeover(next_sequence);
+                    self.history
+                        .lock()
+                        .finish_takeover(next_sequence, is_foreign);
                 }
                 Step::SendMark(plan) => {
                     self.start_step(async move { send_mark(&context, *plan).await })
@@ -298,12 +312,16 @@ impl Driver {
                     has_rival,
                 } => {
                     self.history.lock().record_signature(&header);
-                    let fragments = match self.blocks.get(&header.sequence).map(|own| &own.storage)
-                    {
+                    let block = self.blocks.get(&header.sequence);
+                    let age = block.and_then(|own| Some(own.announced_at?.elapsed()));
+                    let fragments = match block.map(|own| &own.storage) {
                         Some(BlobStorage::Unsent(blob)) => Fragments::OnRequest(blob.clone()),
                         _ => Fragments::OfHeader(header),
                     };
                     self.steps.push(Box::pin(async move {
+                        if age.is_some_and(|age| is_renewal_due(&context, age)) {
+                            store_blob(&context, &header, fragments.clone()).await?;
+                        }
                         let vote =
                             certify_header(&context, header, is_replacement, has_rival, fragments);
                         let (certificate, ballot) = vote.await?;
@@ -347,6 +365,11 @@ impl Driver {
                     .0
                     .iter_mut()
                     .for_each(|call| call.has_held_round = true);
+                if let Event::Announced { sequence } = &event
+                    && let Some(block) = self.blocks.get_mut(sequence)
+                {
+                    block.record_announcement(&self.context);
+                }
                 if let Event::Marked = event {
                     self.advanced_at = Instant::now();
                 }
@@ -365,6 +388,10 @@ impl Driver {
         let (sequence, has_split_locks) =
             (self.chain.next_sequence(), self.chain.has_split_locks());
         let is_pending = !self.chain.is_window_empty() || self.history.lock().has_attempts();
+        if let Interruption::UnreadableBlob { sequence, error } = &interruption {
+            (self.calls).fail_calls(error, |call| call.sequence == Some(*sequence));
+            self.calls.refuse_later_calls(Some(*sequence));
+        }
         self.reset_chain();
         match interruption {
             // A call that arrived after the other writer's round still gets a round of its own.
@@ -387,6 +414,7 @@ impl Driver {
                 self.calls.fail_calls(&error.mark_pending(), |_| true)
             }
             Interruption::Failed(error) => self.calls.fail_calls(&error, |_| true),
+            Interruption::UnreadableBlob { .. } => {}
             // The next takeover finishes or drops the header.
             Interruption::BlobUnavailable(_) => self.rounds.delay_next_round(&self.context),
         }
@@ -401,6 +429,7 @@ impl Driver {
         // Until the mark, a later writer may still finish the first attempt of a call without a sequence.
         if let Some(call) = self.calls.find_next_call(self.chain.end_sequence())
             && let CallKind::Post(post) = &call.kind
+            && !self.lacks_view(call)
             && (self.chain.is_marked() || (self.chain.accepts_blocks() && call.sequence.is_some()))
         {
             if call.sequence.is_none() {
@@ -446,15 +475,17 @@ impl Driver {
                         BlobStorage::Unsent(blob) => {
                             announcement.prepare_intent(&context, blob).await
                         }
-                        BlobStorage::Stored(time) => {
-                            announcement.confirm_intent(&context, time).await
+                        BlobStorage::Certified(own) => {
+                            announcement.announce_state(&context, own).await
                         }
                     }
                     .map(|()| Event::Announced { sequence })
                 });
             }
             Ok(Prepared::Repeated(FirstAttempt::Certain { sequence })) => {
-                return call.sequence = Some(sequence);
+                call.needs_view = true;
+                call.sequence = (call.index < self.view_index).then_some(sequence);
+                return;
             }
             Ok(Prepared::Repeated(FirstAttempt::Possible { sequence })) => {
                 WriteError::SequenceRequired {

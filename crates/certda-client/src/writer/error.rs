@@ -17,6 +17,8 @@ pub(super) enum Interruption {
     Superseded(Box<Verified<Certificate>>),
     /// Validators lack their fragments, and the blob could not be read.
     BlobUnavailable(WriteError),
+    /// Likewise, for a call's header that has no intent yet.
+    UnreadableBlob { sequence: u64, error: WriteError },
     /// More than `f` validators gave one final reason.
     Failed(WriteError),
 }

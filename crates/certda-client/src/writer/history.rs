@@ -1,7 +1,7 @@
 //! Tells whether a post without a sequence is a retry. Free of I/O.
 //!
 //! Equal content proves nothing, since an app may post equal blocks. So only a state that this
-//! writer has started, and that no call has returned, can be a first attempt. Content that equals any
+//! writer has started, and that no writer can have returned, is a first attempt. Content that equals any
 //! other state which the app may not know of needs a sequence.
 
 use certda_core::{BlobId, StateHeader, StateRoot};
@@ -34,7 +34,6 @@ struct Attempt {
     call_index: u64,
     /// The calls from this index on arrived after that call had ended.
     ended_before: Option<u64>,
-    /// No other writer can drop it, and then post an equal block of its own in its place.
     is_signed: bool,
     /// The app has started a new state instead of a retry.
     is_skipped: bool,
@@ -78,24 +77,29 @@ impl PostHistory {
 
     /// For a header that a takeover finishes. `is_own` is whether its intent is of this writer.
     pub fn record_candidate(&mut self, header: &StateHeader, is_own: bool) {
-        let is_kept = |own: &Attempt| own.header == *header && (is_own || own.is_signed);
-        if !self.attempts.get(&header.sequence).is_some_and(is_kept) {
+        let attempt = self.attempts.get(&header.sequence);
+        if !attempt.is_some_and(|own| is_own && own.header == *header) {
             self.attempts.remove(&header.sequence);
+            self.known_end = self.known_end.min(header.sequence);
         }
     }
 
     pub fn record_signature(&mut self, header: &StateHeader) {
         if let Some(attempt) = self.attempts.get_mut(&header.sequence) {
             attempt.is_signed = true;
-            let skipped = self.known_end..header.sequence;
-            self.known_end = self.known_end.max(header.sequence + 1);
-            self.insert_foreign_range(skipped);
+            self.known_end += u64::from(self.known_end == header.sequence);
         }
     }
 
-    /// An unsigned attempt is now dropped, or its sequence has another writer's state.
-    pub fn finish_takeover(&mut self, next_sequence: u64) {
+    /// Every attempt is now certified or dropped. If another writer has been active, as a mark or a
+    /// state shows, it may have returned them to the app.
+    pub fn finish_takeover(&mut self, next_sequence: u64, has_foreign_mark: bool) {
         (self.attempts).retain(|sequence, own| own.is_signed && *sequence < next_sequence);
+        if has_foreign_mark || self.known_end < next_sequence {
+            for sequence in std::mem::take(&mut self.attempts).into_keys() {
+                self.insert_foreign_range(sequence..self.known_end.min(sequence + 1));
+            }
+        }
         self.insert_foreign_range(self.known_end..next_sequence);
         self.known_end = next_sequence;
     }

@@ -3,14 +3,12 @@
 //! One call is prepared at a time, which gives the calls their order.
 
 use super::admission::{Permit, STATE_ROUND_TRIP_COUNT};
-use super::announcement::create_storage_exchange;
 use super::calls::{BlobSource, Post, WINDOW_LENGTH};
 use super::context::Context;
-use super::error::{Interruption, WriteError};
-use super::exchange::Fragments;
+use super::error::WriteError;
 use super::first_attempt::find_first_attempt;
 use super::history::{FirstAttempt, PostHistory};
-use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Timestamp, Verified};
+use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Verified};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -19,22 +17,34 @@ use tokio::time::{Instant, timeout_at};
 /// A block takes one of the window's permits for each started unit of its blob, so the window holds
 /// 32 MiB, or one larger blob.
 const BYTES_PER_PERMIT: u64 = 512 << 10;
-/// The blob of a state is stored again once the retention divided by this has passed.
-const RENEWAL_DIVISOR: u32 = 8;
 
 #[derive(Clone)]
 pub(super) enum BlobStorage {
     Unsent(EncodedBlob),
-    /// A quorum has promised it from this timestamp.
-    Stored(Timestamp),
+    Certified(Box<Verified<Certificate>>),
 }
 
 pub(super) struct Block {
     pub blob_id: BlobId,
     pub state_root: StateRoot,
     pub storage: BlobStorage,
+    pub announced_at: Option<Instant>,
     pub permit: Permit,
     _window_permit: OwnedSemaphorePermit,
+}
+
+/// As the last upload took them.
+fn count_round_trips(context: &Context, is_upload: bool) -> u32 {
+    let is_confirmed = is_upload && context.observations.lock().was_last_block_confirmed;
+    STATE_ROUND_TRIP_COUNT + u32::from(is_confirmed)
+}
+
+impl Block {
+    pub fn record_announcement(&mut self, context: &Context) {
+        self.announced_at = Some(Instant::now());
+        let is_upload = matches!(self.storage, BlobStorage::Unsent(_));
+        (self.permit).set_round_trip_count(count_round_trips(context, is_upload));
+    }
 }
 
 pub(super) enum Prepared {
@@ -95,46 +105,20 @@ impl Preparation {
             let cause = "the window is full of earlier states that await a quorum".to_owned();
             return Err(WriteError::Overloaded { cause });
         };
-        let round_trip_count = STATE_ROUND_TRIP_COUNT + u32::from(size.is_some());
+        let round_trip_count = count_round_trips(context, size.is_some());
         let permit = reservation.acquire_permit(round_trip_count).await?;
         let blob_id = source.get_blob_id().await?;
         let storage = match source {
             BlobSource::Block { blob, .. } => BlobStorage::Unsent(blob.await?),
-            BlobSource::Certified(own) => BlobStorage::Stored(renew_blob(context, own).await?),
+            BlobSource::Certified(own) => BlobStorage::Certified(own),
         };
         Ok(Prepared::New(Box::new(Block {
             blob_id,
             state_root,
             storage,
+            announced_at: None,
             permit,
             _window_permit,
         })))
-    }
-}
-
-/// A confirmed intent cannot be dropped while its blob has a fragment, so that blob must not be about
-/// to expire. Returns the start of its retention.
-async fn renew_blob(
-    context: &Arc<Context>,
-    certificate: Box<Verified<Certificate>>,
-) -> Result<Timestamp, WriteError> {
-    let age = context
-        .get_corrected_time()
-        .duration_since(certificate.timestamp);
-    let retention = context.client.network.parameters().retention;
-    if retention.is_none_or(|retention| age <= retention / RENEWAL_DIVISOR) {
-        return Ok(certificate.timestamp);
-    }
-    let blob_id = certificate.subject.blob_id();
-    let mut exchange =
-        create_storage_exchange(context, blob_id, Fragments::OfCertificate(certificate))
-            .in_chain(u64::MAX, None);
-    match exchange
-        .collect_acceptances(context.thresholds().quorum())
-        .await
-    {
-        Ok(()) => Ok(exchange.timestamp()),
-        Err(Interruption::BlobUnavailable(error)) => Err(error),
-        Err(_) => Err(exchange.collector().create_error()),
     }
 }

@@ -79,7 +79,7 @@ pub(super) async fn collect_promises(
             && !exchange.collector().list_unanswered().is_empty();
         if has_reported || !awaits_others {
             if !has_reported
-                && !promises.has_mark()
+                && promises.get_marked_round().is_none()
                 && promises.find_successor(promises.head_header()) != Successor::Free
             {
                 _logged_blocks = LoggedBlocks::offer_blocks(context).await;
@@ -142,8 +142,7 @@ pub(super) async fn store_candidate(
         false => context.offers.find_blob(&header).await,
     };
     let fragments = blob.map_or(Fragments::OfHeader(header), Fragments::OnRequest);
-    let mut exchange =
-        create_storage_exchange(context, header.blob_id, fragments).in_chain(header.sequence, None);
+    let mut exchange = create_storage_exchange(context, &header, fragments);
     let (thresholds, mut reported) = (context.thresholds(), BTreeSet::new());
     while exchange.collector().accepted_count() < thresholds.quorum() {
         let validators: BTreeSet<_> =

@@ -2,19 +2,21 @@
 
 use crate::cluster::*;
 use crate::validator::Fault;
-use certda_client::MemoryLog;
 use std::time::Duration;
 use tokio::time::Instant;
 
 #[tokio::test(start_paused = true)]
 async fn a_lock_with_a_future_timestamp_does_not_prevent_the_clock_correction() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let cluster = Cluster::new();
     cluster.map_validators(1..7, |validator| validator.clock_skew_ms = -3_600_000);
-    let writer = cluster.open_writer(&log);
-    writer.synchronize().await.unwrap();
-    crash_during_uploads(&cluster, writer, 0..1, 0..1).await;
+    sign_without_intents(&cluster, 0..1, 0..1);
     assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
-    let header = get_header(post_block(&cluster.open_writer(&log), 1).await);
+    let writer = cluster.open_writer();
+    writer
+        .post_block(create_block(0), ROOT, Some(0))
+        .await
+        .unwrap();
+    let header = get_header(post_block(&writer, 1).await);
     assert_eq!(header.sequence, 1);
 }
 
@@ -29,7 +31,10 @@ async fn a_clock_that_only_one_member_of_the_quorum_refuses_is_corrected() {
         writer.post_blob(create_block(0)).await.unwrap();
         let started_at = Instant::now();
         post_block(&writer, 1).await.unwrap();
-        assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
+        assert_eq!(
+            started_at.elapsed(),
+            SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP + FAST_QUORUM_WAIT
+        );
     }
 }
 
@@ -42,9 +47,8 @@ async fn validators_with_wrong_clocks_do_not_delay_a_slow_quorum() {
         cluster.get_validator(6).round_trip = TIMEOUT / 4;
         let started_at = Instant::now();
         post_block(&writer, 0).await.unwrap();
-        // An intent has no timestamp, so its quorum does not need the slow validator.
-        let intent_count = STATE_ROUND_TRIPS - 1;
-        let expected = (BLOCK_ROUND_TRIPS - intent_count) * TIMEOUT / 4 + intent_count * ROUND_TRIP;
+        // The quorum of a confirmation does not need the slow validator.
+        let expected = 2 * TIMEOUT / 4 + ROUND_TRIP;
         assert_eq!(started_at.elapsed(), expected);
     }
 }
@@ -62,5 +66,5 @@ async fn a_clock_that_is_refused_by_less_than_the_link_delay_is_corrected() {
     writer.post_blob(create_block(0)).await.unwrap();
     let started_at = Instant::now();
     post_block(&writer, 1).await.unwrap();
-    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * link_delay);
+    assert_eq!(started_at.elapsed(), SLOW_BLOCK_ROUND_TRIPS * link_delay);
 }

@@ -1,14 +1,11 @@
 //! Seven scripted validators and one app: `f` is 2, the quorum 5, and `k` 3.
 
-use crate::IS_SINGLE_ROUND_TRIP;
 use crate::validator::{Fault, Validator};
 use assert_matches::assert_matches;
 use bytes::Bytes;
-use certda_client::{
-    APP_GRANT_FILE, APP_KEY_FILE, Client, MemoryLog, WriteError, Writer, write_grant_file,
-};
+use certda_client::{APP_GRANT_FILE, APP_KEY_FILE, Client, WriteError, Writer, write_grant_file};
 use certda_core::*;
-use certda_net::{CallError, Environment, JobClass, Transport};
+use certda_net::{CallError, Environment, JobClass, SharedRequest, Transport};
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,11 +18,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub const ALL: Range<usize> = 0..7;
 pub const ROUND_TRIP: Duration = Duration::from_millis(4);
-/// The round trips of `post_state`, and of `post_block`.
-pub const STATE_ROUND_TRIPS: u32 = 1 + !IS_SINGLE_ROUND_TRIP as u32;
-pub const BLOCK_ROUND_TRIPS: u32 = STATE_ROUND_TRIPS + !IS_SINGLE_ROUND_TRIP as u32;
-/// The proposals that `post_block` sends to a validator.
-pub const BLOCK_PROPOSAL_COUNT: usize = 1 + !IS_SINGLE_ROUND_TRIP as usize;
+pub const STATE_ROUND_TRIPS: u32 = 2;
+/// Of `post_block` if every validator answers, and otherwise.
+pub const BLOCK_ROUND_TRIPS: u32 = 2;
+pub const SLOW_BLOCK_ROUND_TRIPS: u32 = 3;
+/// The shortest wait for a fast quorum, which a write spends on a newly silent validator.
+pub const FAST_QUORUM_WAIT: Duration = Duration::from_millis(25);
+/// The prepared intent and the header.
+pub const BLOCK_PROPOSAL_COUNT: usize = 2;
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BLOB_BYTES: usize = 1 << 20;
 const UPLINK_BYTE_DURATION: Duration = Duration::from_nanos(400);
@@ -37,9 +37,7 @@ pub struct Cluster {
     pub network: Arc<Network>,
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
-    /// How long each job of the write-ahead log takes.
-    pub log_delay: Mutex<Duration>,
-    pub log_job_count: AtomicUsize,
+    seed_count: AtomicUsize,
     pub deferred_count: AtomicUsize,
     /// When a link that all requests cross becomes idle. Clusters may share it.
     pub uplink_busy_until: Mutex<Option<Arc<Mutex<Instant>>>>,
@@ -72,7 +70,6 @@ impl Cluster {
         let create_validator = |index| Validator {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
-            has_intents: true,
             round_trip: ROUND_TRIP,
             download_duration: Duration::ZERO,
             service_duration: Duration::ZERO,
@@ -80,24 +77,30 @@ impl Cluster {
             clock_skew_ms: 0,
             app_state: AppState::default(),
             fragments: Default::default(),
+            copies_fragments: false,
             missing_fragment_answer: FragmentAnswer::NotFound,
             states: Default::default(),
             requests: Vec::new(),
         };
-        let validators: Vec<_> = ALL.map(create_validator).collect();
+        let mut validators: Vec<_> = ALL.map(create_validator).collect();
         let (admin_key, key) = (
             testing::create_admin_key(),
             Ed25519SecretKey::from_seed([101; 32]),
         );
         let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
         let label = String::new();
+        // An app's first states are replacements, which could show no equivocation. This mark skips them.
+        let round = WriterRound::sign(&key, network.id(), 0, Default::default());
+        let mark = Record::Mark(Mark::sign(&key, network.id(), round, 0, 0));
+        for validator in &mut validators {
+            validator.app_state.apply_record(&mark);
+        }
         Arc::new(Self {
             grant: AppGrant::sign(&admin_key, network.id(), key.app_id(), label, 0, quota),
             network,
             key,
             validators: Mutex::new(validators),
-            log_delay: Mutex::default(),
-            log_job_count: AtomicUsize::new(0),
+            seed_count: AtomicUsize::new(0),
             deferred_count: AtomicUsize::new(0),
             uplink_busy_until: Mutex::default(),
             connections: Mutex::default(),
@@ -119,10 +122,8 @@ impl Cluster {
         }
     }
 
-    pub fn open_writer(self: &Arc<Self>, log: &MemoryLog) -> Writer {
-        let (key, grant) = (self.key.clone(), self.grant.clone());
-        let writer = Writer::with_log(self.create_client(), key, grant, log.clone());
-        writer.unwrap().with_single_round_trip(IS_SINGLE_ROUND_TRIP)
+    pub fn open_writer(self: &Arc<Self>) -> Writer {
+        Writer::new(self.create_client(), self.key.clone(), self.grant.clone()).unwrap()
     }
 
     pub fn write_app_directory(&self, path: &Path) {
@@ -130,13 +131,12 @@ impl Cluster {
         let seed = hex::encode(self.key.seed());
         let key_text = format!("version = 1\nrole = 'app'\nsecret_seed = '{seed}'");
         std::fs::write(path.join(APP_KEY_FILE), key_text).unwrap();
-        std::fs::write(path.join(certda_client::NEW_APP_FILE), "").unwrap();
         write_grant_file(&path.join(APP_GRANT_FILE), &self.grant).unwrap();
     }
 
-    /// A writer with an empty log that has already asked the validators.
+    /// A writer that has taken its round.
     pub async fn start_writer(self: &Arc<Self>) -> Writer {
-        let writer = self.open_writer(&MemoryLog::default());
+        let writer = self.open_writer();
         writer.synchronize().await.unwrap();
         writer
     }
@@ -198,7 +198,7 @@ impl Cluster {
         let originals = proposals
             .iter()
             .flatten()
-            .filter(|sent| sent.denials.is_none());
+            .filter(|sent| !sent.is_replacement());
         let mut successors = BTreeMap::new();
         originals.map(StateProposal::header).any(|header| {
             let successor = successors.entry(header.previous_header_hash);
@@ -210,7 +210,7 @@ impl Cluster {
         self.map_validators(ALL, |validator| validator.fault = None);
     }
 
-    /// As if the writers so far had been of a release without rounds.
+    /// As if the app were new, or its writers so far had been of a release without rounds.
     pub fn clear_intents(&self) {
         self.map_validators(ALL, |validator| {
             validator.app_state.intents = Intents::EMPTY
@@ -224,8 +224,8 @@ impl Cluster {
     /// Every header that was sent with a signature, ascending by sequence.
     pub fn list_signed_headers(&self) -> Vec<StateHeader> {
         let validators = self.validators.lock();
-        let proposals = validators.iter().flat_map(Validator::list_proposals);
-        let headers = proposals.filter_map(|sent| sent.body.subject().state_header().copied());
+        let proposals = validators.iter().flat_map(Validator::list_state_proposals);
+        let headers = proposals.map(|sent| *sent.header());
         headers.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
@@ -253,26 +253,58 @@ pub async fn crash_during_posts(
     cluster.set_fault(ALL, Fault::DropsStates);
     cluster.set_fault(receivers, Fault::LosesVotes);
     let posts = join_all(block_numbers.map(|block_number| post_block(&writer, block_number)));
-    timeout((BLOCK_ROUND_TRIPS + 1) * ROUND_TRIP, posts)
+    timeout((SLOW_BLOCK_ROUND_TRIPS + 1) * ROUND_TRIP, posts)
         .await
         .unwrap_err();
     cluster.kill_writers();
     cluster.clear_faults();
 }
 
-/// Like [`crash_during_posts`], but the fragments have reached only `receivers` too.
+/// Kills a writer whose prepared intents have reached only `receivers`.
 pub async fn crash_during_uploads(
     cluster: &Arc<Cluster>,
     writer: Writer,
     block_numbers: Range<u8>,
     receivers: Range<usize>,
 ) {
-    let writer = writer.with_single_round_trip(true);
-    crash_during_posts(cluster, writer, block_numbers, receivers).await;
+    cluster.set_fault(ALL, Fault::DropsIntents);
+    cluster.set_fault(receivers, Fault::DropsConfirmations);
+    let posts = join_all(block_numbers.map(|block_number| post_block(&writer, block_number)));
+    timeout(ROUND_TRIP / 4, posts).await.unwrap_err();
+    cluster.kill_writers();
+    cluster.clear_faults();
 }
 
-pub async fn start_writer_with_one_state(cluster: &Arc<Cluster>, log: &MemoryLog) -> Writer {
-    let writer = cluster.open_writer(log);
+/// What a writer of an earlier release leaves if it is killed: headers after the head of validator 6
+/// that have no intents, and that have reached only `receivers`, with their fragments.
+pub fn sign_without_intents(cluster: &Cluster, block_numbers: Range<u8>, receivers: Range<usize>) {
+    cluster.kill_writers();
+    cluster.clear_intents();
+    let (network, app_id, now) = (&cluster.network, cluster.key.app_id(), cluster.now());
+    let mut previous = cluster.get_validator(6).app_state.head_header().copied();
+    for block in block_numbers.map(create_block) {
+        let blob = network.codec().encode_blob(app_id, block).unwrap();
+        let header = StateHeader::new_successor(app_id, previous.as_ref(), blob.blob_id(), ROOT);
+        let state = StateProposal::sign(&cluster.key, network.id(), header, now, false);
+        for index in receivers.clone() {
+            let request = Request::Propose(Proposal {
+                body: ProposalBody::State(state.clone()),
+                fragment: Some(blob.get_fragment(ValidatorIndex(index.try_into().unwrap()))),
+            });
+            let answer = (cluster.get_validator(index)).handle_request(network, &request, now);
+            assert_matches!(answer, Some(Ok(_)));
+        }
+        previous = Some(header);
+    }
+}
+
+/// The sequence that a new writer gives to a new block.
+pub async fn post_after_failover(cluster: &Arc<Cluster>) -> u64 {
+    get_header(post_block(&cluster.open_writer(), 100).await).sequence
+}
+
+pub async fn start_writer_with_one_state(cluster: &Arc<Cluster>) -> Writer {
+    let writer = cluster.open_writer();
     post_block(&writer, 0).await.unwrap();
     writer.flush().await;
     writer
@@ -348,7 +380,10 @@ impl Transport for Connection {
             if let Request::GetFragments { .. } = request {
                 delay += validator.download_duration;
             }
-            if let Request::Propose(_) | Request::StoreBlob(_) | Request::AcceptIntent(_) = request
+            if let Request::Propose(_)
+            | Request::StoreBlob(_)
+            | Request::Prepare { .. }
+            | Request::ConfirmIntent(_) = request
             {
                 let now = Instant::now();
                 validator.busy_until = validator.busy_until.max(now) + validator.service_duration;
@@ -369,9 +404,16 @@ impl Transport for Connection {
         drop(self.call(index, request));
     }
 
-    fn notify_deferred(&self, index: ValidatorIndex, request: &Request) {
-        self.cluster.deferred_count.fetch_add(1, Ordering::Relaxed);
-        self.notify(index, request);
+    fn notify_all(
+        &self,
+        validators: &mut dyn Iterator<Item = ValidatorIndex>,
+        request: &SharedRequest,
+        is_deferred: bool,
+    ) {
+        for index in validators {
+            (self.cluster.deferred_count).fetch_add(is_deferred.into(), Ordering::Relaxed);
+            self.notify(index, request.request());
+        }
     }
 
     fn received_bytes(&self) -> u64 {
@@ -380,19 +422,12 @@ impl Transport for Connection {
 }
 
 impl Environment for Cluster {
-    fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
-        let (is_log_job, delay) = (class == JobClass::Commit, *self.log_delay.lock());
-        self.log_job_count
-            .fetch_add(is_log_job.into(), Ordering::Relaxed);
-        if is_log_job && !delay.is_zero() {
-            tokio::spawn(sleep(delay).map(|()| job()));
-        } else {
-            job();
-        }
+    fn spawn_job(&self, _: JobClass, job: Box<dyn FnOnce() + Send>) {
+        job();
     }
 
     fn generate_seed(&self) -> [u8; 32] {
-        [1; 32]
+        hash_with_domain("seed", &self.seed_count.fetch_add(1, Ordering::Relaxed))
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {

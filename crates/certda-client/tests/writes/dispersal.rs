@@ -3,7 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{MemoryLog, WriteError};
+use certda_client::WriteError;
 use certda_core::*;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -48,16 +48,16 @@ async fn f_faulty_validators_add_no_delay_and_cause_few_uploads() {
         for block_number in 0..3 {
             let started_at = Instant::now();
             let certificate = post_block(&writer, block_number).await.unwrap();
-            assert_eq!(
-                started_at.elapsed(),
-                BLOCK_ROUND_TRIPS * ROUND_TRIP,
-                "{fault:?}"
-            );
+            // A liar's acceptance counts, and only the first block waits for a silent validator.
+            let is_first_silence = fault == Fault::Silent && block_number == 0;
+            let max_latency =
+                SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP + FAST_QUORUM_WAIT * is_first_silence.into();
+            assert!(started_at.elapsed() <= max_latency, "{fault:?}");
             certificate.into_inner().verify(&cluster.network).unwrap();
             sleep(Duration::from_secs(2)).await;
         }
         assert_eq!(
-            cluster.get_validator(2).list_proposals().count(),
+            cluster.get_validator(2).list_attachments().count(),
             3 * BLOCK_PROPOSAL_COUNT
         );
         assert!(cluster.get_validator(0).count_uploads() <= 9, "{fault:?}");
@@ -78,10 +78,10 @@ async fn f_faulty_validators_and_one_outage_only_delay_a_post() {
         let (result, ()) = tokio::join!(post_block(&writer, 0), end_outage);
         assert_eq!(get_header(result).sequence, 0, "{fault:?}");
         assert_eq!(
-            cluster.get_validator(3).list_proposals().count(),
+            cluster.get_validator(3).list_attachments().count(),
             BLOCK_PROPOSAL_COUNT
         );
-        assert!(cluster.get_validator(0).list_proposals().count() < 15);
+        assert!(cluster.get_validator(0).list_attachments().count() < 15);
     }
 }
 
@@ -96,7 +96,7 @@ async fn a_validator_that_lied_still_completes_a_quorum() {
     post_block(&writer, 1).await.unwrap();
     let started_at = Instant::now();
     post_block(&writer, 2).await.unwrap();
-    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
+    assert_eq!(started_at.elapsed(), SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP);
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +127,7 @@ async fn the_error_groups_validators_by_cause() {
 async fn a_first_post_without_a_quorum_names_the_validators_and_signs_nothing() {
     let cluster = Cluster::new();
     cluster.set_fault(4..7, Fault::Unreachable);
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     let error = post_block(&writer, 0).await.unwrap_err();
     assert!(error.is_retryable());
     assert!(error.to_string().contains("validators 4-6: unreachable"));
@@ -167,7 +167,7 @@ async fn an_exhausted_quota_is_retried_when_the_validators_say() {
             ..
         })
     );
-    assert_eq!(cluster.get_validator(0).list_proposals().count(), 3);
+    assert_eq!(cluster.get_validator(0).list_attachments().count(), 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,19 +222,16 @@ async fn a_wrong_local_clock_is_corrected_despite_false_times() {
             assert_eq!(cluster.get_validator(6).count_uploads(), 1);
             let started_at = Instant::now();
             post_block(&writer, 1).await.unwrap();
-            assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
+            assert_eq!(started_at.elapsed(), SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP);
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn blobs_of_any_size_are_dispersed_concurrently_without_the_log() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    log.crash_during_next_write(0);
-    let (writer, started_at) = (cluster.open_writer(&log), Instant::now());
+async fn blobs_of_any_size_are_dispersed_concurrently() {
+    let cluster = Cluster::new();
+    let (writer, started_at) = (cluster.open_writer(), Instant::now());
     let posts = [0, 1, MAX_BLOB_BYTES].map(|size| writer.post_blob(vec![1; size].into()));
     futures::future::try_join_all(posts).await.unwrap();
     assert_eq!(started_at.elapsed(), ROUND_TRIP);
-    writer.flush().await;
-    assert!(!log.has_crashed());
 }

@@ -6,27 +6,8 @@ use assert_matches::assert_matches;
 use certda_client::*;
 use certda_core::*;
 use futures::future::{join, join_all};
-use std::io;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
-
-const MAX_SLOT_BYTES: u64 = 100_000;
-
-/// A log on a nearly full disk.
-struct LimitedLog(MemoryLog);
-
-impl LogStorage for LimitedLog {
-    fn read_slot(&mut self, slot: LogSlot, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
-        self.0.read_slot(slot, offset, max_bytes)
-    }
-
-    fn write_slot(&mut self, slot: LogSlot, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        if offset + parts.concat().len() as u64 > MAX_SLOT_BYTES {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.0.write_slot(slot, offset, parts)
-    }
-}
 
 async fn post_at_sequence(writer: &Writer, block_number: u8) -> WriteResult {
     let (block, sequence) = (create_block(block_number), Some(block_number.into()));
@@ -34,45 +15,7 @@ async fn post_at_sequence(writer: &Writer, block_number: u8) -> WriteResult {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_block_that_the_log_cannot_hold_is_discarded_and_blocks_no_other() {
-    // The discarded replacement must not end the range in which the lost log may have signed.
-    for has_lost_headers in [false, true] {
-        // With a retention, the block of a replacement is logged too.
-        let cluster = Cluster::with_parameters(Parameters {
-            retention: Some(Duration::from_secs(600)),
-            ..Parameters::default()
-        });
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        if has_lost_headers {
-            crash_during_uploads(&cluster, writer, 1..3, 0..1).await;
-        }
-        let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
-        let log = LimitedLog(MemoryLog::default());
-        let writer = Writer::with_log(cluster.create_client(), key, grant, log).unwrap();
-        let post = writer.post_block(vec![0; MAX_BLOB_BYTES].into(), ROOT, Some(1));
-        let error = post.await.unwrap_err();
-        assert_eq!(get_header(post_at_sequence(&writer, 1).await).sequence, 1);
-        assert_eq!(get_header(post_block(&writer, 9).await).sequence, 2);
-        assert!(error.is_retryable(), "{error}");
-        cluster.assert_no_fork_attempt();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_failed_sync_that_leaves_its_record_is_an_unknown_outcome() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    let writer = start_writer_with_one_state(&cluster, &log).await;
-    log.crash_during_next_write(u64::MAX);
-    let error = post_block(&writer, 1).await.unwrap_err();
-    assert!(error.is_retryable(), "{error}");
-    let writer = cluster.open_writer(&log.create_copy());
-    assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
-    assert_sequence_required(post_block(&writer, 1).await, 1, 3);
-    assert_eq!(get_header(post_at_sequence(&writer, 1).await).sequence, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_refusal_of_a_signed_header_is_an_unknown_outcome() {
+async fn the_refusal_of_a_header_is_an_unknown_outcome() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
     let app_id = writer.app_id();
@@ -87,6 +30,7 @@ async fn the_refusal_of_a_signed_header_is_an_unknown_outcome() {
     );
     assert!(error.is_retryable(), "{error}");
     cluster.clear_faults();
+    assert_eq!(get_header(post_block(&writer, 0).await).sequence, 0);
     assert_eq!(writer.synchronize().await.unwrap(), 1);
 }
 
@@ -117,7 +61,7 @@ async fn pipelined_retries_in_an_outage_get_no_gap() {
 #[tokio::test(start_paused = true)]
 async fn a_dropped_call_that_is_not_retried_is_a_gap_after_30_seconds() {
     let cluster = Cluster::new();
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     let post = post_at_sequence(&writer, 0);
     timeout(ROUND_TRIP / 2, post).await.unwrap_err();
     let started_at = Instant::now();

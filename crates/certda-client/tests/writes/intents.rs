@@ -1,30 +1,20 @@
 //! Successive writers of one app agree on each header before it is signed.
 
 use crate::cluster::*;
-use crate::stale_logs::{post_after_loss_of_record_magic, post_after_snapshot_rollback};
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::*;
 use certda_core::*;
 use futures::future::{join, join_all};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-fn has_requested_denials(cluster: &Cluster) -> bool {
-    let is_denial = |request: &Request| matches!(request, Request::Deny { .. });
-    cluster.get_validator(6).requests.iter().any(is_denial)
-}
-
-/// The sequence that a writer with an empty log gives to a new block.
-async fn post_after_failover(cluster: &Arc<Cluster>) -> u64 {
-    get_header(post_block(&cluster.open_writer(&MemoryLog::default()), 100).await).sequence
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_window_that_only_silent_validators_have_locked_is_finished_at_once() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     crash_during_posts(&cluster, writer, 1..65, 0..2).await;
     assert_eq!(cluster.get_validator(0).app_state.locks.len(), 64);
     cluster.set_fault(0..2, Fault::Silent);
@@ -37,25 +27,74 @@ async fn a_window_that_only_silent_validators_have_locked_is_finished_at_once() 
         started_at.elapsed()
     );
     cluster.assert_no_equivocation();
-    assert!(!has_requested_denials(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_header_is_not_signed_before_a_quorum_accepts_its_intent() {
-    // The successor finishes the intent only if an acceptor answers.
-    for (silent, expected_sequence) in [(0..2, 1), (5..7, 2)] {
+async fn a_header_is_not_signed_before_a_quorum_accepts_its_confirmed_intent() {
+    // The successor must finish the header only if a validator with the confirmation answers.
+    for (silent, expected_sequences) in [(0..2, 1..=2), (5..7, 2..=2)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        cluster.set_fault(2..7, Fault::DropsIntents);
+        let writer = start_writer_with_one_state(&cluster).await;
+        cluster.set_fault(2..6, Fault::DropsConfirmations);
+        cluster.set_fault(6..7, Fault::DropsIntents);
         let result = post_block(&writer, 1).await;
         assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 2, .. }));
         assert_eq!(cluster.list_signed_headers().len(), 1);
         cluster.kill_writers();
         cluster.clear_faults();
         cluster.set_fault(silent, Fault::Silent);
-        assert_eq!(post_after_failover(&cluster).await, expected_sequence);
+        assert!(expected_sequences.contains(&post_after_failover(&cluster).await));
         cluster.assert_no_equivocation();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_intent_on_any_number_of_validators_blocks_no_successor() {
+    for receiver_count in 0..=7 {
+        for silent in [0..0, 0..2, 5..7] {
+            let cluster = Cluster::new();
+            let writer = start_writer_with_one_state(&cluster).await;
+            crash_during_uploads(&cluster, writer, 1..4, 0..receiver_count).await;
+            cluster.set_fault(silent, Fault::Silent);
+            let sequence = post_after_failover(&cluster).await;
+            match receiver_count {
+                0..=2 => assert_eq!(sequence, 1),
+                7 => assert_eq!(sequence, 4),
+                _ => assert!((1..=4).contains(&sequence), "{sequence}"),
+            }
+            cluster.assert_no_equivocation();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_signs_no_child_on_the_certificate_that_its_successor_obtained() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let post_at = async |writer: &Writer, block_number, sequence| {
+        (writer.post_block(create_block(block_number), ROOT, Some(sequence))).await
+    };
+    // Every validator has the intent of sequence 2, and none that of sequence 1.
+    cluster.set_fault(ALL, Fault::DropsIntents);
+    let take_over = async {
+        sleep(ROUND_TRIP).await;
+        cluster.clear_faults();
+        let (result, successor_result) = join(post_at(&writer, 2, 2), async {
+            sleep(2 * ROUND_TRIP).await;
+            let successor = cluster.open_writer();
+            post_at(&successor, 1, 1).await.unwrap();
+            post_at(&successor, 3, 2).await
+        })
+        .await;
+        assert_matches!(result, Err(WriteError::Preempted));
+        assert_eq!(
+            get_header(successor_result).blob_id,
+            cluster.compute_blob_id(3)
+        );
+    };
+    let (result, ()) = join(post_at(&writer, 1, 1), take_over).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+    cluster.assert_no_equivocation();
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,7 +121,7 @@ async fn acceptances_from_different_vote_windows_do_not_add_up() {
 #[tokio::test(start_paused = true)]
 async fn a_preempted_writer_finishes_the_header_of_the_other_one() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let other_writer = cluster.start_writer().await;
     cluster.set_fault(1..7, Fault::DropsStates);
     timeout(10 * ROUND_TRIP, post_block(&other_writer, 1))
@@ -101,65 +140,71 @@ async fn a_preempted_writer_finishes_the_header_of_the_other_one() {
 #[tokio::test(start_paused = true)]
 async fn a_higher_round_on_one_needed_validator_is_exceeded() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    let round = WriterRound::sign(&cluster.key, cluster.network.id(), 9, 0, [0; 16]);
+    let writer = start_writer_with_one_state(&cluster).await;
+    let round = WriterRound::sign(
+        &cluster.key,
+        cluster.network.id(),
+        1 << 60,
+        Default::default(),
+    );
     cluster.get_validator(0).app_state.intents.round = Some(round);
     cluster.set_fault(5..7, Fault::Silent);
     assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
-    assert_eq!(
-        cluster
-            .get_validator(0)
-            .app_state
-            .intents
-            .round
-            .unwrap()
-            .number,
-        10
-    );
+    let promised = cluster.get_validator(0).app_state.intents.round.unwrap();
+    assert_eq!(promised.number, round.number + 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn forged_rounds_and_intents_are_ignored() {
-    let cluster = Cluster::new();
-    let head = get_header(post_block(&cluster.start_writer().await, 0).await);
-    let (key, network_id) = (Ed25519SecretKey::from_seed([7; 32]), cluster.network.id());
-    let header = StateHeader::new_successor(head.app_id, Some(&head), head.blob_id, ROOT);
-    for (index, app_id) in [head.app_id, key.app_id()].into_iter().enumerate() {
-        let round = WriterRound {
-            app_id,
-            ..WriterRound::sign(&key, network_id, u64::MAX, 0, [0; 16])
-        };
-        let intent = Intent::sign(&key, network_id, round, header, None);
-        cluster
-            .get_validator(index)
-            .app_state
-            .intents
-            .insert_intent(&intent);
-        cluster.get_validator(index).round_trip = ROUND_TRIP / 2;
+async fn forged_rounds_intents_marks_and_locks_are_ignored() {
+    // The liar refuses every request with the higher round, and reports the rest with the lower one.
+    for number in [u64::MAX, 1 << 40] {
+        let cluster = Cluster::new();
+        let head = get_header(post_block(&cluster.start_writer().await, 0).await);
+        let (key, network_id) = (Ed25519SecretKey::from_seed([7; 32]), cluster.network.id());
+        let header = StateHeader::new_successor(head.app_id, Some(&head), head.blob_id, ROOT);
+        for (index, app_id) in [head.app_id, key.app_id()].into_iter().enumerate() {
+            let round = WriterRound {
+                app_id,
+                ..WriterRound::sign(&key, network_id, number, (u64::MAX, [0; 16]))
+            };
+            let mut validator = cluster.get_validator(index);
+            validator.round_trip = ROUND_TRIP / 2;
+            validator.app_state.intents = Intents {
+                round: Some(round),
+                accepted: vec![Intent::sign(
+                    &key,
+                    network_id,
+                    round,
+                    header,
+                    IntentKind::OrdinaryV3,
+                )],
+                mark: Some(Mark::sign(&key, network_id, round, 0, u64::MAX)),
+            };
+            let proposal = StateProposal::sign(&key, network_id, header, Timestamp(0), true);
+            validator.app_state.locks = Locks::from_iter([Lock {
+                proposal,
+                kind: LockKind::Own,
+            }]);
+        }
+        sleep(ROUND_TRIP).await;
+        assert_eq!(post_after_failover(&cluster).await, 1);
+        let intents = cluster.get_validator(6).app_state.intents.clone();
+        assert!(intents.round.unwrap().number < 1 << 41);
+        assert_eq!(intents.mark.unwrap().replacement_end, 0);
     }
-    assert_eq!(post_after_failover(&cluster).await, 1);
-    assert_eq!(
-        cluster
-            .get_validator(6)
-            .app_state
-            .intents
-            .round
-            .unwrap()
-            .number,
-        1
-    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_intent_is_replaced_only_if_a_quorum_denies_its_blob() {
+async fn an_intent_is_replaced_only_if_a_quorum_lacks_its_blob() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     crash_during_posts(&cluster, writer, 1..3, 0..1).await;
     cluster.map_validators(ALL, |validator| validator.download_duration = 2 * TIMEOUT);
-    let writer = cluster.open_writer(&MemoryLog::default());
+    cluster.map_validators(3..7, |validator| validator.fragments.clear());
+    let writer = cluster.open_writer();
     let result = post_block(&writer, 3).await;
-    assert_matches!(result, Err(WriteError::Read(ReadError::Unavailable { .. })));
-    assert!(!has_requested_denials(&cluster));
+    assert_matches!(result, Err(WriteError::PendingUnrecoverable { .. }));
+    assert_eq!(cluster.list_signed_headers().len(), 3);
     cluster.map_validators(ALL, |validator| {
         validator.download_duration = Duration::ZERO;
         validator.fragments.clear();
@@ -186,37 +231,9 @@ async fn a_needed_validator_that_is_a_lock_window_behind_is_sent_the_head() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn beside_validators_of_an_earlier_release_a_lost_header_is_replaced() {
-    for earlier_validators in [2..7, ALL] {
-        let cluster = Cluster::new();
-        cluster.map_validators(earlier_validators, |validator| {
-            validator.has_intents = false
-        });
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
-        cluster.get_validator(1).app_state.intents.accepted.clear();
-        cluster.set_fault(0..1, Fault::Unreachable);
-        assert_eq!(post_after_failover(&cluster).await, 1);
-        cluster.assert_no_fork_attempt();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn headers_without_intents_are_still_expected_after_a_second_failover() {
+async fn a_full_window_after_a_failover_is_pipelined_on_a_distant_network() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    crash_during_uploads(&cluster, writer, 1..2, 0..1).await;
-    cluster.set_fault(0..1, Fault::Unreachable);
-    cluster.start_writer().await;
-    assert_eq!(post_after_failover(&cluster).await, 1);
-    assert_eq!(cluster.list_signed_headers().len(), 3);
-    cluster.assert_no_fork_attempt();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_full_window_after_a_lost_log_is_pipelined_on_a_distant_network() {
-    let cluster = Cluster::new();
-    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    start_writer_with_one_state(&cluster).await;
     let (writer, round_trip) = (cluster.start_writer().await, Duration::from_millis(150));
     cluster.set_round_trip(round_trip);
     for (result, latency) in offer_blocks(&writer, false, 64, Duration::from_millis(33)).await {
@@ -225,120 +242,26 @@ async fn a_full_window_after_a_lost_log_is_pipelined_on_a_distant_network() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_snapshot_rollback_of_the_log_causes_no_equivocation() {
-    (post_after_snapshot_rollback().await).assert_no_equivocation();
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_appended_record_without_its_magic_causes_no_equivocation() {
-    (post_after_loss_of_record_magic().await).assert_no_equivocation();
-}
-
-/// Certifies sequence 0. Only validator 0 has the killed writer's intent for block 1.
-async fn crash_during_intent(cluster: &Arc<Cluster>) {
-    let writer = start_writer_with_one_state(cluster, &MemoryLog::default()).await;
-    cluster.set_fault(1..7, Fault::DropsIntents);
-    let result = post_block(&writer, 1).await;
-    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 1, .. }));
+/// Keeps the confirmations from all but validator 0, and the prepared intents from validators 3 to 6.
+async fn crash_during_intents(cluster: &Arc<Cluster>, block_numbers: Range<u8>) {
+    let writer = start_writer_with_one_state(cluster).await;
+    cluster.set_fault(1..6, Fault::DropsConfirmations);
+    cluster.set_fault(6..7, Fault::DropsIntents);
+    let results = join_all(block_numbers.map(|number| post_block(&writer, number))).await;
+    assert_matches!(results[0], Err(WriteError::NoQuorum { vote_count: 1, .. }));
+    cluster.map_validators(3..7, |validator| {
+        validator.app_state.intents.accepted.clear()
+    });
     cluster.kill_writers();
     cluster.clear_faults();
-}
-
-/// A writer that has not seen validator 0's intent signs block 2 without one. Validator 1 locks it.
-async fn sign_rival_of_unseen_intent(cluster: &Arc<Cluster>) -> MemoryLog {
-    crash_during_intent(cluster).await;
-    cluster.set_fault(0..1, Fault::Unreachable);
-    let log = MemoryLog::default();
-    let writer = cluster.open_writer(&log).with_single_round_trip(true);
-    // `DropsStates` would keep the writer from storing its head, so the locks are removed instead.
-    cluster.set_fault(2..7, Fault::LosesVotes);
-    let post = writer.post_block(create_block(2), ROOT, Some(1));
-    assert_matches!(post.await, Err(WriteError::NoQuorum { vote_count: 1, .. }));
-    cluster.map_validators(2..7, |validator| validator.app_state.locks = Locks::EMPTY);
-    assert!(!has_requested_denials(cluster));
-    cluster.kill_writers();
-    cluster.clear_faults();
-    assert_eq!(
-        cluster.list_signed_headers()[1].blob_id,
-        cluster.compute_blob_id(2)
-    );
-    // With one more unreachable validator, the next quorum includes validator 0.
-    cluster.set_fault(6..7, Fault::Unreachable);
-    log
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_signed_header_in_the_log_takes_precedence_over_an_earlier_intent() {
-    for unreachable in [5..6, 1..2] {
-        let cluster = Cluster::new();
-        let log = sign_rival_of_unseen_intent(&cluster).await;
-        cluster.set_fault(unreachable, Fault::Unreachable);
-        let writer = cluster.open_writer(&log);
-        let retry = writer.post_block(create_block(2), ROOT, Some(1));
-        assert_eq!(get_header(retry.await).blob_id, cluster.compute_blob_id(2));
-        cluster.assert_no_equivocation();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_intent_that_may_have_a_signed_rival_is_finished_as_a_replacement() {
-    let cluster = Cluster::new();
-    sign_rival_of_unseen_intent(&cluster).await;
-    cluster.set_fault(1..2, Fault::Unreachable);
-    assert_eq!(post_after_failover(&cluster).await, 2);
-    cluster.assert_no_fork_attempt();
-}
-
-/// After a writer with a round, one without rounds certifies `state_count` states, and is killed
-/// while only an unreachable validator has its next header.
-async fn crash_writer_of_earlier_release(state_count: u8) -> Arc<Cluster> {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    start_writer_with_one_state(&cluster, &log).await;
-    cluster.kill_writers();
-    cluster.map_validators(ALL, |validator| validator.has_intents = false);
-    let writer = cluster.open_writer(&log);
-    writer.synchronize().await.unwrap();
-    for block_number in 1..=state_count {
-        post_block(&writer, block_number).await.unwrap();
-    }
-    writer.flush().await;
-    crash_during_posts(&cluster, writer, 50..51, 0..1).await;
-    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
-    cluster.map_validators(ALL, |validator| validator.has_intents = true);
-    cluster.set_fault(0..1, Fault::Unreachable);
-    cluster
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_head_without_an_intent_shows_a_writer_of_an_earlier_release() {
-    for idle_writer_count in 0..2 {
-        let cluster = crash_writer_of_earlier_release(1).await;
-        for _ in 0..idle_writer_count {
-            cluster.start_writer().await;
-        }
-        assert_eq!(post_after_failover(&cluster).await, 2);
-        cluster.assert_no_fork_attempt();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: equivocation after a downgrade of the writer")]
-async fn known_issue_the_first_header_of_a_downgraded_writer_gets_a_rival() {
-    let cluster = crash_writer_of_earlier_release(0).await;
-    assert_eq!(post_after_failover(&cluster).await, 1);
-    assert!(
-        !cluster.has_fork_attempt(),
-        "known issue: equivocation after a downgrade of the writer"
-    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sequence_that_synchronize_reports_as_free_stays_free() {
     let cluster = Cluster::new();
-    crash_during_intent(&cluster).await;
+    crash_during_intents(&cluster, 1..2).await;
     cluster.set_fault(0..1, Fault::Unreachable);
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     assert_eq!(writer.synchronize().await.unwrap(), 1);
     cluster.kill_writers();
     cluster.clear_faults();
@@ -351,19 +274,17 @@ async fn a_sequence_that_synchronize_reports_as_free_stays_free() {
 async fn reposting_lost_blocks_after_synchronize_revives_no_successor() {
     for repost_count in [1, 2, 63] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        cluster.set_fault(1..7, Fault::DropsIntents);
-        join_all((1..65).map(|block_number| post_block(&writer, block_number))).await;
+        crash_during_intents(&cluster, 1..65).await;
         let intents = cluster.get_validator(0).app_state.intents.clone();
         assert!(intents.get_at_sequence(64).is_some());
         cluster.kill_writers();
         cluster.clear_faults();
         cluster.set_fault(0..1, Fault::Unreachable);
-        let writer = cluster.open_writer(&MemoryLog::default());
+        let writer = cluster.open_writer();
         assert_eq!(writer.synchronize().await.unwrap(), 1);
         cluster.kill_writers();
 
-        let writer = cluster.open_writer(&MemoryLog::default());
+        let writer = cluster.open_writer();
         for block_number in 1..=repost_count {
             let sequence = Some(block_number.into());
             let post = writer.post_block(create_block(block_number), ROOT, sequence);
@@ -380,9 +301,9 @@ async fn reposting_lost_blocks_after_synchronize_revives_no_successor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_window_that_is_signed_after_a_cancellation_is_finished() {
+async fn a_window_that_is_signed_after_a_mark_is_finished() {
     let cluster = Cluster::new();
-    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    start_writer_with_one_state(&cluster).await;
     crash_during_posts(&cluster, cluster.start_writer().await, 1..65, 0..2).await;
     cluster.set_fault(0..2, Fault::Unreachable);
     assert_eq!(post_after_failover(&cluster).await, 65);
@@ -390,33 +311,10 @@ async fn a_window_that_is_signed_after_a_cancellation_is_finished() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a replacement's intent blocks a writer without rounds")]
-async fn known_issue_an_unsigned_replacement_blocks_a_writer_of_an_earlier_release() {
-    let cluster = Cluster::new();
-    start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    cluster.clear_intents();
-    let writer = cluster.start_writer().await;
-    cluster.set_fault(4..7, Fault::DropsIntents);
-    let result = post_block(&writer, 1).await;
-    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 4, .. }));
-    assert!(has_requested_denials(&cluster));
-    cluster.kill_writers();
-    // The validators keep their intents, and get no new round.
-    cluster.map_validators(ALL, |validator| {
-        (validator.fault, validator.has_intents) = (None, false)
-    });
-    let result = post_block(&cluster.start_writer().await, 2).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a replacement's intent blocks a writer without rounds"
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lost_log_with_a_full_window_finishes_every_announced_header() {
+async fn a_successor_of_a_full_window_finishes_every_announced_header() {
     for receiver_count in [0, 2, 3, 7] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
         assert_eq!(post_after_failover(&cluster).await, 65);
         cluster.assert_no_equivocation();
@@ -424,30 +322,23 @@ async fn a_lost_log_with_a_full_window_finishes_every_announced_header() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_logged_header_with_an_unseen_intent_yields_to_a_locked_or_certified_one() {
-    for (is_certified, is_single_round_trip) in
-        [(false, false), (false, true), (true, false), (true, true)]
-    {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = start_writer_with_one_state(&cluster, &log).await;
-        cluster.set_fault(1..7, Fault::DropsIntents);
-        post_block(&writer, 1).await.unwrap_err();
-        cluster.kill_writers();
-        cluster.clear_faults();
+async fn an_unseen_intent_yields_to_a_locked_or_certified_header() {
+    for is_certified in [false, true] {
+        let cluster = Cluster::new();
+        crash_during_intents(&cluster, 1..2).await;
         cluster.set_fault(0..1, Fault::Unreachable);
         if !is_certified {
             cluster.set_fault(1..7, Fault::LosesVotes);
         }
-        let other_copy = cluster.open_writer(&MemoryLog::default());
-        let other_copy = other_copy.with_single_round_trip(is_single_round_trip);
-        assert_eq!(post_block(&other_copy, 2).await.is_ok(), is_certified);
-        other_copy.flush().await;
+        let other_writer = cluster.open_writer();
+        assert_eq!(post_block(&other_writer, 2).await.is_ok(), is_certified);
+        other_writer.flush().await;
         cluster.kill_writers();
         cluster.clear_faults();
         cluster.map_validators(4..7, |validator| validator.app_state.locks = Locks::EMPTY);
         cluster.set_fault(5..7, Fault::Unreachable);
 
-        let writer = cluster.open_writer(&log);
+        let writer = cluster.open_writer();
         assert_matches!(
             writer.post_block(create_block(1), ROOT, Some(1)).await,
             Err(WriteError::Conflict { existing }) if existing.blob_id == cluster.compute_blob_id(2)
@@ -460,18 +351,18 @@ async fn a_logged_header_with_an_unseen_intent_yields_to_a_locked_or_certified_o
 #[tokio::test(start_paused = true)]
 async fn after_an_expired_intent_a_sequence_reported_as_free_stays_free() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     crash_during_posts(&cluster, writer, 1..2, 0..0).await;
     cluster.map_validators(ALL, |validator| validator.fragments.clear());
 
     cluster.set_fault(1..7, Fault::DropsIntents);
-    let result = post_block(&cluster.open_writer(&MemoryLog::default()), 2).await;
+    let result = post_block(&cluster.open_writer(), 2).await;
     assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 1, .. }));
     cluster.kill_writers();
     cluster.clear_faults();
 
     cluster.set_fault(0..1, Fault::Unreachable);
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     assert_eq!(writer.synchronize().await.unwrap(), 1);
     cluster.kill_writers();
     cluster.clear_faults();
@@ -481,23 +372,23 @@ async fn after_an_expired_intent_a_sequence_reported_as_free_stays_free() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn signed_headers_whose_intents_are_cancelled_get_no_ordinary_rivals() {
+async fn signed_headers_whose_intents_are_dropped_get_no_ordinary_rivals() {
     for (repost_count, synchronization_count) in [(0, 1), (1, 1), (2, 1), (0, 2), (1, 2)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         crash_during_posts(&cluster, writer, 1..4, 0..1).await;
         assert_eq!(cluster.get_validator(0).app_state.locks.len(), 3);
         let blob_id = cluster.compute_blob_id(1);
         cluster.map_validators(ALL, |validator| validator.fragments.remove(&blob_id));
         cluster.set_fault(0..1, Fault::Unreachable);
         for _ in 0..synchronization_count {
-            let writer = cluster.open_writer(&MemoryLog::default());
+            let writer = cluster.open_writer();
             assert_eq!(writer.synchronize().await.unwrap(), 1);
             cluster.kill_writers();
         }
         for sequence in 1..5 {
             let block_number = sequence + if sequence <= repost_count { 0 } else { 50 };
-            let writer = cluster.open_writer(&MemoryLog::default());
+            let writer = cluster.open_writer();
             let post = writer.post_block(create_block(block_number), ROOT, Some(sequence.into()));
             let expected_blob_id = cluster.compute_blob_id(block_number);
             assert_eq!(get_header(post.await).blob_id, expected_blob_id);
@@ -505,106 +396,4 @@ async fn signed_headers_whose_intents_are_cancelled_get_no_ordinary_rivals() {
         }
         cluster.assert_no_fork_attempt();
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_intent_that_yields_to_a_lost_header_takes_no_sequence_reported_as_free() {
-    let cluster = Cluster::new();
-    sign_rival_of_unseen_intent(&cluster).await;
-    let blob_id = cluster.compute_blob_id(2);
-    cluster.map_validators(ALL, |validator| validator.fragments.remove(&blob_id));
-    let writer = cluster.open_writer(&MemoryLog::default());
-    assert_eq!(writer.synchronize().await.unwrap(), 1);
-    cluster.kill_writers();
-    cluster.set_fault(1..2, Fault::Unreachable);
-    assert_eq!(post_after_failover(&cluster).await, 1);
-    cluster.assert_no_fork_attempt();
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_intent_that_needs_denials_is_replaced_if_its_blob_has_fewer_than_k_holders() {
-    let cluster = Cluster::new();
-    sign_rival_of_unseen_intent(&cluster).await;
-    cluster.set_fault(1..2, Fault::Unreachable);
-    cluster.map_validators(ALL, |validator| {
-        validator.fragments.clear();
-        validator.missing_fragment_answer = FragmentAnswer::CatchingUp;
-    });
-    let writer = cluster.open_writer(&MemoryLog::default());
-    let post = writer.post_block(create_block(3), ROOT, Some(1));
-    assert_eq!(get_header(post.await).blob_id, cluster.compute_blob_id(3));
-    cluster.assert_no_fork_attempt();
-}
-
-/// Validators 4 to 6 run an earlier release, and only validator 0 has the intent for block 1, or its lock.
-/// Returns the sequence of a later writer's block, after `synchronize` has reported 1 as free.
-async fn post_after_synchronization_beside_earlier_validators(is_signed: bool) -> u64 {
-    let cluster = Cluster::new();
-    cluster.map_validators(4..7, |validator| validator.has_intents = false);
-    if is_signed {
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_posts(&cluster, writer, 1..2, 0..1).await;
-        cluster.map_validators(1..4, |validator| {
-            validator.app_state.intents.accepted.clear()
-        });
-    } else {
-        crash_during_intent(&cluster).await;
-    }
-    assert!(
-        cluster
-            .get_validator(0)
-            .app_state
-            .intents
-            .get_at_sequence(1)
-            .is_some()
-    );
-    cluster.set_fault(0..2, Fault::Unreachable);
-    let writer = cluster.open_writer(&MemoryLog::default());
-    assert_eq!(writer.synchronize().await.unwrap(), 1);
-    cluster.kill_writers();
-    cluster.clear_faults();
-    cluster.set_fault(2..4, Fault::Unreachable);
-    let sequence = post_after_failover(&cluster).await;
-    cluster.assert_no_fork_attempt();
-    sequence
-}
-
-#[tokio::test(start_paused = true)]
-async fn beside_earlier_validators_an_intent_takes_no_sequence_reported_as_free() {
-    assert_eq!(
-        post_after_synchronization_beside_earlier_validators(false).await,
-        1
-    );
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: synchronize cancels no unseen lock")]
-async fn known_issue_an_unseen_lock_beside_earlier_validators_takes_a_free_sequence() {
-    let sequence = post_after_synchronization_beside_earlier_validators(true).await;
-    assert_eq!(
-        sequence, 1,
-        "known issue: synchronize cancels no unseen lock"
-    );
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: synchronize cancels no unseen lock")]
-async fn known_issue_an_unseen_lock_from_one_round_trip_takes_a_free_sequence() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-    let writer = writer.with_single_round_trip(true);
-    writer.post_blob(create_block(1)).await.unwrap();
-    crash_during_posts(&cluster, writer, 1..2, 0..1).await;
-    assert_eq!(cluster.get_validator(0).app_state.locks.len(), 1);
-    cluster.set_fault(0..1, Fault::Unreachable);
-    let writer = cluster.open_writer(&MemoryLog::default());
-    assert_eq!(writer.synchronize().await.unwrap(), 1);
-    cluster.kill_writers();
-    cluster.clear_faults();
-    let sequence = post_after_failover(&cluster).await;
-    cluster.assert_no_fork_attempt();
-    assert_eq!(
-        sequence, 1,
-        "known issue: synchronize cancels no unseen lock"
-    );
 }

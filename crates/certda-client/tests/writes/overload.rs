@@ -3,7 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{DEFAULT_TIMEOUT, MemoryLog, WriteError, Writer};
+use certda_client::{DEFAULT_TIMEOUT, WriteError, Writer};
 use certda_core::*;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -46,7 +46,7 @@ async fn an_app_that_offers_a_multiple_of_its_quota_gets_its_quota() {
             (DURATION_SECONDS..=DURATION_SECONDS + 8).contains(&seconds),
             "{seconds}"
         );
-        let proposal_count = cluster.get_validator(0).list_proposals().count();
+        let proposal_count = cluster.get_validator(0).list_attachments().count();
         let proposals_per_block = BLOCK_PROPOSAL_COUNT.max(request_count as usize);
         assert_eq!(
             proposal_count,
@@ -69,7 +69,7 @@ async fn a_call_that_the_quota_cannot_admit_in_time_is_refused_at_once() {
         .remove(0);
     assert_matches!(result, Err(error @ WriteError::Overloaded { .. }) if error.is_retryable());
     assert_eq!(latency, Duration::ZERO);
-    assert_eq!(cluster.list_signed_headers().len(), 1);
+    assert_eq!(cluster.get_validator(0).count_uploads(), 1);
 }
 
 fn publish_default_quota(cluster: &Cluster) {
@@ -165,16 +165,16 @@ async fn refused_state_posts_do_not_use_the_quota() {
     );
 }
 
-/// One retrieval at a time would let new blobs take the quota of states that fell behind.
+/// One check at a time would let new blobs take the quota of states that fell behind.
 #[tokio::test(start_paused = true)]
-async fn waiting_states_retrieve_their_blobs_concurrently() {
+async fn waiting_states_check_their_blobs_concurrently() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let mut blobs = Vec::new();
     for block_number in 1..=32 {
         blobs.push(writer.post_blob(create_block(block_number)).await.unwrap());
     }
-    writer.evict_cached_blobs(Duration::ZERO);
+    sleep(TIMEOUT).await;
     let round_trip = Duration::from_millis(100);
     cluster.set_round_trip(round_trip);
     let started_at = Instant::now();
@@ -190,7 +190,7 @@ async fn waiting_states_retrieve_their_blobs_concurrently() {
 async fn a_quorum_latency_above_one_second_sustains_one_block_a_second() {
     for (is_two_call, round_trip_ms) in [(true, 1100), (false, 1100), (true, 1500), (false, 1500)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         let round_trip = Duration::from_millis(round_trip_ms);
         cluster.set_round_trip(round_trip);
         cluster.set_fault(0..2, Fault::Silent);
@@ -198,7 +198,7 @@ async fn a_quorum_latency_above_one_second_sustains_one_block_a_second() {
         assert!(results.iter().all(|(result, _)| result.is_ok()));
         let round_trips = match is_two_call {
             true => 1 + STATE_ROUND_TRIPS,
-            false => BLOCK_ROUND_TRIPS,
+            false => SLOW_BLOCK_ROUND_TRIPS,
         };
         assert_eq!(results[29].1, round_trips * round_trip);
     }
@@ -227,7 +227,7 @@ async fn behind_a_long_queue_a_block_is_certified_in_time_or_refused_unsent() {
 #[tokio::test(start_paused = true)]
 async fn one_pause_of_the_quorum_causes_no_refusal() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     cluster.set_round_trip(TIMEOUT * 9 / 10);
     writer.post_blob(create_block(1)).await.unwrap();
     cluster.set_round_trip(ROUND_TRIP);
@@ -256,7 +256,7 @@ async fn saturated_validators_keep_their_goodput() {
     for (is_two_call, request_count) in [(true, 1 + STATE_ROUND_TRIPS), (false, BLOCK_ROUND_TRIPS)]
     {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         let block_duration = Duration::from_millis(400);
         cluster.map_validators(ALL, |validator| {
             validator.service_duration = block_duration / request_count
@@ -274,8 +274,7 @@ async fn saturated_validators_keep_their_goodput() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it() {
     let cluster = Cluster::new();
-    let writer = cluster.open_writer(&MemoryLog::default());
-    let writer = writer.with_single_round_trip(true);
+    let writer = cluster.open_writer();
     writer.synchronize().await.unwrap();
     cluster.set_round_trip(Duration::from_secs(2));
     offer_blocks(&writer, false, 20, Duration::ZERO).await;
@@ -291,7 +290,9 @@ async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it(
     );
     let (last, latency) = results.last().unwrap();
     assert!(
-        last.is_ok() && *latency <= Duration::from_millis(2700),
+        last.is_ok()
+            && *latency
+                <= Duration::from_millis(1900) + BLOCK_ROUND_TRIPS * Duration::from_millis(800),
         "{latency:?}"
     );
 }
@@ -299,7 +300,7 @@ async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it(
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_pipelined_after_one_with_varying_round_trips() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let round_trip = Duration::from_millis(500);
     let offer_slow_blocks = async {
         cluster.set_round_trip(round_trip);
@@ -358,7 +359,7 @@ async fn measure_shared_uplink_goodput(interval_count: usize) -> Vec<u32> {
         *cluster.uplink_busy_until.lock() = Some(busy_until.clone());
         let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
         let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
-        let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+        let writer = Writer::new(client, key, grant).unwrap();
         let retry_post = async |sequence: u64| {
             let block = bytes::Bytes::from(sequence.to_le_bytes().repeat(8 << 10));
             while let Err(error) = writer.post_block(block.clone(), ROOT, Some(sequence)).await {
@@ -451,9 +452,10 @@ async fn known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_
     let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
     let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
     let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
-    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    let writer = Writer::new(client, key, grant).unwrap();
     writer.synchronize().await.unwrap();
     cluster.set_round_trip(Duration::from_millis(2600));
+    cluster.set_fault(0..1, Fault::Unreachable);
     let post_later = async |index: u8| {
         sleep(Duration::from_secs(index.into())).await;
         (writer.post_block(vec![index; 128 << 10].into(), ROOT, None)).await
@@ -476,7 +478,7 @@ async fn known_issue_a_backlog_on_a_distant_and_busy_link_does_not_drain() {
     cluster.set_round_trip(Duration::from_secs(1));
     let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
     let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
-    let writer = Writer::with_log(client, key, grant, MemoryLog::default()).unwrap();
+    let writer = Writer::new(client, key, grant).unwrap();
     writer.synchronize().await.unwrap();
     let measure_post = async |index: u8| {
         sleep(Duration::from_secs(index.into())).await;

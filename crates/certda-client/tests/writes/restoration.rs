@@ -3,20 +3,20 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{MemoryLog, ReadError, WriteError};
+use certda_client::{ReadError, WriteError};
 use certda_core::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_repeated_post_transfers_no_fragment_of_a_block_that_a_quorum_holds() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     cluster.set_fault(0..2, Fault::Silent);
     cluster.clear_requests();
     let post = writer.post_block(create_block(0), ROOT, Some(0));
     assert_eq!(get_header(post.await).sequence, 0);
     let transfer_counts = cluster.map_validators(ALL, |validator| {
         let is_download = |request: &&Request| matches!(request, Request::GetFragments { .. });
-        validator.requests.iter().filter(is_download).count() + validator.list_proposals().count()
+        validator.requests.iter().filter(is_download).count() + validator.list_attachments().count()
     });
     assert_eq!(transfer_counts, [0; 7]);
 }
@@ -24,7 +24,7 @@ async fn a_repeated_post_transfers_no_fragment_of_a_block_that_a_quorum_holds() 
 #[tokio::test(start_paused = true)]
 async fn a_repeated_post_whose_download_times_out_uploads_only_the_missing_fragments() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     cluster.map_validators(ALL, |validator| validator.download_duration = TIMEOUT);
     cluster.map_validators(0..3, |validator| validator.fragments.clear());
     cluster.clear_requests();
@@ -38,7 +38,7 @@ async fn a_repeated_post_whose_download_times_out_uploads_only_the_missing_fragm
 #[tokio::test(start_paused = true)]
 async fn a_repeated_post_restores_a_block_whose_certificate_is_unavailable() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     post_block(&writer, 1).await.unwrap();
     writer.flush().await;
     cluster.kill_writers();
@@ -57,7 +57,7 @@ async fn a_repeated_post_restores_a_block_whose_certificate_is_unavailable() {
 #[should_panic(expected = "known issue: a repeated post does not restore a lost state")]
 async fn known_issue_a_state_below_the_head_that_every_validator_lost_is_not_restored() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let expected_header = get_header(post_block(&writer, 1).await);
     post_block(&writer, 2).await.unwrap();
     writer.flush().await;

@@ -4,12 +4,12 @@ use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use bytes::Bytes;
-use certda_client::{LOG_FILES, MemoryLog, WriteError, Writer};
+use certda_client::{WriteError, Writer};
 use futures::future::{join, join_all};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
+/// Every validator has the block's intent by then.
 async fn drop_post_in_flight(writer: &Writer, block_number: u8) {
     let post = post_block(writer, block_number);
     timeout(ROUND_TRIP / 2, post).await.unwrap_err();
@@ -40,58 +40,38 @@ async fn retries_in_an_outage_above_the_timeout_put_each_block_in_the_chain_once
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_finds_its_first_attempt_after_concurrent_posts_and_a_restart() {
+async fn only_the_same_writer_finds_a_first_attempt_after_concurrent_posts() {
     for is_restarted in [false, true] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let mut writer = start_writer_with_one_state(&cluster, &log).await;
+        let cluster = Cluster::new();
+        let mut writer = start_writer_with_one_state(&cluster).await;
         let later_posts = join_all((2..80).map(|block_number| post_block(&writer, block_number)));
         let ((), results) = join(drop_post_in_flight(&writer, 1), later_posts).await;
         assert!(results.iter().all(Result::is_ok));
         sleep(TIMEOUT).await;
         if is_restarted {
             cluster.kill_writers();
-            writer = cluster.open_writer(&log);
+            writer = cluster.open_writer();
+            assert_sequence_required(post_block(&writer, 1).await, 1, 80);
+            writer.synchronize().await.unwrap();
+        } else {
+            assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
         }
-        assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
         assert_eq!(get_header(post_block(&writer, 1).await).sequence, 80);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn flush_records_the_returned_state_beside_an_unreturned_one() {
-    for (returned_number, dropped_number) in [(2, 1), (1, 2)] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = start_writer_with_one_state(&cluster, &log).await;
-        let run_post = async |block_number| match block_number == dropped_number {
-            true => drop_post_in_flight(&writer, block_number).await,
-            false => drop(post_block(&writer, block_number).await.unwrap()),
-        };
-        join(run_post(1), run_post(2)).await;
-        writer.flush().await;
-        cluster.kill_writers();
-        let writer = cluster.open_writer(&log);
-        let retried_header = get_header(post_block(&writer, dropped_number).await);
-        assert_eq!(retried_header.sequence, u64::from(dropped_number));
-        let new_header = get_header(post_block(&writer, returned_number).await);
-        assert_eq!(new_header.sequence, 3);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_block_that_an_earlier_process_may_have_returned_needs_a_sequence() {
-    for (delay, is_log_lost) in [(Duration::ZERO, false), (TIMEOUT, false), (TIMEOUT, true)] {
+    for delay in [Duration::ZERO, TIMEOUT] {
         for sequence in [0, 1] {
-            let (cluster, mut log) = (Cluster::new(), MemoryLog::default());
-            let writer = cluster.open_writer(&log);
+            let cluster = Cluster::new();
+            let writer = cluster.open_writer();
             post_block(&writer, 0).await.unwrap();
             if !delay.is_zero() {
                 sleep(delay).await;
             }
             cluster.kill_writers();
-            if is_log_lost {
-                log = MemoryLog::default();
-            }
-            let writer = cluster.open_writer(&log);
+            let writer = cluster.open_writer();
             assert_matches!(
                 post_block(&writer, 0).await,
                 Err(WriteError::SequenceRequired {
@@ -101,10 +81,8 @@ async fn a_block_that_an_earlier_process_may_have_returned_needs_a_sequence() {
             );
             let post = writer.post_block(create_block(0), ROOT, Some(sequence));
             assert_eq!(get_header(post.await).sequence, sequence);
-            if sequence == 1 {
-                assert_sequence_required(post_block(&writer, 0).await, 0, 2);
-                assert_eq!(writer.synchronize().await.unwrap(), 2);
-            }
+            assert_sequence_required(post_block(&writer, 0).await, 0, sequence + 1);
+            assert_eq!(writer.synchronize().await.unwrap(), sequence + 1);
             let header = get_header(post_block(&writer, 0).await);
             assert_eq!(header.sequence, sequence + 1);
         }
@@ -114,10 +92,9 @@ async fn a_block_that_an_earlier_process_may_have_returned_needs_a_sequence() {
 #[tokio::test(start_paused = true)]
 async fn a_state_that_synchronize_has_reported_is_retried_only_by_an_earlier_call() {
     for is_retry_queued in [false, true] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = start_writer_with_one_state(&cluster, &log).await;
-        crash_during_posts(&cluster, writer, 1..2, ALL).await;
-        let writer = cluster.open_writer(&log);
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        drop_post_in_flight(&writer, 1).await;
         let (next_sequence, result) = match is_retry_queued {
             true => join(writer.synchronize(), post_block(&writer, 1)).await,
             false => (writer.synchronize().await, post_block(&writer, 1).await),
@@ -129,8 +106,8 @@ async fn a_state_that_synchronize_has_reported_is_retried_only_by_an_earlier_cal
 
 #[tokio::test(start_paused = true)]
 async fn more_than_1024_unknown_outcomes_need_a_sequence_until_a_synchronization() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    let writer = start_writer_with_one_state(&cluster, &log).await;
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
     drop_post_in_flight(&writer, 1).await;
     // These calls are answered, and never polled again.
     let mut posts = Vec::from_iter((0..1024).map(|_| Box::pin(post_block(&writer, 2))));
@@ -139,17 +116,15 @@ async fn more_than_1024_unknown_outcomes_need_a_sequence_until_a_synchronization
     }
     sleep(TIMEOUT).await;
     drop(posts);
-    cluster.kill_writers();
-    let writer = cluster.open_writer(&log);
     assert_sequence_required(post_block(&writer, 1).await, 1, 1026);
     assert_eq!(get_header(post_block(&writer, 3).await).sequence, 1026);
     assert_eq!(writer.synchronize().await.unwrap(), 1027);
     assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1027);
 
-    // Without a log, this chain is too long to search.
+    // For another writer, this chain is too long to search.
     writer.flush().await;
     cluster.kill_writers();
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     assert_matches!(
         post_block(&writer, 3).await,
         Err(WriteError::SequenceRequired {
@@ -171,7 +146,7 @@ async fn a_partly_uploaded_block_needs_a_sequence_if_the_chain_is_too_long_to_se
     cluster.kill_writers();
     cluster.clear_faults();
     cluster.set_fault(6..7, Fault::Silent);
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     assert_matches!(
         post_block(&writer, 1).await,
         Err(WriteError::SequenceRequired {
@@ -190,21 +165,6 @@ async fn a_partly_uploaded_block_needs_a_sequence_if_the_chain_is_too_long_to_se
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_call_without_a_sequence_takes_a_second_sync() {
-    for (sequence, expected_count) in [(Some(0), 1), (None, 2)] {
-        let cluster = Cluster::new();
-        let writer = cluster.start_writer().await;
-        cluster.log_job_count.store(0, Ordering::Relaxed);
-        let post = writer.post_block(create_block(0), ROOT, sequence);
-        post.await.unwrap();
-        assert_eq!(
-            cluster.log_job_count.load(Ordering::Relaxed),
-            expected_count
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry() {
     for (is_restarted, sequence) in [
         (false, Some(2)),
@@ -213,18 +173,18 @@ async fn an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry
         (true, None),
     ] {
         for is_killed_afterwards in [false, true] {
-            let (cluster, log) = (Cluster::new(), MemoryLog::default());
-            let mut writer = start_writer_with_one_state(&cluster, &log).await;
+            let cluster = Cluster::new();
+            let mut writer = start_writer_with_one_state(&cluster).await;
             drop_post_in_flight(&writer, 1).await;
             if is_restarted {
                 cluster.kill_writers();
-                writer = cluster.open_writer(&log);
+                writer = cluster.open_writer();
             }
             let post = writer.post_block(create_block(2), ROOT, sequence);
             assert_eq!(get_header(post.await).sequence, 2);
             if is_killed_afterwards {
                 cluster.kill_writers();
-                writer = cluster.open_writer(&log);
+                writer = cluster.open_writer();
             }
             assert_sequence_required(post_block(&writer, 1).await, 1, 3);
         }
@@ -232,28 +192,9 @@ async fn an_unreturned_block_needs_a_sequence_once_the_app_has_skipped_its_retry
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_block_that_a_backup_lists_as_unreturned_needs_a_sequence() {
-    let (cluster, root) = (Cluster::new(), tempfile::tempdir().unwrap());
-    let [directory, backup] = ["app", "backup"].map(|name| root.path().join(name));
-    cluster.write_app_directory(&directory);
-    cluster.write_app_directory(&backup);
-    let open_writer = |path| Writer::open(cluster.create_client(), path);
-    let writer = open_writer(&directory).await.unwrap();
-    post_block(&writer, 0).await.unwrap();
-    drop_post_in_flight(&writer, 1).await;
-    for name in LOG_FILES {
-        std::fs::copy(directory.join(name), backup.join(name)).unwrap();
-    }
-    assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
-    writer.flush().await;
-    let writer = open_writer(&backup).await.unwrap();
-    assert_sequence_required(post_block(&writer, 1).await, 1, 2);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_block_that_equals_a_lock_of_a_lost_log_needs_a_sequence() {
+async fn a_block_that_equals_a_lock_of_another_writer_needs_a_sequence() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let close_connections = async {
         sleep(BLOCK_ROUND_TRIPS * ROUND_TRIP - ROUND_TRIP / 2).await;
         cluster.kill_writers();
@@ -261,53 +202,39 @@ async fn a_block_that_equals_a_lock_of_a_lost_log_needs_a_sequence() {
     let (result, ()) = join(post_block(&writer, 1), close_connections).await;
     assert_eq!(get_header(result).sequence, 1);
     assert!(!cluster.get_validator(0).states.contains_key(&1));
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     assert_sequence_required(post_block(&writer, 1).await, 1, 2);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_post_that_times_out_in_its_second_sync_is_retried_after_a_flush() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    let writer = start_writer_with_one_state(&cluster, &log).await;
-    *cluster.log_delay.lock() = TIMEOUT * 6 / 10;
-    let result = post_block(&writer, 1).await;
-    assert_matches!(result, Err(WriteError::Timeout { .. }));
-    writer.flush().await;
-    cluster.kill_writers();
-    *cluster.log_delay.lock() = Duration::ZERO;
-    let result = post_block(&cluster.open_writer(&log), 1).await;
-    assert_eq!(get_header(result).sequence, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_retry_of_a_state_below_the_head_needs_a_sequence_after_a_lost_log() {
+async fn a_retry_of_a_state_below_the_head_needs_a_sequence_after_a_failover() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     drop_post_in_flight(&writer, 1).await;
     assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
     writer.flush().await;
     cluster.kill_writers();
-    let result = post_block(&cluster.open_writer(&MemoryLog::default()), 1).await;
+    let result = post_block(&cluster.open_writer(), 1).await;
     assert_sequence_required(result, 1, 3);
     assert_eq!(cluster.list_signed_headers().len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_repeat_of_a_post_that_was_killed_during_its_flush_needs_a_sequence() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    let writer = start_writer_with_one_state(&cluster, &log).await;
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
     cluster.set_fault(0..1, Fault::Silent);
     post_block(&writer, 1).await.unwrap();
     timeout(Duration::from_millis(150), writer.flush())
         .await
         .unwrap_err();
     cluster.kill_writers();
-    assert_sequence_required(post_block(&cluster.open_writer(&log), 1).await, 1, 2);
+    assert_sequence_required(post_block(&cluster.open_writer(), 1).await, 1, 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_retry_that_is_queued_behind_a_new_post_finds_its_first_attempt() {
-    let writer = start_writer_with_one_state(&Cluster::new(), &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&Cluster::new()).await;
     drop_post_in_flight(&writer, 1).await;
     let results: [_; 2] = join(post_block(&writer, 2), post_block(&writer, 1))
         .await
@@ -317,7 +244,7 @@ async fn a_retry_that_is_queued_behind_a_new_post_finds_its_first_attempt() {
 
 #[tokio::test(start_paused = true)]
 async fn a_call_that_arrived_before_an_equal_one_ended_is_a_new_state() {
-    let writer = start_writer_with_one_state(&Cluster::new(), &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&Cluster::new()).await;
     // The full window keeps the last call waiting.
     let later_posts = (2..80)
         .chain([1])
@@ -328,28 +255,21 @@ async fn a_call_that_arrived_before_an_equal_one_ended_is_a_new_state() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an equal block is dropped after a snapshot rollback")]
-async fn known_issue_a_snapshot_rollback_to_a_post_in_flight_drops_an_equal_block() {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
-    let writer = start_writer_with_one_state(&cluster, &log).await;
+async fn a_restart_after_a_retried_post_drops_no_equal_block() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
     drop_post_in_flight(&writer, 1).await;
-    let snapshot = log.create_copy();
     assert_eq!(get_header(post_block(&writer, 1).await).sequence, 1);
     writer.flush().await;
     cluster.kill_writers();
-    let result = post_block(&cluster.open_writer(&snapshot), 1).await;
-    let is_refused = matches!(result, Err(WriteError::SequenceRequired { .. }));
-    assert!(
-        is_refused || get_header(result).sequence == 2,
-        "known issue: an equal block is dropped after a snapshot rollback"
-    );
+    assert_sequence_required(post_block(&cluster.open_writer(), 1).await, 1, 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_equal_post_in_flight_does_not_resolve_a_skipped_retry() {
     for second_sequence in [None, Some(2)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         let skip_retry = async {
             drop_post_in_flight(&writer, 1).await;
             post_block(&writer, 3).await
@@ -362,7 +282,7 @@ async fn an_equal_post_in_flight_does_not_resolve_a_skipped_retry() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_log_of_1000_states_is_searched_within_the_timeout_on_a_distant_network() {
+async fn a_chain_of_1000_states_is_searched_within_the_timeout_on_a_distant_network() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
     let post_empty_block = async |writer: &Writer, sequence: u64, passed_sequence| {
@@ -377,7 +297,7 @@ async fn a_lost_log_of_1000_states_is_searched_within_the_timeout_on_a_distant_n
     writer.flush().await;
     cluster.kill_writers();
     cluster.set_round_trip(Duration::from_millis(500));
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     let header = get_header(post_empty_block(&writer, 1000, None).await);
     assert_eq!(header.sequence, 1000);
     for sequence in [0, 511, 512, 998] {
@@ -387,36 +307,48 @@ async fn a_lost_log_of_1000_states_is_searched_within_the_timeout_on_a_distant_n
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an equal block is dropped after a failback")]
-async fn known_issue_a_failback_to_a_post_in_flight_drops_an_equal_block() {
-    let (cluster, primary_log) = (Cluster::new(), MemoryLog::default());
-    let primary = start_writer_with_one_state(&cluster, &primary_log).await;
-    drop_post_in_flight(&primary, 1).await;
-    cluster.kill_writers();
-    let standby = cluster.open_writer(&MemoryLog::default());
+async fn a_failback_to_a_post_in_flight_drops_no_equal_block() {
+    for is_restarted in [false, true] {
+        let cluster = Cluster::new();
+        let mut primary = start_writer_with_one_state(&cluster).await;
+        drop_post_in_flight(&primary, 1).await;
+        let standby = cluster.open_writer();
+        let retry = standby.post_block(create_block(1), ROOT, Some(1));
+        assert_eq!(get_header(retry.await).sequence, 1);
+        standby.flush().await;
+        if is_restarted {
+            primary = cluster.open_writer();
+        }
+        assert_sequence_required(post_block(&primary, 1).await, 1, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failback_after_a_signed_post_drops_no_equal_block() {
+    let cluster = Cluster::new();
+    let primary = start_writer_with_one_state(&cluster).await;
+    timeout(3 * ROUND_TRIP / 2, post_block(&primary, 1))
+        .await
+        .unwrap_err();
+    assert_eq!(cluster.list_signed_headers().len(), 2);
+    let standby = cluster.open_writer();
     let retry = standby.post_block(create_block(1), ROOT, Some(1));
     assert_eq!(get_header(retry.await).sequence, 1);
     standby.flush().await;
-    cluster.kill_writers();
-    let result = post_block(&cluster.open_writer(&primary_log), 1).await;
-    let is_refused = matches!(result, Err(WriteError::SequenceRequired { .. }));
-    assert!(
-        is_refused || get_header(result).sequence == 2,
-        "known issue: an equal block is dropped after a failback"
-    );
+    assert_sequence_required(post_block(&primary, 1).await, 1, 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_equal_new_state_does_not_resolve_a_skipped_retry() {
     for is_restarted in [false, true] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let mut writer = start_writer_with_one_state(&cluster, &log).await;
+        let cluster = Cluster::new();
+        let mut writer = start_writer_with_one_state(&cluster).await;
         drop_post_in_flight(&writer, 1).await;
         post_block(&writer, 2).await.unwrap();
         if is_restarted {
             writer.flush().await;
             cluster.kill_writers();
-            writer = cluster.open_writer(&log);
+            writer = cluster.open_writer();
         }
         assert_sequence_required(post_block(&writer, 1).await, 1, 3);
         let new_post = writer.post_block(create_block(1), ROOT, Some(3));
@@ -424,6 +356,9 @@ async fn an_equal_new_state_does_not_resolve_a_skipped_retry() {
         assert_sequence_required(post_block(&writer, 1).await, 1, 4);
         let retry = writer.post_block(create_block(1), ROOT, Some(1));
         assert_eq!(get_header(retry.await).sequence, 1);
+        if is_restarted {
+            writer.synchronize().await.unwrap();
+        }
         assert_eq!(get_header(post_block(&writer, 1).await).sequence, 4);
     }
 }

@@ -3,7 +3,7 @@
 //! Each history starts with a post of one block, and ends with a call that has the same content.
 
 use crate::cluster::*;
-use certda_client::{MemoryLog, Writer};
+use certda_client::Writer;
 use std::sync::Arc;
 use tokio::time::{sleep, timeout};
 
@@ -19,20 +19,18 @@ enum Event {
     Synchronize,
     FlushAndRestart,
     Crash,
-    LoseLog,
-    /// To a snapshot from before the first attempt.
-    RollBackLog,
+    /// To the other one of two running writers.
+    Switch,
 }
 
-const EVENTS: [Event; 8] = [
+const EVENTS: [Event; 7] = [
     Event::Post,
     Event::PostWithSequence,
     Event::DropPost,
     Event::Synchronize,
     Event::FlushAndRestart,
     Event::Crash,
-    Event::LoseLog,
-    Event::RollBackLog,
+    Event::Switch,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,41 +40,32 @@ enum Outcome {
     SequenceRequired,
 }
 
-/// Uses only what the app has seen, and what a writer's log can have kept of that.
+/// Uses only what the app has seen, and what its current writer can know of that.
 fn list_allowed_outcomes(is_returned: bool, events: &[Event]) -> &'static [Outcome] {
     let has_any = |selected: &[Event]| events.iter().any(|event| selected.contains(event));
-    let is_log_lost = has_any(&[Event::LoseLog, Event::RollBackLog]);
+    let writer_changes = [Event::FlushAndRestart, Event::Crash, Event::Switch];
     let report_index = events.iter().position(|event| *event == Event::Synchronize);
     let Some(known_index) = is_returned.then_some(0).or(report_index) else {
         // An app that has continued its chain may or may not retry.
         let has_continued = has_any(&[Event::Post, Event::PostWithSequence, Event::DropPost]);
-        return match has_continued || is_log_lost {
-            true => &[Outcome::SequenceRequired],
-            false => &[Outcome::Retry],
+        return match (has_continued, has_any(&writer_changes)) {
+            (false, false) => &[Outcome::Retry],
+            (false, true) if events == [Event::Switch; 2] => &[Outcome::Retry],
+            _ => &[Outcome::SequenceRequired],
         };
     };
-    // The app has the outcome, so it means a new state. A later writer may not know that.
-    let (mut is_known, mut is_logged) = (true, false);
-    for event in &events[known_index..] {
-        match event {
-            Event::Synchronize => is_known = true,
-            Event::FlushAndRestart | Event::PostWithSequence => is_logged = is_known,
-            Event::Crash => is_known = is_logged,
-            Event::LoseLog | Event::RollBackLog => (is_known, is_logged) = (false, false),
-            Event::Post | Event::DropPost => {}
-        }
-    }
-    match is_known {
-        true => &[Outcome::NewState],
-        false => &[Outcome::NewState, Outcome::SequenceRequired],
+    // The app has the outcome, so it means a new state. Another writer may not know that.
+    let mut later_events = events[known_index..].iter().rev();
+    match later_events.find(|own| **own == Event::Synchronize || writer_changes.contains(own)) {
+        None | Some(Event::Synchronize) => &[Outcome::NewState],
+        Some(_) => &[Outcome::NewState, Outcome::SequenceRequired],
     }
 }
 
 struct App {
     cluster: Arc<Cluster>,
-    log: MemoryLog,
-    snapshot: MemoryLog,
     writer: Writer,
+    standby: Writer,
     /// The number of each block is its sequence.
     block_count: u8,
     dropped_block: Option<u8>,
@@ -103,9 +92,9 @@ impl App {
         assert_eq!(get_header(post.await).sequence, sequence);
     }
 
-    fn restart_writer(&mut self, log: MemoryLog) {
+    fn restart_writer(&mut self) {
         self.cluster.kill_writers();
-        (self.writer, self.log) = (self.cluster.open_writer(&log), log);
+        (self.writer, self.standby) = (self.cluster.open_writer(), self.cluster.open_writer());
     }
 
     async fn apply_event(&mut self, event: Event) {
@@ -137,22 +126,20 @@ impl App {
             }
             Event::FlushAndRestart => {
                 self.writer.flush().await;
-                self.restart_writer(self.log.clone());
+                self.restart_writer();
             }
-            Event::Crash => self.restart_writer(self.log.clone()),
-            Event::LoseLog => self.restart_writer(MemoryLog::default()),
-            Event::RollBackLog => self.restart_writer(self.snapshot.create_copy()),
+            Event::Crash => self.restart_writer(),
+            Event::Switch => std::mem::swap(&mut self.writer, &mut self.standby),
         }
     }
 }
 
 async fn run_history(is_returned: bool, events: &[Event]) -> Outcome {
-    let (cluster, log) = (Cluster::new(), MemoryLog::default());
+    let cluster = Cluster::new();
     let mut app = App {
-        writer: start_writer_with_one_state(&cluster, &log).await,
-        snapshot: log.create_copy(),
+        writer: start_writer_with_one_state(&cluster).await,
+        standby: cluster.open_writer(),
         cluster,
-        log,
         block_count: REPEATED_BLOCK,
         dropped_block: None,
     };

@@ -3,7 +3,7 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{MemoryLog, ReadError, WriteError, Writer};
+use certda_client::{ReadError, WriteError, Writer};
 use certda_core::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,7 +24,7 @@ pub fn list_retrieved_blobs(cluster: &Cluster) -> BTreeSet<BlobId> {
 #[tokio::test(start_paused = true)]
 async fn concurrent_posts_are_linked_in_call_order() {
     let cluster = Cluster::new();
-    let writer = cluster.open_writer(&MemoryLog::default());
+    let writer = cluster.open_writer();
     let block_numbers = [3, 1, 1, 2];
     let posts = block_numbers.map(|block_number| post_block(&writer, block_number));
     let results = futures::future::join_all(posts).await;
@@ -69,7 +69,7 @@ async fn one_late_validator_cannot_keep_a_backlog_from_draining() {
         }
         let duration = started_at.elapsed();
         assert!(
-            duration <= 10 * BLOCK_ROUND_TRIPS * Duration::from_millis(250),
+            duration <= 10 * SLOW_BLOCK_ROUND_TRIPS * Duration::from_millis(250) + FAST_QUORUM_WAIT,
             "10 blocks took {duration:?} beside a validator that votes after {delay_ms} ms"
         );
     }
@@ -103,16 +103,19 @@ async fn an_explicit_sequence_is_idempotent_and_exclusive() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_call_with_an_unknown_outcome_is_finished_before_the_next() {
-    for is_dropped in [false, true] {
-        for (block_number, expected_sequence) in [(0, 0), (1, 1)] {
+async fn a_call_with_an_unknown_outcome_is_finished_or_dropped_before_the_next() {
+    // A prepared intent that more than `f` promises lack is dropped.
+    for (is_dropped, is_finished) in [(false, false), (false, true), (true, false), (true, true)] {
+        for (block_number, expected_sequence) in [(0, 0), (1, is_finished.into())] {
             let cluster = Cluster::new();
             let writer = cluster.start_writer().await;
             cluster.set_fault(0..3, Fault::Unreachable);
             let limit = if is_dropped { ROUND_TRIP } else { 2 * TIMEOUT };
             let result = timeout(limit, post_block(&writer, 0)).await;
             assert_matches!(result, Err(_) | Ok(Err(WriteError::NoQuorum { .. })));
+            sleep(ROUND_TRIP).await;
             cluster.clear_faults();
+            cluster.set_fault(0..usize::from(is_finished), Fault::Unreachable);
             let header = get_header(post_block(&writer, block_number).await);
             assert_eq!(header.sequence, expected_sequence);
             let header = get_header(post_block(&writer, block_number).await);
@@ -152,7 +155,7 @@ async fn bad_input_signs_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn post_state_sends_missing_fragments_from_the_cache_or_a_retrieval() {
+async fn post_state_sends_missing_fragments_from_a_retrieval() {
     for delay in [Duration::ZERO, Duration::from_secs(4)] {
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
@@ -165,7 +168,7 @@ async fn post_state_sends_missing_fragments_from_the_cache_or_a_retrieval() {
         writer.post_state(&blob, ROOT, None).await.unwrap();
         let upload_counts = cluster.map_validators(0..5, |validator| validator.count_uploads());
         assert_eq!(upload_counts, [1, 1, 0, 0, 0]);
-        assert_eq!(list_retrieved_blobs(&cluster).is_empty(), delay.is_zero());
+        assert_eq!(list_retrieved_blobs(&cluster).len(), 1);
     }
 }
 
@@ -197,14 +200,11 @@ async fn post_state_retrieves_nothing_when_it_is_retried_after_a_timeout_in_the_
     sleep(ROUND_TRIP).await;
     let result = writer.post_state(&blob, ROOT, None).await;
     assert_matches!(result, Err(WriteError::NoQuorum { .. }));
-    assert_eq!(
-        cluster.list_signed_headers().len(),
-        usize::from(crate::IS_SINGLE_ROUND_TRIP)
-    );
+    assert_eq!(cluster.list_signed_headers().len(), 0);
     cluster.clear_faults();
     assert_eq!(
         get_header(writer.post_state(&blob, ROOT, None).await).sequence,
-        1
+        0
     );
     assert!(list_retrieved_blobs(&cluster).is_empty());
 }
@@ -218,7 +218,7 @@ async fn a_grant_of_another_app_or_admin_is_refused() {
         (Ed25519SecretKey::from_seed([0; 32]), cluster.grant.clone()),
         (cluster.key.clone(), altered_grant),
     ] {
-        let result = Writer::with_log(cluster.create_client(), key, grant, MemoryLog::default());
+        let result = Writer::new(cluster.create_client(), key, grant);
         assert_matches!(result.err(), Some(WriteError::InvalidGrant { .. }));
     }
 }
@@ -227,7 +227,7 @@ async fn a_grant_of_another_app_or_admin_is_refused() {
 async fn a_repeated_post_uploads_its_block_only_if_that_is_not_retrievable() {
     for (loss_count, expected_counts) in [(4, [0; 7]), (5, [1, 1, 1, 1, 1, 0, 0])] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         cluster.map_validators(0..loss_count, |validator| validator.fragments.clear());
         cluster.clear_requests();
         let post = writer.post_block(create_block(0), ROOT, Some(0));

@@ -35,6 +35,7 @@ async fn consecutive_proposals_do_not_wait_for_a_submission() {
     let cluster = Cluster::new();
     let writer = cluster.start_writer().await;
     cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);
+    let writer = writer.with_fast_quorum(5).unwrap();
     let started_at = Instant::now();
     for block_number in 0..4 {
         post_block(&writer, block_number).await.unwrap();
@@ -81,7 +82,10 @@ async fn distance_alone_does_not_make_a_proposal_wait() {
     for block_number in 0..3 {
         post_block(&writer, block_number).await.unwrap();
     }
-    assert_eq!(started_at.elapsed(), 3 * BLOCK_ROUND_TRIPS * round_trip);
+    assert_eq!(
+        started_at.elapsed(),
+        3 * SLOW_BLOCK_ROUND_TRIPS * round_trip
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,8 +12,10 @@ pub enum Fault {
     Silent,
     /// Drops state proposals and certificates, and answers other requests.
     DropsStates,
-    #[allow(dead_code, reason = "one of the two test crates sends no intents")]
+    /// Drops prepared and confirmed intents.
     DropsIntents,
+    DropsConfirmations,
+    DropsMarks,
     Unreachable,
     /// Handles state proposals, and drops the responses.
     LosesVotes,
@@ -21,15 +23,13 @@ pub enum Fault {
     InvalidVote,
     MalformedVote,
     WrongResponseType,
-    /// Answers every proposal with this.
+    /// Answers every request that can have a fragment with this.
     Refuses(Refusal),
 }
 
 pub struct Validator {
     pub keys: ValidatorKeys,
     pub fault: Option<Fault>,
-    /// `false` for an earlier release.
-    pub has_intents: bool,
     pub round_trip: Duration,
     /// Added to the round trip of a request for fragments.
     pub download_duration: Duration,
@@ -39,6 +39,8 @@ pub struct Validator {
     pub clock_skew_ms: i64,
     pub app_state: AppState,
     pub fragments: BTreeMap<BlobId, Fragment>,
+    /// Keeps no slice of the writer's blob, as over a real connection.
+    pub copies_fragments: bool,
     pub missing_fragment_answer: FragmentAnswer,
     pub states: BTreeMap<u64, Certificate>,
     /// Everything sent to this validator, whatever its fault.
@@ -55,6 +57,10 @@ fn get_state_proposal(request: &Request) -> Option<&StateProposal> {
     }
 }
 
+fn to_response(decision: Result<(), Refusal>) -> Result<Response, CallError> {
+    Ok(decision.map(|()| Response::Done)?)
+}
+
 impl Validator {
     /// `None` is silence.
     pub fn handle_request(
@@ -63,15 +69,16 @@ impl Validator {
         request: &Request,
         now: Timestamp,
     ) -> Option<Result<Response, CallError>> {
+        let mut request = request.clone();
+        if let Some(Some(fragment)) = request.get_fragment_mut().filter(|_| self.copies_fragments) {
+            fragment.data = fragment.data.to_vec().into();
+        }
+        let request = &request;
         self.requests.push(request.clone());
         let now = Timestamp(now.0.saturating_add_signed(self.clock_skew_ms));
         let Request::StoreBlob(proposal) = request else {
             return self.answer_request(network, request, now);
         };
-        if !self.has_intents {
-            let cause = "unknown request".to_owned();
-            return Some(Err(Refusal::MalformedRequest { cause }.into()));
-        }
         let answer = self.answer_request(network, &Request::Propose(proposal.clone()), now)?;
         Some(answer.map(|_| Response::Done))
     }
@@ -86,13 +93,19 @@ impl Validator {
         Some(match (self.fault.clone(), request) {
             (Some(Fault::Silent), _) => return None,
             (Some(Fault::DropsStates), Request::SubmitCertificate { .. }) => return None,
+            (Some(Fault::DropsMarks), Request::AcceptMark { .. }) => return None,
             (Some(Fault::DropsStates), _) if is_state_proposal => return None,
-            (Some(Fault::DropsIntents), Request::AcceptIntent(_)) => return None,
+            (Some(Fault::DropsIntents), Request::Prepare { .. }) => return None,
+            (Some(Fault::DropsIntents | Fault::DropsConfirmations), Request::ConfirmIntent(_)) => {
+                return None;
+            }
             (Some(Fault::Unreachable), _) => Err(CallError::Unreachable {
                 cause: format!("{}: refused", self.keys.identity_key.public_key()),
             }),
             (Some(Fault::WrongResponseType), _) => Ok(Response::Done),
-            (Some(Fault::Refuses(refusal)), Request::Propose(_)) => Err(refusal.into()),
+            (Some(Fault::Refuses(refusal)), Request::Propose(_) | Request::Prepare { .. }) => {
+                Err(refusal.into())
+            }
             (Some(Fault::MalformedVote), Request::Propose(_)) => Ok(Response::Vote(Vote([7; 96]))),
             (fault, Request::Propose(proposal)) => {
                 let decision = self.decide_proposal(network, proposal, now);
@@ -105,36 +118,32 @@ impl Validator {
                 let response = Response::Vote(message.sign(&self.keys.vote_key));
                 decision.map(|()| response).map_err(CallError::from)
             }
-            (_, &Request::Deny { denial, timestamp }) => {
-                let decision =
-                    self.app_state
-                        .handle_denial(denial, timestamp, network.parameters(), now);
-                let vote =
-                    VoteMessage::new(network.id(), &denial, timestamp).sign(&self.keys.vote_key);
-                decision
-                    .map(|accepted| self.apply_decision(accepted))
-                    .map(|()| Response::Vote(vote))
+            (_, &Request::PromiseRound(round)) => {
+                assert!(round.is_signed_by(round.app_id, network.id()));
+                (self.apply_decision(self.app_state.handle_round(round)))
+                    .map(|()| {
+                        Response::RoundPromise(Box::new(self.app_state.create_round_promise()))
+                    })
                     .map_err(CallError::from)
             }
-            (_, Request::PromiseRound { .. } | Request::AcceptIntent(_)) if !self.has_intents => {
-                let cause = "unknown request".to_owned();
-                Err(Refusal::MalformedRequest { cause }.into())
+            (_, Request::AcceptMark { mark, head }) => {
+                assert!(mark.is_signed_by(mark.round.app_id, network.id()));
+                head.iter()
+                    .for_each(|head| self.store_certificate(network, head));
+                to_response(self.apply_decision(self.app_state.handle_mark(**mark)))
             }
-            (_, &Request::PromiseRound { round, .. }) => {
-                if let Some(round) = round {
-                    assert!(round.is_signed_by(round.app_id, network.id()));
-                    self.apply_decision(self.app_state.handle_round(round));
-                }
-                Ok(Response::RoundPromise(Box::new(
-                    self.app_state.create_round_promise(),
-                )))
+            (_, Request::Prepare { intent, fragment }) => {
+                assert!(!intent.is_confirmed());
+                let timestamp = intent.get_timestamp().unwrap();
+                to_response(
+                    (self.store_fragment(network, intent.header.blob_id, fragment.as_ref()))
+                        .and_then(|()| check_vote_window(network.parameters(), timestamp, now))
+                        .and_then(|()| self.decide_intent(network, intent)),
+                )
             }
-            (_, Request::AcceptIntent(intent)) => {
-                assert!(intent.is_signed_by(intent.header.app_id, network.id(), None));
-                (self.app_state.handle_intent(intent))
-                    .map(|accepted| self.apply_decision(accepted))
-                    .map(|()| Response::Done)
-                    .map_err(CallError::from)
+            (_, Request::ConfirmIntent(intent)) => {
+                assert!(intent.is_confirmed());
+                to_response(self.decide_intent(network, intent))
             }
             (_, Request::SubmitCertificate { certificate, .. }) => {
                 self.store_certificate(network, certificate);
@@ -176,11 +185,9 @@ impl Validator {
         })
     }
 
-    pub fn list_proposals(&self) -> impl Iterator<Item = &Proposal> {
-        self.requests.iter().filter_map(|request| match request {
-            Request::Propose(proposal) | Request::StoreBlob(proposal) => Some(proposal),
-            _ => None,
-        })
+    /// For each request that can have a fragment, whether it has one.
+    pub fn list_attachments(&self) -> impl Iterator<Item = bool> {
+        (self.requests.iter()).filter_map(|sent| Some(sent.clone().get_fragment_mut()?.is_some()))
     }
 
     pub fn list_state_proposals(&self) -> Vec<StateProposal> {
@@ -189,8 +196,9 @@ impl Validator {
     }
 
     pub fn count_uploads(&self) -> usize {
-        let proposals = self.list_proposals();
-        proposals.filter(|sent| sent.fragment.is_some()).count()
+        self.list_attachments()
+            .filter(|has_fragment| *has_fragment)
+            .count()
     }
 
     pub fn list_received_certificates(&self) -> Vec<Certificate> {
@@ -201,6 +209,25 @@ impl Validator {
         self.requests.iter().filter_map(get_certificate).collect()
     }
 
+    fn store_fragment(
+        &mut self,
+        network: &Network,
+        blob_id: BlobId,
+        fragment: Option<&Fragment>,
+    ) -> Result<(), Refusal> {
+        let fragment = fragment.or(self.fragments.get(&blob_id));
+        let fragment = fragment.ok_or(Refusal::MissingFragment { blob_id })?;
+        let fragment = network.codec().verify_fragment(blob_id, fragment.clone());
+        self.fragments
+            .insert(blob_id, fragment.unwrap().into_fragment());
+        Ok(())
+    }
+
+    fn decide_intent(&mut self, network: &Network, intent: &Intent) -> Result<(), Refusal> {
+        assert!(intent.is_signed_by(intent.header.app_id, network.id(), None));
+        self.apply_decision(self.app_state.handle_intent(intent))
+    }
+
     fn decide_proposal(
         &mut self,
         network: &Network,
@@ -208,26 +235,24 @@ impl Validator {
         now: Timestamp,
     ) -> Result<(), Refusal> {
         let blob_id = proposal.body.subject().blob_id();
-        let fragment = proposal.fragment.as_ref().or(self.fragments.get(&blob_id));
-        let fragment = fragment.ok_or(Refusal::MissingFragment { blob_id })?;
-        let fragment = network.codec().verify_fragment(blob_id, fragment.clone());
-        self.fragments
-            .insert(blob_id, fragment.unwrap().into_fragment());
+        self.store_fragment(network, blob_id, proposal.fragment.as_ref())?;
         let ProposalBody::State(state) = &proposal.body else {
             return check_vote_window(network.parameters(), proposal.body.timestamp(), now);
         };
-        let state = state.clone().verify(network).unwrap();
-        let accepted =
-            self.app_state
-                .handle_proposal(&state, state.timestamp(), network.parameters(), now)?;
-        self.apply_decision(accepted);
-        Ok(())
+        let (state, parameters) = (state.clone().verify(network).unwrap(), network.parameters());
+        self.apply_decision((self.app_state).handle_proposal(
+            &state,
+            state.timestamp(),
+            parameters,
+            now,
+        ))
     }
 
-    fn apply_decision(&mut self, accepted: Accepted) {
-        if let Some(record) = accepted.record {
+    fn apply_decision(&mut self, decision: Result<Accepted, Refusal>) -> Result<(), Refusal> {
+        if let Some(record) = decision?.record {
             self.app_state.apply_record(&record);
         }
+        Ok(())
     }
 
     pub fn store_certificate(&mut self, network: &Network, certificate: &Certificate) {

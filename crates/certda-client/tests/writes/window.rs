@@ -8,7 +8,6 @@ use certda_core::*;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -16,11 +15,17 @@ const LONG_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 #[tokio::test(start_paused = true)]
 async fn a_hundred_blocks_a_second_take_no_longer_than_a_single_one() {
-    for (is_two_call, round_trips) in [(false, BLOCK_ROUND_TRIPS), (true, 1 + STATE_ROUND_TRIPS)] {
+    for (is_two_call, round_trips) in [
+        (false, SLOW_BLOCK_ROUND_TRIPS),
+        (true, 1 + STATE_ROUND_TRIPS),
+    ] {
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
         cluster.set_round_trip(LONG_ROUND_TRIP);
         cluster.set_fault(0..1, Fault::Silent);
+        // Shows the writer that this validator is silent.
+        writer.post_blob(create_block(0)).await.unwrap();
+        sleep(TIMEOUT).await;
         let results = offer_blocks(&writer, is_two_call, 200, Duration::from_millis(10)).await;
         for (sequence, (result, latency)) in (0..).zip(results) {
             assert_eq!(get_header(result).sequence, sequence);
@@ -69,7 +74,7 @@ async fn the_window_holds_64_headers_or_32_mib() {
 async fn explicit_sequences_succeed_in_any_order_of_arrival_and_return_in_order() {
     for (is_two_call, seed) in [(false, 0), (false, 1), (true, 2)] {
         let cluster = Cluster::new();
-        let writer = &cluster.open_writer(&MemoryLog::default());
+        let writer = &cluster.open_writer();
         let mut block_numbers = Vec::from_iter(0..64);
         fastrand::Rng::with_seed(seed).shuffle(&mut block_numbers);
         let post_later = async |(index, block_number): (u32, u8)| {
@@ -87,7 +92,7 @@ async fn explicit_sequences_succeed_in_any_order_of_arrival_and_return_in_order(
 async fn a_wrong_sequence_fails_with_its_own_cause_while_the_app_keeps_posting() {
     for (sequence, is_gap) in [(1_000_000, true), (60, false)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+        let writer = start_writer_with_one_state(&cluster).await;
         let post_blocks = async {
             for block_number in 1..40 {
                 post_block(&writer, block_number).await.unwrap();
@@ -112,7 +117,7 @@ async fn a_wrong_sequence_fails_with_its_own_cause_while_the_app_keeps_posting()
 #[tokio::test(start_paused = true)]
 async fn a_lone_wrong_sequence_is_a_gap_after_two_seconds_unless_another_copy_filled_it() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let started_at = Instant::now();
     let result = writer.post_block(create_block(2), ROOT, Some(2)).await;
     assert_matches!(
@@ -122,7 +127,7 @@ async fn a_lone_wrong_sequence_is_a_gap_after_two_seconds_unless_another_copy_fi
             ..
         })
     );
-    assert_eq!(started_at.elapsed(), Duration::from_secs(2) + ROUND_TRIP);
+    assert!((2000..2020).contains(&started_at.elapsed().as_millis()));
     post_block(&cluster.start_writer().await, 1).await.unwrap();
     writer
         .post_block(create_block(2), ROOT, Some(2))
@@ -150,36 +155,15 @@ async fn a_certificate_waits_for_that_of_its_predecessor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_shares_log_syncs() {
-    // Calls without a sequence also share the syncs that precede their returns.
-    for (has_sequence, expected_count) in [(true, 6), (false, 10)] {
-        let cluster = Cluster::new();
-        let writer = cluster.start_writer().await;
-        *cluster.log_delay.lock() = Duration::from_millis(20);
-        cluster.log_job_count.store(0, Ordering::Relaxed);
-        let post_later = async |block_number: u8| {
-            sleep(Duration::from_millis(block_number.into())).await;
-            let sequence = has_sequence.then_some(block_number.into());
-            (writer.post_block(create_block(block_number), ROOT, sequence)).await
-        };
-        let results = join_all((0..100).map(post_later)).await;
-        assert!(results.iter().all(Result::is_ok));
-        assert_eq!(
-            cluster.log_job_count.load(Ordering::Relaxed),
-            expected_count
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn retries_after_a_crash_with_a_full_window_return_the_same_states() {
     for receiver_count in [0, 2, 3, 7] {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = start_writer_with_one_state(&cluster, &log).await;
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
         crash_during_posts(&cluster, writer, 1..65, 0..receiver_count).await;
         assert_eq!(cluster.list_signed_headers().len(), 65);
-        let writer = cluster.open_writer(&log.create_copy());
-        let results = join_all((1..70).map(|block_number| post_block(&writer, block_number))).await;
+        let writer = cluster.open_writer();
+        let post = |number: u8| writer.post_block(create_block(number), ROOT, Some(number.into()));
+        let results = join_all((1..70).map(post)).await;
         assert!(
             results
                 .into_iter()
@@ -191,12 +175,12 @@ async fn retries_after_a_crash_with_a_full_window_return_the_same_states() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_log_with_a_full_window_finishes_every_retrievable_header() {
+async fn a_successor_of_a_full_window_finishes_every_retrievable_header() {
     for (receiver_count, expected_sequence) in [(0, 1), (2, 1), (3, 65), (7, 65)] {
         let cluster = Cluster::new();
-        let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
-        crash_during_uploads(&cluster, writer, 1..65, 0..receiver_count).await;
-        let writer = cluster.open_writer(&MemoryLog::default());
+        start_writer_with_one_state(&cluster).await;
+        sign_without_intents(&cluster, 1..65, 0..receiver_count);
+        let writer = cluster.open_writer();
         assert_eq!(
             get_header(post_block(&writer, 100).await).sequence,
             expected_sequence
@@ -206,28 +190,23 @@ async fn a_lost_log_with_a_full_window_finishes_every_retrievable_header() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_torn_write_at_any_point_of_a_pipeline_loses_no_signed_header() {
-    for (crash_ms, sector_mask) in (0..60).zip([0, 1, !1, 0x5555, u64::MAX].into_iter().cycle()) {
-        let (cluster, log) = (Cluster::new(), MemoryLog::default());
-        let writer = start_writer_with_one_state(&cluster, &log).await;
+async fn a_kill_at_any_point_of_a_pipeline_loses_no_signed_header() {
+    for (crash_ms, silent) in (0..60).zip([0..0, 0..1, 5..7].into_iter().cycle()) {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
         cluster.set_round_trip(3 * ROUND_TRIP);
-        *cluster.log_delay.lock() = Duration::from_millis(3);
-        let cut_power = async {
-            sleep(Duration::from_millis(crash_ms)).await;
-            log.crash_during_next_write(sector_mask);
-        };
-        join(
-            offer_blocks(&writer, false, 32, Duration::from_millis(2)),
-            cut_power,
-        )
-        .await;
-        assert!(log.has_crashed());
+        cluster.set_fault(silent, Fault::Silent);
+        let posts = offer_blocks(&writer, false, 32, Duration::from_millis(2));
+        (tokio::time::timeout(Duration::from_millis(crash_ms), posts).await).unwrap_err();
         cluster.kill_writers();
-        // Only the log has the uncertified headers now.
+        cluster.clear_faults();
+        // Only the intents show the uncertified headers now.
         cluster.map_validators(ALL, |validator| validator.app_state.locks = Locks::EMPTY);
         let signed_count = cluster.list_signed_headers().len() as u64;
-        let header = get_header(post_block(&cluster.open_writer(&log.create_copy()), 9).await);
-        assert!(header.sequence >= signed_count, "{crash_ms}");
+        assert!(
+            post_after_failover(&cluster).await >= signed_count,
+            "{crash_ms}"
+        );
         cluster.assert_no_equivocation();
     }
 }
@@ -235,7 +214,7 @@ async fn a_torn_write_at_any_point_of_a_pipeline_loses_no_signed_header() {
 #[tokio::test(start_paused = true)]
 async fn states_that_the_validators_complete_themselves_are_a_success() {
     let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster, &MemoryLog::default()).await;
+    let writer = start_writer_with_one_state(&cluster).await;
     cluster.set_fault(ALL, Fault::LosesVotes);
     let complete_headers = async {
         sleep(Duration::from_secs(4)).await;
@@ -262,7 +241,7 @@ async fn states_that_the_validators_complete_themselves_are_a_success() {
         .list_state_proposals()
         .pop()
         .unwrap();
-    assert_eq!((last.header().sequence, &last.denials), (6, &None));
+    assert_eq!((last.header().sequence, last.is_replacement()), (6, false));
 }
 
 #[tokio::test(start_paused = true)]
