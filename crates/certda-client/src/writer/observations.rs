@@ -46,7 +46,7 @@ impl Observations {
         let expected = unanswered.iter().filter(|validator| {
             !self.silent_validators.contains(validator)
                 && (self.response_times.get_estimate(**validator))
-                    .is_none_or(|estimate| estimate <= elapsed + round_trip + ESTIMATE_TOLERANCE)
+                    .is_some_and(|estimate| estimate <= elapsed + round_trip + ESTIMATE_TOLERANCE)
         });
         let is_skipped = self.skipped_wait_count > 0;
         self.skipped_wait_count -= u32::from(is_skipped);

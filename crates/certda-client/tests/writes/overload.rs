@@ -69,7 +69,7 @@ async fn a_call_that_the_quota_cannot_admit_in_time_is_refused_at_once() {
         .remove(0);
     assert_matches!(result, Err(error @ WriteError::Overloaded { .. }) if error.is_retryable());
     assert_eq!(latency, Duration::ZERO);
-    assert_eq!(cluster.get_validator(0).count_uploads(), 1);
+    assert_eq!(cluster.list_signed_headers().len(), 1);
 }
 
 fn publish_default_quota(cluster: &Cluster) {
@@ -281,7 +281,7 @@ async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it(
     cluster.clear_requests();
     let restore_latency = async {
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(cluster.list_signed_headers().len(), 1);
+        assert_eq!(cluster.get_validator(0).count_uploads(), 1);
         cluster.set_round_trip(Duration::from_millis(100));
     };
     let (results, ()) = tokio::join!(
