@@ -1,19 +1,13 @@
-//! Starts this build on `tests/vectors/store-v1-network`: a network of the release, as SIGKILL left it.
-//! Its `generate.sh` says what was posted.
+//! Starts this build's validators on a copy of a release's network.
 
-use crate::app_list::read_usage;
 use crate::harness::*;
 use certda::localnet::find_free_ports;
 use certda_core::{decode, encode};
 use certda_store::{Changes, open_directory};
-use serde_json::Value;
 use std::{fs, path::Path};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const FIXTURE_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../tests/vectors/store-v1-network"
-);
+const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors");
 /// The validators' ports start here, and their metrics ports follow.
 const FIXTURE_BASE_PORT: usize = 16600;
 const VALIDATOR_COUNT: usize = 4;
@@ -70,9 +64,11 @@ fn rebind_data_directory(path: &Path) {
         .unwrap();
 }
 
-fn copy_fixture() -> Workspace {
+/// Copies `tests/vectors/<name>`, and gives its validators free ports.
+fn copy_fixture(name: &str) -> Workspace {
     let workspace = Workspace::new();
-    dircpy::copy_dir(FIXTURE_PATH, workspace.resolve_path("")).unwrap();
+    let source = Path::new(VECTORS_PATH).join(name);
+    dircpy::copy_dir(source, workspace.resolve_path("")).unwrap();
     let addresses = find_free_ports(2 * VALIDATOR_COUNT).unwrap();
     let replace_addresses = |name: &str| {
         let text = String::from_utf8(workspace.read_file(name)).unwrap();
@@ -91,40 +87,14 @@ fn copy_fixture() -> Workspace {
     workspace
 }
 
-#[test]
-fn a_killed_network_of_the_release_replays_and_completes_its_hidden_certificates() {
-    let workspace = copy_fixture();
-    // If two validators reported a lock loss, none would get a quorum's answers, or become ready.
+/// Starts the network in `tests/vectors/<name>`, and asserts that no validator has lost its locks.
+pub fn start_fixture(name: &str) -> Workspace {
+    let workspace = copy_fixture(name);
     workspace.run_json("localnet up --dir net");
-    workspace.wait_until_ready();
     for index in 0..VALIDATOR_COUNT {
         let log = workspace.read_file(&format!("net/validators/{index}/validator.log"));
         let log = String::from_utf8(log).unwrap();
         assert!(!log.contains("locks may be lost"), "{log}");
     }
-    let read_output = |name: &str| -> Value {
-        serde_json::from_slice(&workspace.read_file(&format!("{name}.json"))).unwrap()
-    };
-    for name in ["block-0", "block-1", "blob-0", "blob-1"] {
-        let blob_id = get_text(&read_output(name), "blob_id");
-        workspace.assert_retrieves(&format!("--blob-id {blob_id}"), name);
-    }
-    wait_until(|| read_usage(&workspace, "app-0") == Some((4, 10_000)));
-
-    // Only a certificate makes a blob count, and the app submitted none.
-    wait_until(|| read_usage(&workspace, "app-1") == Some((3, 1500)));
-    let hidden_state = read_output("hidden-state");
-    let head = workspace.run_json(&format!(
-        "head --app-id {}",
-        get_text(&hidden_state, "app_id")
-    ));
-    assert_eq!(head["blob_id"], hidden_state["certificates"][0]["blob_id"]);
-
-    workspace.write_blob("block-2", 100);
-    let state = workspace.run_json(&format!("post block-2 --state-root {}", format_root(8)));
-    assert_eq!(
-        state["previous_header_hash"],
-        read_output("block-1")["header_hash"]
-    );
-    assert_exit_code(&workspace.run_command("audit replay --all"), 0);
+    workspace
 }

@@ -1,0 +1,5 @@
+//! This build on the whole networks that earlier releases wrote.
+
+mod fixture;
+mod release_8c8d821;
+mod scenarios;
