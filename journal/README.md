@@ -23,6 +23,7 @@ at its own time. [docs/](../docs) describes the present.
 | [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
 | [lanes-review.md](lanes-review.md) | An independent review of signing in the lanes |
 | [codec.md](codec.md) | The erasure codec |
+| [range-proofs.md](range-proofs.md) | Proving a byte range of a block |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |
 

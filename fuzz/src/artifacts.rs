@@ -1,7 +1,7 @@
 //! Certificate and proof files, in binary and hex: parsing, round trips and verification.
 
 use crate::fixture::FIXTURE;
-use certda_core::{Artifact, VerifiedArtifact, parse_hex};
+use certda_core::{Artifact, RangeProof, VerifiedArtifact, parse_hex};
 
 pub fn check_input(input: &[u8]) {
     let network = &FIXTURE.network;
@@ -31,6 +31,13 @@ pub fn check_input(input: &[u8]) {
             FIXTURE.check_signed_header(proof.first);
             FIXTURE.check_signed_header(proof.second);
         }
+        Ok(VerifiedArtifact::RangeProof(range)) => {
+            FIXTURE.check_certificate(&range.certificate);
+            let blob_id = range.certificate.subject.blob_id();
+            let mut blobs = FIXTURE.blocks.iter().map(|block| &block.blob);
+            let blob = blobs.find(|blob| blob.blob_id() == blob_id).unwrap();
+            assert!(blob.bytes()[range.offset as usize..].starts_with(&range.bytes));
+        }
         Err(error) => drop(error.to_string()),
     }
 }
@@ -39,6 +46,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let proofs = [
         Artifact::InvalidEncodingProof(FIXTURE.invalid_proof.clone()),
         Artifact::EquivocationProof(FIXTURE.equivocation),
+        Artifact::RangeProof(RangeProof {
+            certificate: FIXTURE.blocks[3].certificate.clone(),
+            opening: FIXTURE.blocks[3].blob.open_range(100, 50).unwrap(),
+        }),
     ];
     let certificates = FIXTURE.list_certificates().into_iter();
     (certificates.map(Artifact::Certificate).chain(proofs))

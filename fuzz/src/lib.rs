@@ -12,6 +12,7 @@ pub mod frames;
 pub mod gateway_parsers;
 pub mod index_files;
 pub mod network_file;
+pub mod range_proofs;
 pub mod requests;
 pub mod responses;
 pub mod store_damage;

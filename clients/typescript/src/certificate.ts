@@ -56,15 +56,20 @@ export type StateCertificate = Certificate<StateHeader>;
 
 /** Verifies a certificate file, binary or hex. Throws a `VerificationError` if it is not valid. */
 export function verifyCertificate(network: Network, file: Uint8Array | string): Certificate {
-  const reader = new ByteReader(decodeFile(file));
-  checkFileHeader(network, reader);
+  const reader = openFile(network, file, CERTIFICATE_FILE_KIND);
+  const certificate = readCertificate(network, reader);
+  reader.checkEnd();
+  return certificate;
+}
+
+/** Reads and verifies the certificate that follows the header of a file. */
+export function readCertificate(network: Network, reader: ByteReader): Certificate {
   const subjectOffset = reader.offset;
   const subject = readSubject(reader);
   const subjectBytes = reader.bytes.subarray(subjectOffset, reader.offset);
   const timestampMs = reader.readU64();
   const bitmap = reader.readBytes(reader.readU32());
   const signature = reader.readBytes(SIGNATURE_LENGTH);
-  reader.checkEnd();
 
   const signerKeys = selectSignerKeys(network, bitmap);
   const subjectHash = hashWithDomain("certda/v1/subject", subjectBytes);
@@ -83,7 +88,11 @@ export function verifyCertificate(network: Network, file: Uint8Array | string): 
     subjectHash: bytesToHex(subjectHash),
     timestampMs,
     signerCount: signerKeys.length,
-    bytes: reader.bytes,
+    bytes: concatBytes(
+      reader.bytes.subarray(0, subjectOffset - 1),
+      Uint8Array.of(CERTIFICATE_FILE_KIND),
+      reader.bytes.subarray(subjectOffset, reader.offset),
+    ),
   };
 }
 
@@ -126,7 +135,13 @@ function decodeFile(file: Uint8Array | string): Uint8Array {
   return parseHex(new TextDecoder().decode(bytes));
 }
 
-function checkFileHeader(network: Network, reader: ByteReader): void {
+/** Checks the header of a binary or hex file, and returns a reader at its body. */
+export function openFile(
+  network: Network,
+  file: Uint8Array | string,
+  expectedKind: number,
+): ByteReader {
+  const reader = new ByteReader(decodeFile(file));
   if (!equalBytes(reader.readBytes(MAGIC.length), MAGIC)) {
     throw new VerificationError("wrong_magic", "not a certda file");
   }
@@ -139,9 +154,10 @@ function checkFileHeader(network: Network, reader: ByteReader): void {
     throw new VerificationError("wrong_network", `found ${networkId}, not ${network.id}`);
   }
   const fileKind = reader.readU8();
-  if (fileKind !== CERTIFICATE_FILE_KIND) {
-    throw new VerificationError("malformed", `file kind ${fileKind} is not a certificate`);
+  if (fileKind !== expectedKind) {
+    throw new VerificationError("malformed", `file kind is ${fileKind}, expected ${expectedKind}`);
   }
+  return reader;
 }
 
 function readSubject(reader: ByteReader): Subject {

@@ -18,7 +18,11 @@ export type VerificationReason =
   | "invalid_signature"
   | "broken_link"
   | "wrong_subject"
-  | "invalid_network";
+  | "invalid_network"
+  | "wrong_blob_id"
+  | "invalid_range"
+  | "wrong_data_length"
+  | "wrong_root";
 
 /** Input that is malformed, or that does not prove what it should. */
 export class VerificationError extends Error {
@@ -30,6 +34,10 @@ export class VerificationError extends Error {
   ) {
     super(`${reason}: ${message}`);
   }
+}
+
+export function encodeU16(value: number): Uint8Array {
+  return encodeU64(BigInt(value)).subarray(0, 2);
 }
 
 export function encodeU32(value: number): Uint8Array {

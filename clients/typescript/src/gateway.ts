@@ -11,6 +11,7 @@ import {
 } from "./certificate.js";
 import { VerificationError, normalizeHash } from "./encoding.js";
 import type { Network } from "./network.js";
+import { verifyRangeProof, type ProvenRange } from "./range-proof.js";
 
 const DEFAULT_TIMEOUT_MS = 120_000;
 const RETRYABLE_STATUSES = [408, 429, 502, 503, 504];
@@ -139,6 +140,32 @@ export class GatewayClient {
   ): Promise<StateCertificate> {
     const { body } = await this.#sendRead(`${buildAppPath(appId)}/states/${sequence}`, options);
     return this.#verifyState(extractCertificate(body), appId, sequence);
+  }
+
+  /**
+   * Retrieves `length` bytes at `offset` of a block, and verifies them against its certificate.
+   * This also succeeds for an invalid encoding, if the gateway is dishonest.
+   */
+  async getRangeProof(
+    appId: string,
+    sequence: number | bigint,
+    offset: number,
+    length: number,
+  ): Promise<ProvenRange> {
+    const query = new URLSearchParams({ offset: String(offset), length: String(length) });
+    const path = `${buildAppPath(appId)}/blocks/${sequence}/range-proof?${query.toString()}`;
+    const range = verifyRangeProof(this.#options.network, (await this.#sendRequest(path)).body);
+    const { subject } = range.certificate;
+    if (subject.kind !== "state") {
+      throw new VerificationError("wrong_subject", `expected a state, found ${subject.kind}`);
+    }
+    checkField("app id", subject.appId, normalizeHash(appId));
+    checkField("sequence", subject.sequence, BigInt(sequence));
+    if (range.offset !== offset || range.bytes.length !== length) {
+      const message = `the proof has ${range.bytes.length} bytes at ${range.offset}, expected ${length} at ${offset}`;
+      throw new VerificationError("invalid_range", message);
+    }
+    return range;
   }
 
   /** The app's latest state, or undefined if it has none. */

@@ -2,8 +2,8 @@
 
 use crate::{
     BlobId, Certificate, CertificateError, CodecError, DecodeError, EquivocationProof,
-    EquivocationProofError, HexError, InvalidEncodingProof, Network, NetworkId, Verified, decode,
-    encode, parse_hex,
+    EquivocationProofError, HexError, InvalidEncodingProof, Network, NetworkId, RangeProof,
+    RangeProofError, Verified, VerifiedRange, decode, encode, parse_hex,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io::Read;
@@ -18,6 +18,7 @@ pub enum Artifact {
     Certificate(Certificate),
     InvalidEncodingProof(InvalidEncodingProof),
     EquivocationProof(EquivocationProof),
+    RangeProof(RangeProof),
 }
 
 #[derive(Clone, Debug)]
@@ -25,6 +26,8 @@ pub enum VerifiedArtifact {
     Certificate(Verified<Certificate>),
     InvalidEncodingProof(BlobId, Verified<InvalidEncodingProof>),
     EquivocationProof(Verified<EquivocationProof>),
+    /// The blob may still be an invalid encoding.
+    RangeProof(VerifiedRange),
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -54,6 +57,8 @@ pub enum ArtifactError {
     InvalidEncodingProof(#[from] CodecError),
     #[error("equivocation proof does not hold: {0}")]
     EquivocationProof(#[from] EquivocationProofError),
+    #[error("range proof does not hold: {0}")]
+    RangeProof(#[from] RangeProofError),
 }
 
 impl Artifact {
@@ -86,6 +91,7 @@ impl Artifact {
             Self::EquivocationProof(proof) => {
                 VerifiedArtifact::EquivocationProof(proof.verify(network.id())?)
             }
+            Self::RangeProof(proof) => VerifiedArtifact::RangeProof(proof.verify(network)?),
         })
     }
 

@@ -25,6 +25,7 @@ mod fetch;
 mod fragment_check;
 mod head;
 mod poll;
+mod range_proof;
 mod ranking;
 mod renewals;
 mod retry;
@@ -35,6 +36,7 @@ mod validator_clock;
 pub use app_usage::{AppSummary, AppSummaryPage};
 pub use app_view::AppView;
 pub use blob_fetch::FetchOutcome;
+pub use range_proof::ProveError;
 
 pub(crate) use blob::decode_blob;
 pub(crate) use blob_fetch::CheckedAnswer;

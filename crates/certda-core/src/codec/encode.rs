@@ -13,10 +13,10 @@ use std::fmt;
 use std::sync::Arc;
 
 /// `n` fragments under one Merkle root, whether or not they are a codeword.
-struct Commitment {
+pub(super) struct Commitment {
     header: BlobHeader,
-    fragments: Vec<Bytes>,
-    tree: MerkleTree,
+    pub(super) fragments: Vec<Bytes>,
+    pub(super) tree: MerkleTree,
 }
 
 impl Commitment {
@@ -54,10 +54,10 @@ impl Commitment {
 /// All `n` fragments of a valid encoding. Cheap to clone.
 #[derive(Clone)]
 pub struct EncodedBlob {
-    codec: Codec,
+    pub(super) codec: Codec,
     blob_id: BlobId,
     bytes: Bytes,
-    commitment: Arc<Commitment>,
+    pub(super) commitment: Arc<Commitment>,
 }
 
 impl EncodedBlob {

@@ -1,6 +1,8 @@
 //! The Merkle tree over a blob's fragments. BLAKE3 keys separate leaves from inner nodes.
 
 use crate::{FragmentIndex, MerkleHash};
+use blake3::hazmat::{self, HasherExt};
+use std::ops::Range;
 
 /// A leaf's key is this prefix followed by its fragment index.
 const LEAF_KEY_PREFIX: &[u8; 30] = b"certda/merkle-tree/leaf/index=";
@@ -15,17 +17,29 @@ const MAX_UNPADDED_TAIL_BYTES: usize = 4 << 10;
 #[repr(align(64))]
 struct Batch([u8; BATCH_BYTES]);
 
-/// Hashes a fragment. The zero extension is unambiguous, because the blob id fixes `data.len()`.
-pub(super) fn hash_leaf(index: FragmentIndex, data: &[u8]) -> MerkleHash {
+fn build_leaf_key(index: FragmentIndex) -> [u8; blake3::KEY_LEN] {
     let mut key = [0; blake3::KEY_LEN];
     let (key_prefix, key_index) = key.split_at_mut(LEAF_KEY_PREFIX.len());
     key_prefix.copy_from_slice(LEAF_KEY_PREFIX);
     key_index.copy_from_slice(&index.0.to_le_bytes());
+    key
+}
 
-    let (batches, tail) = data.as_chunks::<BATCH_BYTES>();
-    if tail.len() <= MAX_UNPADDED_TAIL_BYTES {
+/// The length of a fragment with the zeros that its leaf hashes.
+pub(super) fn compute_padded_length(fragment_length: usize) -> usize {
+    match fragment_length % BATCH_BYTES {
+        ..=MAX_UNPADDED_TAIL_BYTES => fragment_length,
+        _ => fragment_length.next_multiple_of(BATCH_BYTES),
+    }
+}
+
+/// Hashes a fragment. The zero extension is unambiguous, because the blob id fixes `data.len()`.
+pub(super) fn hash_leaf(index: FragmentIndex, data: &[u8]) -> MerkleHash {
+    let key = build_leaf_key(index);
+    if compute_padded_length(data.len()) == data.len() {
         return MerkleHash(blake3::keyed_hash(&key, data).into());
     }
+    let (batches, tail) = data.as_chunks::<BATCH_BYTES>();
     let mut last_batch = Batch([0; BATCH_BYTES]);
     last_batch.0[..tail.len()].copy_from_slice(tail);
     let mut hasher = blake3::Hasher::new_keyed(&key);
@@ -33,7 +47,44 @@ pub(super) fn hash_leaf(index: FragmentIndex, data: &[u8]) -> MerkleHash {
     MerkleHash(hasher.finalize().into())
 }
 
-fn hash_node(left: MerkleHash, right: MerkleHash) -> MerkleHash {
+/// The leaf of a fragment of one chunk: `bytes`, then zeros up to `fragment_length`.
+pub(super) fn hash_leaf_chunk(
+    index: FragmentIndex,
+    fragment_length: usize,
+    bytes: &[u8],
+) -> MerkleHash {
+    let hasher = create_span_hasher(index, 0..fragment_length, bytes);
+    MerkleHash(hasher.finalize().into())
+}
+
+/// The chaining value of the BLAKE3 subtree over `span` of a fragment: `bytes`, then zeros.
+pub(super) fn hash_chunks(index: FragmentIndex, span: Range<usize>, bytes: &[u8]) -> MerkleHash {
+    MerkleHash(create_span_hasher(index, span, bytes).finalize_non_root())
+}
+
+fn create_span_hasher(index: FragmentIndex, span: Range<usize>, bytes: &[u8]) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new_keyed(&build_leaf_key(index));
+    hasher.set_input_offset(span.start as u64).update(bytes);
+    hasher.update(&vec![0; span.len() - bytes.len()]);
+    hasher
+}
+
+/// A parent in a fragment's BLAKE3 tree, whose root is the Merkle leaf.
+pub(super) fn hash_chunk_parent(
+    index: FragmentIndex,
+    left: MerkleHash,
+    right: MerkleHash,
+    is_leaf: bool,
+) -> MerkleHash {
+    let key = build_leaf_key(index);
+    let mode = hazmat::Mode::KeyedHash(&key);
+    MerkleHash(match is_leaf {
+        true => hazmat::merge_subtrees_root(&left.0, &right.0, mode).into(),
+        false => hazmat::merge_subtrees_non_root(&left.0, &right.0, mode),
+    })
+}
+
+pub(super) fn hash_node(left: MerkleHash, right: MerkleHash) -> MerkleHash {
     MerkleHash(blake3::keyed_hash(NODE_KEY, [left.0, right.0].as_flattened()).into())
 }
 
@@ -82,6 +133,11 @@ impl MerkleTree {
 
     pub(super) fn root(&self) -> MerkleHash {
         self.nodes[1]
+    }
+
+    /// The node above `leaves`, whose count is a power of two that divides their start.
+    pub(super) fn get_node(&self, leaves: Range<usize>) -> MerkleHash {
+        self.nodes[(self.nodes.len() / 2 + leaves.start) / leaves.len()]
     }
 
     /// The siblings of leaf `index` and of its ancestors, from the leaf up.

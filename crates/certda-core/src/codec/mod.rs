@@ -11,12 +11,14 @@ mod buffer;
 mod encode;
 mod error;
 mod merkle;
+mod range;
 mod reconstruct;
 mod reed_solomon;
 mod verify;
 
 pub use encode::EncodedBlob;
 pub use error::CodecError;
+pub use range::{MAX_RANGE_BYTES, OpeningError, RangeError, RangeOpening, check_range_length};
 pub use reconstruct::Reconstruction;
 pub use verify::VerifiedFragment;
 

@@ -3,5 +3,6 @@
 
 mod fixtures;
 mod properties;
+mod ranges;
 mod tampering;
 mod vectors;

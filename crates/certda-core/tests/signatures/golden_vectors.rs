@@ -17,7 +17,7 @@ pub fn check_vectors_file(name: &str, generated: &Value) {
     assert!(stored == *generated, "the formats no longer produce {path}");
 }
 
-fn get_error_code(error: &ArtifactError) -> &'static str {
+pub fn get_error_code(error: &ArtifactError) -> &'static str {
     match error {
         ArtifactError::InvalidHex(_) => "invalid_hex",
         ArtifactError::WrongMagic => "wrong_magic",
@@ -37,10 +37,11 @@ fn get_error_code(error: &ArtifactError) -> &'static str {
         ArtifactError::EquivocationProof(EquivocationProofError::InvalidSignature) => {
             "invalid_app_signature"
         }
+        ArtifactError::RangeProof(error) => crate::range_proofs::get_range_error_code(error),
     }
 }
 
-fn describe_file(name: &str, bytes: &[u8], expected: &str) -> Value {
+pub fn describe_file(name: &str, bytes: &[u8], expected: &str) -> Value {
     json!({ "name": name, "artifact": hex::encode(bytes), "expected": expected })
 }
 
@@ -113,11 +114,12 @@ fn generate_invalid_files(network_id: NetworkId, certificate: Certificate) -> Ve
     let bytes = Artifact::Certificate(certificate).to_bytes(network_id);
     let flip_bits =
         |index: usize| [&bytes[..index], &[bytes[index] ^ 3], &bytes[index + 1..]].concat();
+    let unknown_kind = [&bytes[..39], &[0xff], &bytes[40..]].concat();
     vec![
         describe_file("other_magic", &flip_bits(0), "wrong_magic"),
         describe_file("other_version", &flip_bits(6), "unsupported_version"),
         describe_file("other_network", &flip_bits(7), "wrong_network"),
-        describe_file("unknown_kind", &flip_bits(39), "malformed"),
+        describe_file("unknown_kind", &unknown_kind, "malformed"),
         describe_file("truncated_header", &bytes[..20], "truncated"),
         describe_file("truncated_body", &bytes[..bytes.len() - 1], "truncated"),
         describe_file("trailing_byte", &[&bytes[..], &[0]].concat(), "malformed"),

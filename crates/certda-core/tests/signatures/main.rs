@@ -12,4 +12,5 @@ mod committee;
 mod golden_vectors;
 mod network_file;
 mod proposals;
+mod range_proofs;
 mod small_order_keys;

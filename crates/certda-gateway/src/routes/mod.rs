@@ -8,6 +8,7 @@ mod large_heads;
 mod monitoring;
 mod openapi;
 mod query_names;
+mod range_proof;
 mod reads;
 mod schemas;
 mod writes;
@@ -52,6 +53,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(reads::get_head))
         .routes(routes!(reads::get_blob))
         .routes(routes!(reads::get_invalid_encoding_proof))
+        .routes(routes!(range_proof::get_range_proof))
         .routes(routes!(alt_da::put_payload))
         .routes(routes!(alt_da::get_payload))
         .routes(routes!(monitoring::get_status))

@@ -24,7 +24,7 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only describes responses")]
-enum ReadFailures {
+pub enum ReadFailures {
     /// `not_found`: a quorum of validators denied it.
     #[response(status = 404)]
     NotFound(ErrorBody),

@@ -15,6 +15,7 @@ mod localnet;
 mod network;
 mod parameters;
 mod post;
+mod prove;
 mod status;
 mod validator;
 mod verify;
@@ -77,6 +78,8 @@ enum Command {
     Get(get::GetArguments),
     /// Print an app's latest state certificate
     Head(head::HeadArguments),
+    /// Prove that a byte range is in a certified block or blob
+    Prove(prove::ProveArguments),
     /// Check a certificate or proof offline, and print what it states
     Verify(verify::VerifyArguments),
     /// Serve the HTTP API and the status page
@@ -156,6 +159,7 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::Synchronize => block_on_small_runtime(post::run_synchronize(options)),
         Command::Get(arguments) => block_on(get::run_get(options, arguments)),
         Command::Head(arguments) => block_on_small_runtime(head::run_head(options, arguments)),
+        Command::Prove(arguments) => block_on(prove::run_prove(options, arguments)),
         Command::Verify(arguments) => verify::run_verify(options, arguments),
         Command::Gateway(arguments) => block_on(gateway::run_gateway(options, arguments)),
         Command::Audit(command) => block_on(audit::run_audit(options, command)),

@@ -1,6 +1,7 @@
 //! `certda verify`.
 
 use super::certificate_summary::CertificateSummary;
+use super::prove::describe_range;
 use crate::exit::ExitReason;
 use crate::input::{is_standard_stream, read_artifact, read_bounded};
 use crate::options::GlobalOptions;
@@ -80,6 +81,7 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
                 }),
             )
         }
+        VerifiedArtifact::RangeProof(range) => describe_range(&network, &range)?,
     };
     if blob_size.is_some() {
         statement += "; the file is that blob";

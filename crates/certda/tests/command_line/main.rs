@@ -16,6 +16,7 @@ mod harness;
 mod heads;
 mod health;
 mod localnet;
+mod range_proofs;
 mod setup;
 mod states;
 mod stored_formats;

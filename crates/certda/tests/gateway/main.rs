@@ -17,6 +17,7 @@ mod lifecycle;
 mod limits;
 mod memory;
 mod openapi;
+mod range_proofs;
 mod read_budget;
 mod sequences;
 mod stalled_apps;

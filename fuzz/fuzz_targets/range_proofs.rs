@@ -1,0 +1,3 @@
+#![no_main]
+
+certda_fuzz::define_target!(range_proofs);
