@@ -50,7 +50,7 @@ fn names_the_cause_of_a_refusal() {
         ArtifactError::InvalidHex(_)
     ));
     assert!(matches!(
-        parse(&replace_byte(39, 3)),
+        parse(&replace_byte(39, 0xff)),
         ArtifactError::Malformed(_)
     ));
     assert!(matches!(
