@@ -1,0 +1,318 @@
+//! Choosing one amendment from two rival drafts (A1 to A6), with n = 4 and f = 1.
+//!
+//! The liar has no state: it signs everything, and shows any certificate to anyone at any time.
+//! Correct operators approve any draft in any attempt that their validators permit.
+
+mod scenarios;
+
+use crate::bit_set::BitSet;
+use crate::checker::Model;
+use crate::search::System;
+
+const CORRECT_COUNT: usize = 3;
+const LIAR_COUNT: usize = 1;
+const QUORUM: usize = 3;
+const DRAFT_COUNT: u8 = 2;
+
+const AGREEMENT: &str = "at most one amendment is certified";
+const TERMINATION: &str = "no correct validator refuses the attempt after a withdrawal";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mutation {
+    /// S3 applied to amendments: a validator approves one draft for good.
+    ApproveOneDraft,
+    /// A prepare certificate certifies the amendment.
+    SkipCommit,
+    AddCommitsOfAllAttempts,
+    ApproveTwiceInAttempt,
+    IgnoreLock,
+    CommitClosedAttempt,
+    KeepLockForEver,
+    ReleaseOnLowerAttempt,
+    ReleaseOnSameDraft,
+    LockClosedAttempt,
+    SkipWithdrawal,
+    ReopenAttemptsAfterLoss,
+    SkipLockRecovery,
+    CommitWithoutVoteWindow,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Scenario {
+    /// At most 5. The next attempt is that of the withdrawals, and the one after it the last.
+    attempt_count: u8,
+    wipe_count: u8,
+    /// Whether the operators may begin the procedure of A5 in any state.
+    checks_termination: bool,
+    mutation: Option<Mutation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Ballot {
+    attempt: u8,
+    draft: u8,
+}
+
+impl Ballot {
+    fn to_index(self) -> usize {
+        usize::from(self.attempt * DRAFT_COUNT + self.draft)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Validator {
+    current_attempt: u8,
+    lock: Option<Ballot>,
+    is_recovering: bool,
+    /// The signatures that it has sent, by the index of the ballot. They outlast a wipe.
+    approvals: BitSet,
+    commits: BitSet,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct State {
+    validators: [Validator; CORRECT_COUNT],
+    wipe_count: u8,
+    last_ballot: Option<Ballot>,
+}
+
+impl State {
+    fn count_approvals(&self, ballot: Ballot) -> usize {
+        let validators = self.validators.iter();
+        (validators.filter(|validator| validator.approvals.contains(ballot.to_index()))).count()
+    }
+
+    fn count_commits(&self, ballot: Ballot) -> usize {
+        let validators = self.validators.iter();
+        (validators.filter(|validator| validator.commits.contains(ballot.to_index()))).count()
+    }
+}
+
+#[derive(Debug)]
+#[expect(dead_code, reason = "traces print the fields")]
+enum Action {
+    Approve(usize, Ballot),
+    Withdraw(usize, u8),
+    DeliverPrepareCertificate(usize, Ballot),
+    Wipe(usize),
+    Recover(usize),
+    BeginLastAttempt(Ballot),
+}
+
+impl Scenario {
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn list_ballots(&self) -> impl Iterator<Item = Ballot> + Clone + use<> {
+        (1..=self.attempt_count + 2)
+            .flat_map(|attempt| (0..DRAFT_COUNT).map(move |draft| Ballot { attempt, draft }))
+    }
+
+    /// A2.
+    fn can_approve(&self, state: &State, index: usize, ballot: Ballot) -> bool {
+        let validator = state.validators[index];
+        let is_open = ballot.attempt > validator.current_attempt
+            || (ballot.attempt == validator.current_attempt
+                && self.has_mutation(Mutation::ApproveTwiceInAttempt));
+        let is_unlocked = validator.lock.is_none_or(|lock| lock.draft == ballot.draft)
+            || self.has_mutation(Mutation::IgnoreLock);
+        let is_rival_approval = |other: Ballot| {
+            other.draft != ballot.draft && validator.approvals.contains(other.to_index())
+        };
+        let is_excluded = self.has_mutation(Mutation::ApproveOneDraft)
+            && self.list_ballots().any(is_rival_approval);
+        is_open && is_unlocked && !is_excluded
+    }
+
+    /// A3 and A4.
+    fn handle_prepare_certificate(&self, state: &mut State, index: usize, ballot: Ballot) {
+        let validator = &mut state.validators[index];
+        if ballot.attempt >= validator.current_attempt
+            || self.has_mutation(Mutation::CommitClosedAttempt)
+        {
+            validator.current_attempt = validator.current_attempt.max(ballot.attempt);
+            validator.lock = validator.lock.max(Some(ballot));
+            validator.commits.insert_index(ballot.to_index());
+        } else if self.has_mutation(Mutation::LockClosedAttempt) {
+            validator.lock = validator.lock.max(Some(ballot));
+        } else if !self.has_mutation(Mutation::KeepLockForEver) {
+            validator.lock.take_if(|lock| {
+                (lock.attempt < ballot.attempt
+                    || self.has_mutation(Mutation::ReleaseOnLowerAttempt))
+                    && (lock.draft != ballot.draft
+                        || (lock.attempt < ballot.attempt
+                            && self.has_mutation(Mutation::ReleaseOnSameDraft)))
+            });
+        }
+    }
+
+    /// A6. The clock is past every attempt that the validator had entered, so `current_attempt`
+    /// is at least what it was. A withdrawal stands for any higher value.
+    fn recover_validator(&self, state: &State, index: usize, liar_lock: Option<Ballot>) -> State {
+        let mut next = *state;
+        let peer_locks = state.validators.iter().map(|peer| peer.lock);
+        let highest_lock = peer_locks.fold(liar_lock, Option::max);
+        let validator = &mut next.validators[index];
+        validator.is_recovering = false;
+        if self.has_mutation(Mutation::ReopenAttemptsAfterLoss) {
+            validator.current_attempt = 0;
+        }
+        if let Some(lock) = highest_lock.filter(|_| !self.has_mutation(Mutation::SkipLockRecovery))
+        {
+            validator.lock = Some(lock);
+            validator.current_attempt = validator.current_attempt.max(lock.attempt);
+        }
+        if !self.has_mutation(Mutation::CommitWithoutVoteWindow) {
+            for ballot in self.list_ballots() {
+                if state.count_commits(ballot) + LIAR_COUNT < QUORUM {
+                    validator.commits.remove_index(ballot.to_index());
+                }
+            }
+        }
+        next
+    }
+
+    /// A5: all withdraw, exchange their locks, and choose the draft of the highest, or any.
+    fn list_last_attempts(&self, state: &State) -> Vec<(Action, State)> {
+        let mut next = *state;
+        if !self.has_mutation(Mutation::SkipWithdrawal) {
+            for validator in &mut next.validators {
+                validator.current_attempt = self.attempt_count + 1;
+            }
+        }
+        let highest_lock = state.validators.iter().filter_map(|peer| peer.lock).max();
+        if let Some(lock) = highest_lock {
+            (0..CORRECT_COUNT)
+                .for_each(|index| self.handle_prepare_certificate(&mut next, index, lock));
+        }
+        let attempt = self.attempt_count + 2;
+        (0..DRAFT_COUNT)
+            .filter(|draft| highest_lock.is_none_or(|lock| lock.draft == *draft))
+            .map(|draft| {
+                let ballot = Ballot { attempt, draft };
+                next.last_ballot = Some(ballot);
+                (Action::BeginLastAttempt(ballot), next)
+            })
+            .collect()
+    }
+}
+
+impl System for Scenario {
+    type State = State;
+    type Action = Action;
+
+    fn list_steps(&mut self, state: &State) -> Vec<(Action, State)> {
+        let mut steps = Vec::new();
+        let prepared = (self.list_ballots())
+            .filter(|ballot| state.count_approvals(*ballot) + LIAR_COUNT >= QUORUM);
+        let is_any_recovering = state.validators.iter().any(|peer| peer.is_recovering);
+        for (index, validator) in state.validators.iter().enumerate() {
+            if validator.is_recovering {
+                for liar_lock in prepared.clone().map(Some).chain([None]) {
+                    let next = self.recover_validator(state, index, liar_lock);
+                    steps.push((Action::Recover(index), next));
+                }
+                continue;
+            }
+            for ballot in self.list_ballots() {
+                let is_drafted = (state.last_ballot)
+                    .map_or(ballot.attempt <= self.attempt_count, |last| last == ballot);
+                if is_drafted && self.can_approve(state, index, ballot) {
+                    let mut next = *state;
+                    next.validators[index].current_attempt = ballot.attempt;
+                    next.validators[index]
+                        .approvals
+                        .insert_index(ballot.to_index());
+                    steps.push((Action::Approve(index, ballot), next));
+                }
+            }
+            for ballot in prepared.clone() {
+                let mut next = *state;
+                self.handle_prepare_certificate(&mut next, index, ballot);
+                steps.push((Action::DeliverPrepareCertificate(index, ballot), next));
+            }
+            if state.last_ballot.is_some() {
+                continue;
+            }
+            if validator.current_attempt < self.attempt_count {
+                let (mut next, attempt) = (*state, validator.current_attempt + 1);
+                next.validators[index].current_attempt = attempt;
+                steps.push((Action::Withdraw(index, attempt), next));
+            }
+            // With n = 4 a full pass needs every peer, so two at once never end.
+            if state.wipe_count < self.wipe_count && !is_any_recovering {
+                let mut next = *state;
+                next.wipe_count += 1;
+                next.validators[index].lock = None;
+                next.validators[index].is_recovering = true;
+                steps.push((Action::Wipe(index), next));
+            }
+        }
+        if self.checks_termination && state.last_ballot.is_none() && !is_any_recovering {
+            steps.extend(self.list_last_attempts(state));
+        }
+        for (_, next) in &mut steps {
+            next.validators.sort_unstable();
+        }
+        steps
+    }
+
+    fn find_violation(&mut self, state: &State) -> Option<&'static str> {
+        let count_signers = |ballot: Ballot| match self.mutation {
+            Some(Mutation::SkipCommit) => state.count_approvals(ballot),
+            Some(Mutation::AddCommitsOfAllAttempts) => {
+                let has_commit = |validator: &&Validator| {
+                    self.list_ballots().any(|other| {
+                        other.draft == ballot.draft && validator.commits.contains(other.to_index())
+                    })
+                };
+                state.validators.iter().filter(has_commit).count()
+            }
+            _ => state.count_commits(ballot),
+        };
+        let certified =
+            (self.list_ballots()).filter(|ballot| count_signers(*ballot) + LIAR_COUNT >= QUORUM);
+        if BitSet::from_iter(certified.map(|ballot| usize::from(ballot.draft))).len() > 1 {
+            return Some(AGREEMENT);
+        }
+        let ballot = state.last_ballot?;
+        let is_refusing = |index: usize| {
+            state.validators[index].current_attempt < ballot.attempt
+                && !self.can_approve(state, index, ballot)
+        };
+        (0..CORRECT_COUNT).any(is_refusing).then_some(TERMINATION)
+    }
+
+    fn is_guaranteed(state: &State, action: &Action) -> bool {
+        match action {
+            Action::DeliverPrepareCertificate(_, ballot) => {
+                state.count_approvals(*ballot) >= QUORUM
+                    || (state.validators.iter()).any(|peer| peer.lock == Some(*ballot))
+            }
+            // The liar answers the full pass: it and a recovering validator are more than f.
+            Action::Approve(..) | Action::BeginLastAttempt(_) | Action::Recover(_) => true,
+            Action::Withdraw(..) | Action::Wipe(_) => false,
+        }
+    }
+
+    fn format_state(&self, state: &State) -> String {
+        let validators = state.validators.iter();
+        format!(
+            "{:?}",
+            Vec::from_iter(validators.map(|validator| (validator.current_attempt, validator.lock)))
+        )
+    }
+}
+
+impl Model for Scenario {
+    fn create_initial_state(&self) -> State {
+        State::default()
+    }
+
+    /// A certificate without the liar's commit.
+    fn is_goal(&self, state: &State) -> bool {
+        let is_certified = |ballot| state.count_commits(ballot) >= QUORUM;
+        !self.checks_termination || state.last_ballot.is_some_and(is_certified)
+    }
+}
