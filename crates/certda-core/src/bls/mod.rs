@@ -110,6 +110,14 @@ impl BlsSecretKey {
 }
 
 impl BlsPublicKey {
+    /// The real and the imaginary part of `x`, then those of `y`, each big-endian.
+    pub fn to_coordinates(&self) -> Result<[[u8; 48]; 4], PointError> {
+        let bytes = blst::min_sig::PublicKey::from(G2Point::decompress(&self.0)?.0).serialize();
+        let (parts, _) = bytes.as_chunks();
+        // The serialization has the imaginary parts first.
+        Ok([1, 0, 3, 2].map(|index| parts[index]))
+    }
+
     /// The point that this key's proof of possession signs.
     pub(crate) fn hash_possession_message(&self) -> G1Point {
         G1Point::hash(&self.0, POSSESSION_DOMAIN)

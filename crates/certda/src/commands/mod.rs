@@ -5,6 +5,7 @@ mod app_list;
 mod app_publish;
 mod audit;
 mod bench;
+mod calldata;
 mod certificate_summary;
 mod demo;
 mod gateway;
@@ -82,6 +83,9 @@ enum Command {
     Prove(prove::ProveArguments),
     /// Check a certificate or proof offline, and print what it states
     Verify(verify::VerifyArguments),
+    /// Print the calldata for the EVM contracts
+    #[command(subcommand)]
+    Calldata(calldata::CalldataCommand),
     /// Serve the HTTP API and the status page
     Gateway(gateway::GatewayArguments),
     /// Replay apps' blocks, and check that validators hold them
@@ -161,6 +165,7 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::Head(arguments) => block_on_small_runtime(head::run_head(options, arguments)),
         Command::Prove(arguments) => block_on(prove::run_prove(options, arguments)),
         Command::Verify(arguments) => verify::run_verify(options, arguments),
+        Command::Calldata(command) => calldata::run_calldata(options, command),
         Command::Gateway(arguments) => block_on(gateway::run_gateway(options, arguments)),
         Command::Audit(command) => block_on(audit::run_audit(options, command)),
         Command::Status => block_on(status::run_status(options)),

@@ -1,0 +1,72 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+enum SubjectKind {
+    Blob,
+    State,
+    InvalidEncoding
+}
+
+/// @notice What a verified certificate states. The fields that its `kind` lacks are zero.
+struct Certificate {
+    SubjectKind kind;
+    /// The epoch of the committee that signed it.
+    uint64 epoch;
+    /// Chosen by the signers, so it is no substitute for `block.timestamp`.
+    uint64 timestampMs;
+    /// For a state, the next header's `previousHeaderHash`.
+    bytes32 subjectHash;
+    bytes32 appId;
+    bytes32 blobId;
+    uint64 sequence;
+    bytes32 previousHeaderHash;
+    bytes32 stateRoot;
+    /// The blob that stores the proof of an invalid encoding.
+    bytes32 proofBlobId;
+}
+
+/// @notice Verifies the certificates and range proofs of one certda network. Each function reverts
+/// unless its input is valid. The errors are those of the test vectors.
+interface ICertdaVerifier {
+    error Truncated();
+    error Malformed();
+    error WrongMagic();
+    error UnsupportedVersion(uint8 version);
+    error WrongNetwork(bytes32 networkId);
+    error UnknownEpoch(uint64 epoch);
+    error BitmapLength();
+    error UnknownSigner();
+    error TooFewSigners();
+    error InvalidPoint();
+    error InvalidSignature();
+    error WrongSubject(SubjectKind kind);
+    error WrongBlobId();
+    error InvalidRange();
+    error WrongDataLength();
+    error WrongRoot();
+
+    /// @param file A certificate file in binary.
+    /// @param signatureY The signature's y coordinate in 48 big-endian bytes, which saves gas. A
+    /// wrong one makes the call revert. If it is empty, the contract computes it.
+    function verifyCertificate(
+        bytes calldata file,
+        bytes calldata signatureY
+    ) external view returns (Certificate memory certificate);
+
+    /// @notice Shows that a certified blob id commits to `data` at `offset`. A range proof also
+    /// verifies for an invalid encoding, whose bytes no reader can get.
+    /// @param file A range proof file in binary.
+    /// @param signatureY As in `verifyCertificate`.
+    function verifyRangeProof(
+        bytes calldata file,
+        bytes calldata signatureY
+    ) external view returns (Certificate memory certificate, uint256 offset, bytes calldata data);
+
+    /// @notice Like `verifyRangeProof`, for a `blobId` whose certificate the caller has verified.
+    /// An opening also verifies for an invalid encoding, whose bytes no reader can get.
+    /// @param opening The part of a range proof after its certificate.
+    function verifyOpening(
+        bytes32 blobId,
+        bytes calldata opening
+    ) external view returns (uint256 offset, bytes calldata data);
+}

@@ -1,0 +1,87 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import { Certificate, ICertdaVerifier, SubjectKind } from "../ICertdaVerifier.sol";
+import { Blake3 } from "./Blake3.sol";
+import { Bls12381 } from "./Bls12381.sol";
+import { Borsh } from "./Borsh.sol";
+
+/// @notice Parses the files and builds the vote message of docs/protocol.md. It checks no signature.
+library CertificateFiles {
+    using Borsh for bytes;
+
+    uint8 internal constant CERTIFICATE_KIND = 0;
+    uint8 internal constant RANGE_PROOF_KIND = 3;
+
+    uint256 private constant HEADER_BYTES = 40;
+
+    /// Checks the file's header. Returns the epoch of its certificate, and its body.
+    function openFile(
+        bytes calldata file,
+        bytes32 networkId,
+        uint8 fileKind
+    ) internal pure returns (uint64 epoch, bytes calldata body) {
+        require(file.readBytes(0, 6) == "certda", ICertdaVerifier.WrongMagic());
+        uint8 version = uint8(bytes1(file.readBytes(6, 1)));
+        require(version == 1, ICertdaVerifier.UnsupportedVersion(version));
+        bytes32 actualNetworkId = file.readBytes(7, 32);
+        require(actualNetworkId == networkId, ICertdaVerifier.WrongNetwork(actualNetworkId));
+        require(uint8(bytes1(file.readBytes(39, 1))) == fileKind, ICertdaVerifier.Malformed());
+        // The votes in a file of version 1 are those of epoch 0.
+        return (0, file[HEADER_BYTES:]);
+    }
+
+    /// Parses the certificate at the start of `body` into `certificate`, apart from its epoch.
+    function readCertificate(
+        bytes calldata body,
+        Certificate memory certificate
+    ) internal pure returns (bytes calldata signers, bytes calldata signature, uint256 end) {
+        end = readSubject(body, certificate);
+        certificate.subjectHash = Blake3.hashMessage(
+            abi.encodePacked(hex"11000000", "certda/v1/subject", body[:end])
+        );
+        certificate.timestampMs = body.readInteger(end, 8);
+        signers = body.readSlice(end + 12, body.readInteger(end + 8, 4));
+        end += 12 + signers.length;
+        signature = body.readSlice(end, Bls12381.SIGNATURE_BYTES);
+        end += Bls12381.SIGNATURE_BYTES;
+    }
+
+    function encodeVoteMessage(
+        Certificate memory certificate,
+        bytes32 networkId
+    ) internal pure returns (bytes memory) {
+        return
+            abi.encodePacked(
+                hex"0e000000",
+                "certda/v1/vote",
+                networkId,
+                Borsh.encodeU64(certificate.epoch),
+                certificate.kind,
+                certificate.subjectHash,
+                Borsh.encodeU64(certificate.timestampMs)
+            );
+    }
+
+    /// Returns the subject's length.
+    function readSubject(
+        bytes calldata body,
+        Certificate memory certificate
+    ) private pure returns (uint256) {
+        uint8 kind = uint8(bytes1(body.readBytes(0, 1)));
+        require(kind <= uint8(type(SubjectKind).max), ICertdaVerifier.Malformed());
+        certificate.kind = SubjectKind(kind);
+        certificate.appId = body.readBytes(1, 32);
+        if (certificate.kind == SubjectKind.State) {
+            certificate.sequence = body.readInteger(33, 8);
+            certificate.previousHeaderHash = body.readBytes(41, 32);
+            certificate.blobId = body.readBytes(73, 32);
+            certificate.stateRoot = body.readBytes(105, 32);
+            return 137;
+        }
+        certificate.blobId = body.readBytes(33, 32);
+        if (certificate.kind == SubjectKind.Blob) return 65;
+        certificate.proofBlobId = body.readBytes(65, 32);
+        return 97;
+    }
+}

@@ -1,0 +1,76 @@
+/** The gas of whole transactions under Osaka, for 100 validators. docs/contracts.md has the table. */
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Hex } from "viem";
+import { Chain, type Contract } from "./chain.js";
+import { findOpening } from "./fixtures.js";
+import {
+  SigningCommittee,
+  createHash,
+  encodeInvalidEncoding,
+  encodeState,
+  listIndexes,
+} from "./signing-committee.js";
+
+const chain = await Chain.start();
+const committee = new SigningCommittee(100);
+const verifier = await chain.deployVerifier(committee);
+const appId = createHash("app");
+const blobId: Hex = `0x${findOpening("one_chunk").blob_id}`;
+const encodeBlock = (sequence: number) => encodeState(appId, sequence, blobId, createHash("root"));
+/** A costly quorum: it needs both key tables, and each full byte of its bitmap lacks the last bit. */
+const quorum = listIndexes(0, 100).filter((index) => index % 8 < (index < 72 ? 5 : 6));
+
+async function measureGas(
+  context: TestContext,
+  contract: Contract,
+  functionName: string,
+  ...args: unknown[]
+): Promise<number> {
+  const gas = await contract.sendTransaction(contract.encodeCall(functionName, ...args));
+  context.diagnostic(`${functionName}: ${gas} gas`);
+  return gas;
+}
+
+for (const [signers, maxGas] of [
+  [listIndexes(0, 100), 200_000],
+  [quorum, 240_000],
+] as const) {
+  test(`a state certificate with ${signers.length} signers costs at most ${maxGas}`, async (context) => {
+    const [file, signatureY] = committee.certifySubject(encodeBlock(1000), signers);
+    const gas = await measureGas(context, verifier, "verifyCertificate", file, signatureY);
+    assert.ok(gas <= maxGas);
+    assert.ok((await measureGas(context, verifier, "verifyCertificate", file, "0x")) > gas);
+  });
+}
+
+for (const [name, maxGas] of [
+  ["one_chunk", 250_000],
+  ["two_chunks", 400_000],
+  ["two_fragments", 600_000],
+] as const) {
+  test(`256 bytes in ${name} of a 512 KiB block cost at most ${maxGas}`, async (context) => {
+    const opening = `0x${findOpening(name).opening}`;
+    assert.ok((await measureGas(context, verifier, "verifyOpening", blobId, opening)) <= maxGas);
+  });
+}
+
+test("each call of the settlement contract stays within its documented gas", async (context) => {
+  const settlement = await chain.deploySettlement(verifier, appId, 1);
+  const certify = (subject: Hex) => committee.certifySubject(subject, quorum);
+  for (const [maxGas, functionName, ...args] of [
+    [330_000, "submitState", ...certify(encodeBlock(1))],
+    [270_000, "verifyBlockRange", 1, `0x${findOpening("one_chunk").opening}`],
+    [
+      500_000,
+      "challengeState",
+      ...certify(encodeBlock(2)),
+      ...certify(encodeInvalidEncoding(appId, blobId)),
+    ],
+    [50_000, "finalizeState", 1],
+  ] as const) {
+    await chain.setTime((await chain.client.getBlock()).timestamp + 1n);
+    assert.ok((await measureGas(context, settlement, functionName, ...args)) <= maxGas);
+  }
+});

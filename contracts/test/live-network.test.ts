@@ -1,0 +1,117 @@
+/** Fresh certificates and range proofs of real validators, through `certda calldata`. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomBytes, randomInt } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { bytesToHex, decodeFunctionData, type Hex } from "viem";
+import { parseCommittee } from "../tools/deployment.js";
+import { Chain, Contract, PRIVATE_KEY } from "./chain.js";
+import { Workspace, certificateVectors } from "./fixtures.js";
+
+type Summary = Record<"app_id" | "blob_id" | "header_hash", string>;
+
+const STATE_ROOT = "ab".repeat(32);
+
+const workspace = new Workspace();
+await workspace.runCertda("localnet up --dir net --validators 7");
+const chain = await Chain.start();
+const committeeJson = await workspace.runCertda("calldata committee --json");
+writeFileSync(workspace.resolvePath("committee.json"), `\ufeff${committeeJson}\r\n`);
+const { app_id: appId } = JSON.parse(await workspace.runCertda("app show --json")) as Summary;
+const verifierAddress = await runDeploy("verifier", "committee.json");
+const verifier = new Contract(chain.client, "CertdaVerifier", verifierAddress);
+const settlementAddress = await runDeploy("settlement", verifierAddress, appId, "60");
+const settlement = new Contract(chain.client, "CertdaSettlement", settlementAddress);
+
+/** Runs `npm run deploy` as the tutorial does, and returns the address. */
+async function runDeploy(...operands: string[]): Promise<Hex> {
+  const prefix = fileURLToPath(new URL("../..", import.meta.url));
+  const args = ["--prefix", prefix, "run", "--silent", "deploy", ...operands];
+  const env = { ...process.env, ETH_RPC_URL: chain.url, PRIVATE_KEY };
+  const { stdout } = await promisify(execFile)("npm", args, { cwd: workspace.directory, env });
+  return stdout.trim() as Hex;
+}
+
+/** Posts `bytes`, and saves the certificate as the file `certificate`. */
+async function postBytes(bytes: Uint8Array, ...options: string[]): Promise<Summary> {
+  writeFileSync(workspace.resolvePath("blob"), bytes);
+  const command = ["post blob --json --certificate certificate", ...options].join(" ");
+  return JSON.parse(await workspace.runCertda(command)) as Summary;
+}
+
+test("a blob certificate verifies, and is no state", async () => {
+  const { blob_id: blobId } = await postBytes(randomBytes(1000));
+  const call = await workspace.printCalldata("verify-certificate certificate");
+  const certificate = await verifier.readResult<{ kind: number; blobId: Hex }>(call);
+  assert.deepEqual([certificate.kind, certificate.blobId], [0, `0x${blobId}`]);
+  for (const [command, stderr] of [
+    ["submit-state certificate", /expected the certificate of a state/],
+    ["verify-opening certificate", /expected a range proof/],
+  ] as const) {
+    await assert.rejects(workspace.printCalldata(command), { code: 5, stderr });
+  }
+});
+
+for (const [sequence, size] of [100, 5000, 13_000, 60_000, 1_000_000].entries()) {
+  test(`a block of ${size} bytes is submitted, and its ranges verify`, async () => {
+    const block = randomBytes(size);
+    const state = await postBytes(block, `--state-root ${STATE_ROOT} --sequence ${sequence}`);
+    await settlement.sendTransaction(await workspace.printCalldata("submit-state certificate"));
+    const fragmentLength = 64 * Math.ceil(size / (64 * 3));
+    for (const offset of [0, fragmentLength - 1, size - 1, randomInt(size)]) {
+      const length = Math.min(size - offset, 2 + randomInt(3000));
+      const range = `--offset ${offset} --length ${length}`;
+      await workspace.runCertda(`prove --certificate certificate ${range} --output proof`);
+      const expected = [BigInt(offset), bytesToHex(block.subarray(offset, offset + length))];
+
+      const call = await workspace.printCalldata("verify-range-proof proof");
+      const [certificate, ...actual] = await verifier.readResult<[{ subjectHash: Hex }]>(call);
+      assert.equal(certificate.subjectHash, `0x${state.header_hash}`);
+      assert.deepEqual(actual, expected, range);
+      for (const [contract, command] of [
+        [verifier, "verify-opening proof"],
+        [settlement, "verify-block-range proof"],
+      ] as const) {
+        const result = await contract.readResult(await workspace.printCalldata(command));
+        assert.deepEqual(result, expected, range);
+      }
+    }
+  });
+}
+
+test("the calldata of a challenge is accepted for the vectors' certificates", async () => {
+  const [state, verdict] = ["state/quorum", "invalid_encoding/full"].map((name) =>
+    certificateVectors.certificates.find((vector) => vector.name === name),
+  );
+  assert.ok(state?.subject && verdict);
+  writeFileSync(workspace.resolvePath("vectors.toml"), certificateVectors.network_toml);
+  writeFileSync(workspace.resolvePath("state"), state.artifact);
+  writeFileSync(workspace.resolvePath("verdict"), verdict.artifact);
+  const printCalldata = (command: string) =>
+    workspace.printCalldata(`${command} --network vectors.toml`);
+  const other = await chain.deployVerifier(parseCommittee(await printCalldata("committee --json")));
+  const contract = await chain.deploySettlement(other, `0x${state.subject.app_id ?? ""}`, 60);
+
+  const data = await printCalldata("challenge-state state verdict");
+  const { functionName, args = [] } = decodeFunctionData({ abi: contract.abi, data });
+  assert.equal(contract.encodeCall(functionName, ...args), data);
+  await contract.sendTransaction(data);
+  assert.equal(await contract.readValue("firstInvalidSequence"), 1n);
+  await assert.rejects(printCalldata("challenge-state state state"), { code: 5 });
+});
+
+test("the deployment command names a wrong operand", async () => {
+  for (const [stderr, ...operands] of [
+    [/usage/, "verifier"],
+    [/expected the output of/, "verifier", "net/network.toml"],
+    [/no contract exists/, "settlement", chain.client.account.address, appId, "60"],
+    [/APP_ID must be/, "settlement", verifierAddress, "1234", "60"],
+    [/expected a positive integer/, "settlement", verifierAddress, appId, "1h"],
+  ] as const) {
+    await assert.rejects(runDeploy(...operands), { code: 1, stderr });
+  }
+});

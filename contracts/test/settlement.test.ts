@@ -1,0 +1,154 @@
+/** The rules of the settlement contract. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { concat, type Hex } from "viem";
+import { Chain, type Contract } from "./chain.js";
+import { computeOpenedRange, findOpening } from "./fixtures.js";
+import {
+  SigningCommittee,
+  createHash,
+  encodeInvalidEncoding,
+  encodeState,
+} from "./signing-committee.js";
+
+const PERIOD_SECONDS = 3600;
+
+const chain = await Chain.start();
+const committee = new SigningCommittee(4);
+const verifier = await chain.deployVerifier(committee);
+const appId = createHash("app");
+
+const getRoot = (sequence: number) => createHash(`root ${sequence}`);
+const getBlobId = (sequence: number) => createHash(`blob ${sequence}`);
+const certifyState = (sequence: number, app = appId, blobId = getBlobId(sequence)) =>
+  committee.certifySubject(encodeState(app, sequence, blobId, getRoot(sequence)));
+const certifyInvalidEncoding = (sequence: number, app = appId) =>
+  committee.certifySubject(encodeInvalidEncoding(app, getBlobId(sequence)));
+const buildChallenge = (sequence: number) => [
+  ...certifyState(sequence),
+  ...certifyInvalidEncoding(sequence),
+];
+
+async function sendCall(contract: Contract, functionName: string, ...args: unknown[]) {
+  await contract.sendTransaction(contract.encodeCall(functionName, ...args));
+}
+
+/** Deploys a contract, and submits `sequences`. */
+async function createSettlement(...sequences: number[]): Promise<Contract> {
+  const settlement = await chain.deploySettlement(verifier, appId, PERIOD_SECONDS);
+  for (const sequence of sequences) {
+    await sendCall(settlement, "submitState", ...certifyState(sequence));
+  }
+  return settlement;
+}
+
+async function advanceTime(seconds: number): Promise<void> {
+  await chain.setTime((await chain.client.getBlock()).timestamp + BigInt(seconds));
+}
+
+test("a state is finalized from the end of its challenge period, once", async () => {
+  const settlement = await createSettlement(0);
+  await settlement.assertVerdict("AlreadySubmitted", "submitState", ...certifyState(0));
+  await advanceTime(PERIOD_SECONDS - 1);
+  await settlement.assertVerdict("ChallengePeriodRunning", "finalizeState", 0);
+  await advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("NotFinalized", "getFinalizedStateRoot", 0);
+  await settlement.assertVerdict("NotSubmitted", "finalizeState", 1);
+  await sendCall(settlement, "finalizeState", 0);
+  assert.equal(await settlement.readValue("getFinalizedStateRoot", 0), getRoot(0));
+  await settlement.assertVerdict("AlreadyFinalized", "finalizeState", 0);
+  await settlement.assertVerdict("AlreadySubmitted", "submitState", ...certifyState(0));
+
+  const { address, abi } = settlement;
+  const events = await chain.client.getContractEvents({ address, abi, fromBlock: 0n });
+  assert.deepEqual(
+    events.map(({ eventName }) => eventName),
+    ["StateSubmitted", "StateFinalized"],
+  );
+});
+
+test("only a state of the app with a quorum is accepted", async () => {
+  const settlement = await createSettlement();
+  const state = encodeState(appId, 0, getBlobId(0), getRoot(0));
+  for (const [expected, signed] of [
+    ["WrongApp", certifyState(0, createHash("other app"))],
+    ["WrongSubject", committee.certifySubject(concat(["0x00", appId, getBlobId(0)]))],
+    ["WrongSubject", certifyInvalidEncoding(0)],
+    ["TooFewSigners", committee.certifySubject(state, [0, 1])],
+  ] as const) {
+    await settlement.assertVerdict(expected, "submitState", ...signed);
+  }
+});
+
+test("a challenge stops its state and the later ones, and no earlier one", async () => {
+  const settlement = await createSettlement(0, 1, 2);
+  await sendCall(settlement, "challengeState", ...buildChallenge(1));
+  await advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 1);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 2);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "submitState", ...certifyState(3));
+  await sendCall(settlement, "finalizeState", 0);
+});
+
+test("an app cannot hide an invalid block by skipping its state", async () => {
+  const settlement = await createSettlement(9);
+  await sendCall(settlement, "challengeState", ...buildChallenge(5));
+  await advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 9);
+});
+
+test("a later challenge cannot undo an earlier one", async () => {
+  const settlement = await createSettlement();
+  await sendCall(settlement, "challengeState", ...buildChallenge(5));
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "challengeState", ...buildChallenge(6));
+  await sendCall(settlement, "challengeState", ...buildChallenge(4));
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 4n);
+});
+
+test("a finalized state and its ancestors cannot be challenged", async () => {
+  const settlement = await createSettlement(3, 5);
+  await advanceTime(PERIOD_SECONDS);
+  await sendCall(settlement, "finalizeState", 5);
+  await sendCall(settlement, "finalizeState", 3);
+  for (const [expected, sequence] of [
+    ["ChallengeTooLate", 4],
+    ["ChallengeTooLate", 5],
+    ["valid", 6],
+  ] as const) {
+    await settlement.assertVerdict(expected, "challengeState", ...buildChallenge(sequence));
+  }
+});
+
+test("a challenge needs the invalid encoding certificate of the state's own block", async () => {
+  const settlement = await createSettlement(0);
+  const otherApp = createHash("other app");
+  const withoutQuorum = committee.certifySubject(
+    encodeInvalidEncoding(appId, getBlobId(0)),
+    [0, 1],
+  );
+  for (const [expected, state, verdict] of [
+    ["WrongBlob", certifyState(0), certifyInvalidEncoding(1)],
+    ["WrongSubject", certifyState(0), certifyState(0)],
+    ["WrongSubject", certifyInvalidEncoding(0), certifyInvalidEncoding(0)],
+    ["WrongApp", certifyState(0, otherApp), certifyInvalidEncoding(0, otherApp)],
+    ["TooFewSigners", certifyState(0), withoutQuorum],
+  ] as const) {
+    await settlement.assertVerdict(expected, "challengeState", ...state, ...verdict);
+  }
+});
+
+test("a range is checked against its state's block, until that is challenged", async () => {
+  const settlement = await createSettlement(0);
+  const vector = findOpening("five_chunks");
+  const [blobId, opening]: [Hex, Hex] = [`0x${vector.blob_id}`, `0x${vector.opening}`];
+  await settlement.assertVerdict("NotSubmitted", "verifyBlockRange", 1, opening);
+  const state = certifyState(1, appId, blobId);
+  await sendCall(settlement, "submitState", ...state);
+  const range = await settlement.readValue("verifyBlockRange", 1, opening);
+  assert.deepEqual(range, computeOpenedRange(vector));
+  await settlement.assertVerdict("WrongBlobId", "verifyBlockRange", 0, opening);
+  const verdict = committee.certifySubject(encodeInvalidEncoding(appId, blobId));
+  await sendCall(settlement, "challengeState", ...state, ...verdict);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "verifyBlockRange", 1, opening);
+});

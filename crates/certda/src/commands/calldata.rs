@@ -1,0 +1,211 @@
+//! `certda calldata`: the arguments of the contracts in `contracts/`, in Ethereum's ABI encoding.
+
+use crate::exit::ExitReason;
+use crate::input::read_unverified_artifact;
+use crate::options::GlobalOptions;
+use crate::output::{print_result, write_standard_output};
+use anyhow::{Context, Result};
+use certda_core::{Artifact, Certificate, Network, RangeProof, Subject, encode};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+
+const WORD_BYTES: usize = 32;
+
+#[derive(clap::Subcommand)]
+pub enum CalldataCommand {
+    /// Print the network id and the vote keys, for the deployment of a verifier
+    Committee,
+    /// Call the verifier's verifyCertificate
+    VerifyCertificate {
+        /// A certificate of any kind
+        file: PathBuf,
+    },
+    /// Call the verifier's verifyRangeProof, which also succeeds for an invalid encoding
+    VerifyRangeProof {
+        /// A range proof
+        file: PathBuf,
+    },
+    /// Call the verifier's verifyOpening, which also succeeds for an invalid encoding
+    VerifyOpening {
+        /// A range proof
+        file: PathBuf,
+    },
+    /// Call the settlement contract's submitState
+    SubmitState {
+        /// A state certificate
+        file: PathBuf,
+    },
+    /// Call the settlement contract's challengeState
+    ChallengeState {
+        /// A state certificate
+        state_certificate: PathBuf,
+        /// The certificate that the state's block is an invalid encoding
+        invalid_encoding_certificate: PathBuf,
+    },
+    /// Call the settlement contract's verifyBlockRange, which also succeeds for an unchallenged
+    /// invalid encoding
+    VerifyBlockRange {
+        /// A range proof with a state certificate
+        file: PathBuf,
+    },
+}
+
+/// A function's signature, and the first four bytes of its Keccak-256 hash.
+#[derive(Clone, Copy)]
+struct Function(&'static str, u32);
+
+const VERIFY_CERTIFICATE: Function = Function("verifyCertificate(bytes,bytes)", 0xf2ed_22c8);
+const VERIFY_RANGE_PROOF: Function = Function("verifyRangeProof(bytes,bytes)", 0x035a_aaa2);
+const VERIFY_OPENING: Function = Function("verifyOpening(bytes32,bytes)", 0xc8e7_c8a9);
+const SUBMIT_STATE: Function = Function("submitState(bytes,bytes)", 0x0152_7c60);
+const CHALLENGE_STATE: Function = Function("challengeState(bytes,bytes,bytes,bytes)", 0xd239_5817);
+const VERIFY_BLOCK_RANGE: Function = Function("verifyBlockRange(uint64,bytes)", 0x5a46_e8f7);
+
+enum Argument {
+    Word([u8; WORD_BYTES]),
+    Bytes(Vec<u8>),
+}
+
+pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result<()> {
+    let network = &*options.read_network()?;
+    let (function, arguments) = match command {
+        CalldataCommand::Committee => return print_committee(options, network),
+        CalldataCommand::VerifyCertificate { file } => {
+            let certificate = read_certificate(&file, network)?;
+            (VERIFY_CERTIFICATE, encode_certificate(network, certificate))
+        }
+        CalldataCommand::VerifyRangeProof { file } => {
+            let proof = read_range_proof(&file, network)?;
+            let signature_y = encode_signature_y(&proof.certificate);
+            let file = Artifact::RangeProof(proof).to_bytes(network.id());
+            (VERIFY_RANGE_PROOF, vec![Argument::Bytes(file), signature_y])
+        }
+        CalldataCommand::VerifyOpening { file } => {
+            let proof = read_range_proof(&file, network)?;
+            let blob_id = Argument::Word(proof.certificate.subject.blob_id().0);
+            let opening = Argument::Bytes(encode(&proof.opening));
+            (VERIFY_OPENING, vec![blob_id, opening])
+        }
+        CalldataCommand::SubmitState { file } => {
+            let certificate = read_certificate(&file, network)?;
+            get_sequence(&file, &certificate)?;
+            (SUBMIT_STATE, encode_certificate(network, certificate))
+        }
+        CalldataCommand::ChallengeState {
+            state_certificate,
+            invalid_encoding_certificate,
+        } => (
+            CHALLENGE_STATE,
+            encode_challenge(network, &state_certificate, &invalid_encoding_certificate)?,
+        ),
+        CalldataCommand::VerifyBlockRange { file } => {
+            let proof = read_range_proof(&file, network)?;
+            let sequence = encode_integer(get_sequence(&file, &proof.certificate)?);
+            let opening = Argument::Bytes(encode(&proof.opening));
+            (VERIFY_BLOCK_RANGE, vec![Argument::Word(sequence), opening])
+        }
+    };
+    let calldata = format_hex(&encode_call(function, &arguments));
+    if options.json {
+        return print_result(true, &json!({"function": function.0, "calldata": calldata}));
+    }
+    write_standard_output(format!("{calldata}\n").as_bytes())
+}
+
+/// Prints each key as a G2 point of EIP-2537. Reading `network` has checked its proof of possession.
+fn print_committee(options: &GlobalOptions, network: &Network) -> Result<()> {
+    let mut vote_keys = Vec::new();
+    for validator in network.validators() {
+        for coordinate in validator.vote_key.to_coordinates()? {
+            vote_keys.extend([0; 16].into_iter().chain(coordinate));
+        }
+    }
+    let committee = json!({
+        "network_id": format_hex(&network.id().0),
+        "validator_count": network.validators().len(),
+        "vote_keys": format_hex(&vote_keys),
+    });
+    print_result(options.json, &committee)
+}
+
+fn read_certificate(path: &Path, network: &Network) -> Result<Certificate> {
+    Ok(crate::input::read_certificate(path, network)?.into_inner())
+}
+
+fn read_range_proof(path: &Path, network: &Network) -> Result<RangeProof> {
+    let artifact = read_unverified_artifact(path, network)?;
+    (artifact.clone().verify(network)).with_context(|| path.display().to_string())?;
+    match artifact {
+        Artifact::RangeProof(proof) => Ok(proof),
+        _ => Err(build_kind_error(path, "a range proof")),
+    }
+}
+
+fn get_sequence(path: &Path, certificate: &Certificate) -> Result<u64> {
+    let header = certificate.subject.state_header();
+    (header.map(|header| header.sequence))
+        .ok_or_else(|| build_kind_error(path, "the certificate of a state"))
+}
+
+fn build_kind_error(path: &Path, expected: &str) -> anyhow::Error {
+    ExitReason::Invalid.to_error(format!("{}: expected {expected}", path.display()))
+}
+
+fn encode_challenge(
+    network: &Network,
+    state_path: &Path,
+    verdict_path: &Path,
+) -> Result<Vec<Argument>> {
+    let state = read_certificate(state_path, network)?;
+    get_sequence(state_path, &state)?;
+    let verdict = read_certificate(verdict_path, network)?;
+    let expected_id = state.subject.blob_id();
+    if !matches!(verdict.subject, Subject::InvalidEncoding { blob_id, .. } if blob_id == expected_id)
+    {
+        let expected = format!("the certificate that blob {expected_id} is an invalid encoding");
+        return Err(build_kind_error(verdict_path, &expected));
+    }
+    let arguments = [state, verdict].map(|certificate| encode_certificate(network, certificate));
+    Ok(arguments.into_iter().flatten().collect())
+}
+
+/// The certificate's file, and its `signatureY`.
+fn encode_certificate(network: &Network, certificate: Certificate) -> Vec<Argument> {
+    let signature_y = encode_signature_y(&certificate);
+    let file = Artifact::Certificate(certificate).to_bytes(network.id());
+    vec![Argument::Bytes(file), signature_y]
+}
+
+fn encode_signature_y(certificate: &Certificate) -> Argument {
+    let hint = certificate.signature.compute_hint();
+    Argument::Bytes(hint.map(|hint| hint.0.to_vec()).unwrap_or_default())
+}
+
+fn encode_call(Function(_, selector): Function, arguments: &[Argument]) -> Vec<u8> {
+    let mut head = selector.to_be_bytes().to_vec();
+    let mut tail = Vec::new();
+    for argument in arguments {
+        match argument {
+            Argument::Word(word) => head.extend(word),
+            Argument::Bytes(bytes) => {
+                head.extend(encode_integer(
+                    (WORD_BYTES * arguments.len() + tail.len()) as u64,
+                ));
+                tail.extend(encode_integer(bytes.len() as u64));
+                tail.extend(bytes);
+                tail.resize(tail.len().next_multiple_of(WORD_BYTES), 0);
+            }
+        }
+    }
+    [head, tail].concat()
+}
+
+fn encode_integer(value: u64) -> [u8; WORD_BYTES] {
+    let mut word = [0; WORD_BYTES];
+    word[WORD_BYTES - size_of::<u64>()..].copy_from_slice(&value.to_be_bytes());
+    word
+}
+
+fn format_hex(bytes: &[u8]) -> String {
+    format!("0x{}", hex::encode(bytes))
+}
