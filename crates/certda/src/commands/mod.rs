@@ -5,6 +5,7 @@ mod app_list;
 mod app_publish;
 mod audit;
 mod bench;
+mod calldata;
 mod certificate_summary;
 mod demo;
 mod gateway;
@@ -15,6 +16,7 @@ mod localnet;
 mod network;
 mod parameters;
 mod post;
+mod prove;
 mod status;
 mod validator;
 mod verify;
@@ -77,8 +79,13 @@ enum Command {
     Get(get::GetArguments),
     /// Print an app's latest state certificate
     Head(head::HeadArguments),
+    /// Prove that a byte range is in a certified block or blob
+    Prove(prove::ProveArguments),
     /// Check a certificate or proof offline, and print what it states
     Verify(verify::VerifyArguments),
+    /// Print the calldata for the EVM contracts
+    #[command(subcommand)]
+    Calldata(calldata::CalldataCommand),
     /// Serve the HTTP API and the status page
     Gateway(gateway::GatewayArguments),
     /// Replay apps' blocks, and check that validators hold them
@@ -156,7 +163,9 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::Synchronize => block_on_small_runtime(post::run_synchronize(options)),
         Command::Get(arguments) => block_on(get::run_get(options, arguments)),
         Command::Head(arguments) => block_on_small_runtime(head::run_head(options, arguments)),
+        Command::Prove(arguments) => block_on(prove::run_prove(options, arguments)),
         Command::Verify(arguments) => verify::run_verify(options, arguments),
+        Command::Calldata(command) => calldata::run_calldata(options, command),
         Command::Gateway(arguments) => block_on(gateway::run_gateway(options, arguments)),
         Command::Audit(command) => block_on(audit::run_audit(options, command)),
         Command::Status => block_on(status::run_status(options)),

@@ -19,6 +19,7 @@ mod limits;
 mod memory;
 mod openapi;
 mod pending_blocks;
+mod range_proofs;
 mod read_budget;
 mod sequences;
 mod status;
