@@ -60,13 +60,13 @@ fn check_app_state(state: &AppState) {
 fn check_promise(promise: RoundPromise) {
     FIXTURE.check_intents(&promise.intents);
     let thresholds = FIXTURE.network.thresholds();
-    let mut takeover = Takeover::new(FIXTURE.grant.app_id, thresholds, None);
-    let promise = takeover.verify_promise(&FIXTURE.network, promise);
+    let mut promises = Promises::new(FIXTURE.grant.app_id, thresholds, None);
+    let promise = promises.verify_promise(&FIXTURE.network, promise);
     for validator in thresholds.validator_indexes() {
-        takeover.add_promise(validator, promise.clone());
+        promises.add_promise(validator, promise.clone());
     }
-    (takeover.head().iter()).for_each(|head| FIXTURE.check_certificate(head));
-    takeover.find_successor(takeover.head_header());
+    (promises.head().iter()).for_each(|head| FIXTURE.check_certificate(head));
+    promises.find_successor(promises.head_header());
 }
 
 /// A batch gives the same verdicts as single checks.
