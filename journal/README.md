@@ -70,6 +70,7 @@ at its own time. [docs/](../docs) describes the present.
 
 | File | Subject |
 |---|---|
+| [request-header.md](request-header.md) | The class, app and epoch in a request's header |
 | [transport.md](transport.md) | The transport's cost for a block |
 | [tcp-idle-restart.md](tcp-idle-restart.md) | One round trip for a fragment on a distant link |
 | [overload.md](overload.md) | Past capacity: pacing, shedding, and what still limits the rate |
