@@ -60,6 +60,7 @@ at its own time. [docs/](../docs) describes the present.
 | [storage.md](storage.md) | The store's index and recovery |
 | [disk-write-method.md](disk-write-method.md) | How segments are written |
 | [store-migration.md](store-migration.md) | Migrating the store to format version 2 |
+| [upgrade-fixtures.md](upgrade-fixtures.md) | Upgrading pending blocks to the writer without a log |
 | [usage-counters.md](usage-counters.md) | Counting each app's blobs and bytes |
 | [restore-detection.md](restore-detection.md) | Telling a restore from a change of metadata |
 | [relocation.md](relocation.md) | Disk space after a refill |
