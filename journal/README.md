@@ -16,6 +16,7 @@ at its own time. [docs/](../docs) describes the present.
 | [replacement.md](replacement.md) | Replacing a header that cannot be finished (S16) |
 | [blob-before-header.md](blob-before-header.md) | Signing a header only once a quorum stores its blob |
 | [intents.md](intents.md) | Agreeing on a header before signing it (S18) |
+| [writer.md](writer.md) | A writer without a disk |
 | [cheap-intents.md](cheap-intents.md) | One signature check for a block, and the completion and recovery of intents |
 | [replacement-review.md](replacement-review.md) | Two forks of the rejected rule that lets a holder vote for a replacement |
 | [agreed-time.md](agreed-time.md) | The time by which validators judge expiry |

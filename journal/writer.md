@@ -1,0 +1,63 @@
+# A writer without a disk
+
+## The problem
+
+At `3396b40` a write had two modes and three failover mechanisms: a write-ahead log, denials with fences, and rounds with intents.
+The log could be stale without a sign, which caused four known wrong answers. One needed no fault and no option: after a failback, an equal block
+without a sequence was taken for the retry of a logged one, and the post exited with 0. A block also took four requests and three
+signature checks at each validator, and 100 validators with 300 apps no longer fitted 32 cores.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Keep the log, and add a field that detects a failback | Rejected. A snapshot rollback leaves no sign that any field could hold |
+| Send the intent with the fragment, sign at q answers, and drop a candidate after a timeout | Refuted by a model. A successor that hears of one holder cannot tell an unsigned header beside f silent validators from a signed one beside f liars and f slow validators |
+| Always confirm: three round trips | Safe and live, but it keeps four requests |
+| Sign at `fast_quorum` answers, otherwise confirm | Chosen. An unconfirmed intent that `n - fast_quorum + f + 1` promises lack was never signed. See [takeover-model.md](takeover-model.md) and [cheap-intents.md](cheap-intents.md) |
+
+## Decisions beyond the reviewed design
+
+**Stored intents and replacements keep their bytes.** The old `Option<Denials>` became an enum whose first two tags are the old ones.
+So a stored intent is a confirmed one with a valid signature, and needs no migration.
+
+**An app's first mark always covers 128 sequences.** The design had it inherit `replacement_end` from the last old round. A review showed that a new round
+overwrites that one, so a crash before the mark lost it. Replacements now cost nothing, so the larger range is free. Its price is that an app's first 128
+headers can be in no equivocation proof. A dishonest app could avoid those proofs anyway, by always signing replacements. It also makes any test of
+"no false accusation" on a short chain vacuous, so the writer's tests start with a mark whose range is empty.
+
+**After a mark, a lock is a candidate only if more than f validators report it.** The design made every lock in the replacement range a candidate. Then an unseen
+lock took a sequence that `synchronize` had reported as free, which was a known issue. Now such a header is ignored once q promises lack it. In between,
+the takeover waits, or finishes it if the app posts the same bytes. No rival could have got its votes in that case either.
+
+**New intents wait for the mark whenever the sequence is in the replacement range,** not only when the range was just raised. A range that was
+inherited from a mark on a minority is otherwise unknown to the next writer, which would sign an ordinary rival of a dropped header's child.
+
+**A takeover asks before it downloads.** It sends `StoreBlob` without fragments, and retrieves the blob only if the holders are no quorum. A failover after an
+acknowledged write so transfers no block. The refusals are also the evidence that a blob is lost. `post_state` does the same, which removed the blob cache,
+the budget for waiting states, and the gateway's eviction task. A retrieved blob is held only until its fragments are queued, so a budget of one blob cannot deadlock.
+
+**A writer forgets its window when its last call ends.** The alternative, to keep the entries for a retry, needed unloading and reloading in the gateway. The price
+is a round and a `StoreBlob` after every timeout of a lone call.
+
+**A call that finds its writer preempted takes one round.** Only the calls during which a quorum accepted the writer's round fail. Otherwise every return to a gateway
+would fail once. Each call causes at most one successful round, so two writers cannot preempt each other for ever.
+
+**Round numbers start at the clock.** It is only a guess at a number above the others, and saves the round trip that used to read the current round.
+
+## Wrong guesses
+
+- **A signed first attempt belongs to its writer.** The first version answered a retry without a sequence from any header that this writer had signed. A test of a failback to a
+  primary that had kept running dropped an equal block: the standby had already returned that state. A retry now takes a round first, and counts as certain only if no other
+  writer's mark or state has appeared.
+- **`post_state` never needs to look at its blob.** With a blob that was lost beyond the fault model, it signed a header that nobody could finish. It now has a quorum promise
+  any blob above 10 s of age again. That check first ran before the window, one call at a time, which would have limited a backlog to one state for each round trip.
+- **Wait for a validator whose response time is unknown.** After an outage, the first window then waited a round trip for two silent validators. Flow control took the longer
+  write for congestion, and at a round trip of 1.5 s refused 40 of the 100 writes that began 20 s after the outage. A writer now waits only for validators that have answered in time.
+- **Any verified head ends a request.** A liar could then restart a takeover with each of an app's old certificates. Only requests for a header accept one.
+
+## Size
+
+The aim was half of the 6,580 lines. The writer has about 5,300, a miss. Of those, 190 read the logs of earlier releases, and 370 are the old flow control.
+Its files import each other in no circle. `chain.rs`, `history.rs`, `calls.rs` and `collector.rs` have no I/O, and every request is an `Exchange`,
+which encodes it once and takes the replies from one queue.
