@@ -39,6 +39,10 @@ a `StaleRound` is verified, and intents rank by round, confirmation and timestam
 Late certificates extend either timeout by up to 30 s, as for votes. A peer's request names the age that it waits for, so only older intents are hurried.
 A liar can always ask, which restores the 4 s of 0.2.0 and nothing worse. An audit asks without an age, and does not wait for intents.
 
+At first every validator with the intent polled and led. But a confirmed intent is free and can name any blob. Two apps could make all validators download
+one's refused uploads every 30 s for the other's intents, which no voter accepts. Now only a holder acts, after it has checked the blob's app in its own fragment.
+For the same reason, only a prepared intent exempts its blob from the limit of 128 overdue votes.
+
 A blob vote records when its window opened, so that a recovering peer need not wait for later uploads. An intent does not: that would take a global
 mutex for each block. The price is that an upload which is abandoned within 40 s after a loss can delay that validator's `ready` by one more vote window.
 

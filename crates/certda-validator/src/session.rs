@@ -261,6 +261,11 @@ impl ValidatorSession {
                 (validator.prepare_intent(&self.connection, &account, &intent, fragment)).await?;
                 Ok(Response::Done)
             }
+            Request::ConfirmIntent(intent) => {
+                let account = self.get_account(intent.header.app_id).await?;
+                validator.confirm_intent(&account, &intent).await?;
+                Ok(Response::Done)
+            }
             Request::SubmitCertificate {
                 certificate,
                 signature_hint,
@@ -297,11 +302,6 @@ impl ValidatorSession {
                 let account = self.get_account(round.app_id).await?;
                 let promise = validator.promise_round(&account, round).await?;
                 Ok(Response::RoundPromise(Box::new(promise)))
-            }
-            Request::ConfirmIntent(intent) => {
-                let account = self.get_account(intent.header.app_id).await?;
-                validator.confirm_intent(&account, &intent).await?;
-                Ok(Response::Done)
             }
             Request::AcceptMark { mark, head } => {
                 let account = self.get_account(mark.round.app_id).await?;

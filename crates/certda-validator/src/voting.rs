@@ -5,8 +5,8 @@ use crate::promises::Promise;
 use crate::tuning::{PREDECESSOR_TIMEOUT, PROPOSAL_QUEUE_TIMEOUT};
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobId, BlobProposal, Fragment, Proposal, ProposalBody, Record, Refusal, SignedVote,
-    StateProposal, Statement, Subject, Timestamp, Verified, Vote, check_vote_window,
+    AppState, BlobId, BlobProposal, Fragment, Intent, Proposal, ProposalBody, Record, Refusal,
+    SignedVote, StateProposal, Statement, Subject, Timestamp, Verified, Vote, check_vote_window,
 };
 use certda_net::JobClass;
 use certda_store::{LogPosition, Store};
@@ -421,8 +421,11 @@ impl Validator {
         };
         let apps = self.log.lock_apps();
         let state = apps.get_state(subject.app_id());
+        // A confirmed intent proves no earlier admission, since this limit does not apply to it.
+        let is_prepared =
+            |held: &Intent| !held.is_confirmed() && held.header.blob_id == subject.blob_id();
         let is_retry = state.unresolved.blobs.contains_key(&subject.blob_id())
-            || (state.intents.accepted.iter()).any(|held| held.header.blob_id == subject.blob_id())
+            || state.intents.accepted.iter().any(is_prepared)
             || (subject.state_header()).is_some_and(|header| {
                 state.locks.find_lock(header).is_some()
                     || state.unresolved.renewals.contains_key(header)

@@ -9,10 +9,12 @@ use crate::tuning::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    BlobId, Certificate, Completion, EncodedBlob, Proposal, ProposalBody, Receipt, Reconstruction,
-    Refusal, Request, Response, Statement, Timestamp, ValidatorIndex, Verified, VoteAggregator,
+    BlobHeader, BlobId, BlobProposal, Certificate, Completion, EncodedBlob, Proposal, ProposalBody,
+    Receipt, Reconstruction, Refusal, Request, Response, Statement, Timestamp, ValidatorIndex,
+    Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
+use certda_store::BlobStatus;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +54,12 @@ impl Validator {
         let (thresholds, blob_id) = (self.network.thresholds(), task.body.subject().blob_id());
         if let Some(outcome) = self.resolve_locally(task).await? {
             return Ok(outcome);
+        }
+        // A confirmed intent can name another app's blob, which no voter would accept.
+        let is_foreign = |header: BlobHeader| header.app_id != task.body.subject().app_id();
+        if task.goal.is_intent() && (self.read_blob_header(blob_id).await?).is_some_and(is_foreign)
+        {
+            return Ok(Outcome::Resolved);
         }
         let status = self.read_blob_status(blob_id).await?;
         if self.must_await_timestamp(task).await {
@@ -174,11 +182,11 @@ impl Validator {
         Ok(match &task.body {
             ProposalBody::Blob(blob) => {
                 let status = self.read_blob_status(blob.blob_id).await?;
-                // Voters would refuse an invalid intent for ever, and a recovering peer would wait.
-                let is_invalid =
-                    || task.goal.is_intent() && blob.clone().verify(&self.network).is_err();
-                (super::is_covered(parameters, &status, blob.timestamp) || is_invalid())
-                    .then_some(Outcome::Resolved)
+                match super::is_covered(parameters, &status, blob.timestamp) {
+                    true => Some(Outcome::Resolved),
+                    false if task.goal.is_intent() => self.resolve_intent_locally(blob, &status),
+                    false => None,
+                }
             }
             ProposalBody::State(state) => match self.locate_header(state.header()).await? {
                 Position::Resolved => Some(Outcome::Resolved),
@@ -191,6 +199,18 @@ impl Validator {
         })
     }
 
+    /// Only a holder acts for an intent. A confirmed one costs its app nothing, and the quorum that
+    /// stored its blob has goals of its own.
+    fn resolve_intent_locally(&self, blob: &BlobProposal, status: &BlobStatus) -> Option<Outcome> {
+        // Voters would refuse an invalid intent for ever, and a recovering peer would wait.
+        if blob.clone().verify(&self.network).is_err() {
+            return Some(Outcome::Resolved);
+        }
+        let is_holder =
+            status.promised.is_some() || self.store.get_recent_fragment(blob.blob_id).is_some();
+        (!is_holder).then_some(Outcome::ShortOfHolders)
+    }
+
     pub(crate) fn broadcast_certificate(&self, certificate: Certificate) {
         let request = Request::from_certificate(certificate);
         for peer in self.network.thresholds().validator_indexes() {
@@ -198,11 +218,15 @@ impl Validator {
         }
     }
 
+    async fn read_blob_header(&self, blob_id: BlobId) -> Result<Option<BlobHeader>, Refusal> {
+        let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
+        Ok((read.await?).map(|(_, stored)| stored.header))
+    }
+
     /// The limit, if this validator has no fragment.
     pub(super) async fn read_blob_size(&self, blob_id: BlobId) -> Result<u64, Refusal> {
-        let read = self.run_on_fragment(blob_id, move |store| store.read_fragment(blob_id));
         let max_size = self.network.parameters().max_blob_bytes;
-        Ok((read.await?).map_or(max_size, |(_, stored)| stored.header.size))
+        Ok((self.read_blob_header(blob_id).await?).map_or(max_size, |header| header.size))
     }
 
     /// After a failure, every holder that did not deliver is a suspect.

@@ -135,7 +135,34 @@ async fn a_confirmed_intent_without_any_fragment_delays_no_validator() {
     for node in cluster.nodes.values() {
         assert_eq!(node.validator.get_status().state, ValidatorState::Ready);
     }
-    let request_count = cluster.count_completion_requests();
-    sleep(Duration::from_secs(120)).await;
-    assert_eq!(cluster.count_completion_requests(), request_count);
+    assert_eq!(cluster.count_completion_requests(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intent_for_the_blob_of_another_app_is_given_up_after_one_poll() {
+    let cluster = Cluster::start().await;
+    let (app, owner) = (
+        cluster.connect_app(0).await,
+        cluster.nodes[&0].connect_app(2).await,
+    );
+    let (block, now) = (owner.create_block(), cluster.get_time());
+    for index in [0, 1] {
+        // The fragment of a refused upload is kept, and has no vote to complete.
+        let fragment = block.blob.get_fragment(ValidatorIndex(index.into()));
+        let owner = cluster.nodes[&index].connect_app(2).await;
+        (owner
+            .propose_fragment(fragment, now - Duration::from_secs(31))
+            .await
+            .await)
+            .unwrap();
+    }
+    let header = StateHeader {
+        blob_id: block.header.blob_id,
+        ..app.create_first_header()
+    };
+    let intent = app.sign_intent(1, header, create_confirmed_kind(now));
+    (cluster.send_requests(&ALL, |_| Request::ConfirmIntent(Box::new(intent.clone())))).await;
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(cluster.list_holders(&block).await, [0, 1]);
+    assert_eq!(cluster.count_completion_requests(), 2 * ALL.len());
 }

@@ -323,3 +323,36 @@ async fn a_promise_and_a_mark_wait_for_a_submitted_head() {
         "accepted"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_an_earlier_prepare_exempts_a_blob_from_the_limit_of_overdue_votes() {
+    let (fixture, app, _) = start_with_block().await;
+    let blocks = app.create_blocks(2 + 128);
+    let prepare = |block: &Block| {
+        let kind = create_prepared_kind(fixture.host.now(), 4);
+        block.create_prepare_request(&app.sign_intent(1, block.header, kind), VALIDATOR)
+    };
+    let store = |block: &Block| {
+        let fragment = Some(block.blob.get_fragment(VALIDATOR));
+        app.create_store_request(block, fixture.host.now(), fragment)
+    };
+    assert_eq!(get_reason_code(&app, prepare(&blocks[0])).await, "accepted");
+    for block in &blocks[2..] {
+        assert_eq!(get_reason_code(&app, store(block)).await, "accepted");
+    }
+    sleep(Duration::from_secs(6)).await;
+    let intent = app.sign_intent(
+        1,
+        blocks[1].header,
+        create_confirmed_kind(fixture.host.now()),
+    );
+    for (request, expected) in [
+        (prepare(&blocks[1]), "too_many_unresolved"),
+        (Request::ConfirmIntent(Box::new(intent)), "accepted"),
+        (store(&blocks[1]), "too_many_unresolved"),
+        (prepare(&blocks[0]), "accepted"),
+        (store(&blocks[0]), "accepted"),
+    ] {
+        assert_eq!(get_reason_code(&app, request).await, expected);
+    }
+}
