@@ -91,10 +91,11 @@ impl<'app> AppWriter<'app> {
         if length > 1 {
             world.count_event("app/burst");
         }
-        let first_sequence = (random.draw_chance(world.scenario.sequence_probability)).then(|| {
-            let acknowledged = self.app.blocks.lock().get_next_acknowledged_sequence();
-            acknowledged.max(self.next_sequence.load(Ordering::Relaxed))
-        });
+        let first_sequence = (random.draw_chance(world.scenario.writers.sequence_probability))
+            .then(|| {
+                let acknowledged = self.app.blocks.lock().get_next_acknowledged_sequence();
+                acknowledged.max(self.next_sequence.load(Ordering::Relaxed))
+            });
         indexes.extend((0..length as u64).map(|offset| {
             let mut state_root = StateRoot(random.draw_bytes());
             if random.draw_chance(EQUAL_BLOCK_PROBABILITY)

@@ -68,7 +68,7 @@ impl HonestApp {
     /// Starts one writer after another until the faults end.
     pub async fn post_during_faults(&self) {
         let world = &self.world;
-        if let Some(replacement_end) = world.scenario.first_replacement_end {
+        if let Some(replacement_end) = world.scenario.writers.first_replacement_end {
             self.shorten_replacement_range(replacement_end).await;
         }
         let mut writers = FuturesUnordered::new();
@@ -102,7 +102,7 @@ impl HonestApp {
     fn start_writer(&self) -> AppWriter<'_> {
         let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
         let validator_count = thresholds.validator_count();
-        let fast_quorum = match self.world.scenario.has_fast_quorums {
+        let fast_quorum = match self.world.scenario.writers.has_fast_quorums {
             true => random.draw_count(thresholds.quorum()..=validator_count),
             false => validator_count,
         };
@@ -141,7 +141,7 @@ impl HonestApp {
                 return;
             }
             let lifetime = self.draw_round_trips(random.choose_item(&ROUND_TRIP_COUNTS));
-            if random.draw_chance(scenario.overlap_probability) {
+            if random.draw_chance(scenario.writers.overlap_probability) {
                 let start_successor = async {
                     sleep(lifetime).await;
                     self.disturb_old_writer(&writer);
@@ -193,7 +193,7 @@ impl HonestApp {
 
     async fn wipe_during_takeover(&self) {
         let (world, random) = (&self.world, &self.world.random);
-        if random.draw_chance(world.scenario.takeover_wipe_probability) {
+        if random.draw_chance(world.scenario.writers.takeover_wipe_probability) {
             sleep(self.draw_round_trips(ROUND_TRIP_COUNTS[0])).await;
             let target = random.choose_item(&world.scenario.list_honest());
             if world.is_injecting_faults()

@@ -52,6 +52,7 @@ impl World {
                 None => self.count_event("completion/round"),
                 Some(_) => self.count_event("completion/votes_after_receipts"),
             },
+            Request::GetUnresolvedAge { .. } => self.count_event("recovery/poll"),
             Request::GetPromises { .. } if is_own_request => self.count_event("completion/poll"),
             _ => {}
         }

@@ -55,6 +55,12 @@ pub(super) struct Scenario {
     /// The most states that an honest app posts at one time.
     pub max_burst_length: usize,
     pub added_app_latency: Duration,
+    pub writers: WriterScenario,
+}
+
+/// How the honest apps use their writers.
+#[derive(Debug)]
+pub(super) struct WriterScenario {
     /// That a failing writer keeps running beside its successor.
     pub overlap_probability: f64,
     /// That a validator is wiped while a new writer starts, if the budget allows it.
@@ -65,6 +71,18 @@ pub(super) struct Scenario {
     pub has_fast_quorums: bool,
     /// The honest apps start with a mark that has this `replacement_end`.
     pub first_replacement_end: Option<u64>,
+}
+
+impl WriterScenario {
+    fn draw(random: &Random) -> Self {
+        Self {
+            overlap_probability: random.choose_item(&[0.0, 0.1, 0.5]),
+            takeover_wipe_probability: random.choose_item(&[0.0, 0.0, 0.5]),
+            sequence_probability: random.choose_item(&[0.0, 0.5, 1.0]),
+            has_fast_quorums: random.draw_chance(0.5),
+            first_replacement_end: random.choose_item(&[None, Some(0), Some(0), Some(2)]),
+        }
+    }
 }
 
 impl Scenario {
@@ -129,11 +147,7 @@ impl Scenario {
             has_chain_attacker: random.draw_chance(if is_over_budget { 0.8 } else { 0.4 }),
             max_burst_length: random.choose_item(&[1, 1, 1, 1, 1, 3, 3, 3, 6, 6, 6, 12]),
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
-            overlap_probability: random.choose_item(&[0.0, 0.1, 0.5]),
-            takeover_wipe_probability: random.choose_item(&[0.0, 0.0, 0.5]),
-            sequence_probability: random.choose_item(&[0.0, 0.5, 1.0]),
-            has_fast_quorums: random.draw_chance(0.5),
-            first_replacement_end: random.choose_item(&[None, Some(0), Some(0), Some(2)]),
+            writers: WriterScenario::draw(&Random::new(random.draw_seed())),
         }
     }
 

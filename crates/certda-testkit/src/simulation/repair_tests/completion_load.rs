@@ -23,8 +23,8 @@ async fn a_healthy_network_neither_polls_nor_completes() {
         let writers = [(); APP_COUNT].map(|()| create_writer(&world).1);
         join_all((writers.iter()).map(|writer| post_for(writer, Duration::from_secs(6)))).await;
         sleep(Duration::from_secs(30)).await;
-        // Each app has 30 blobs and 20 states.
-        assert_eq!(world.ledger.lock().list_certifiable().len(), 50 * APP_COUNT);
+        // Each app has 10 blobs and 20 states.
+        assert_eq!(world.ledger.lock().list_certifiable().len(), 30 * APP_COUNT);
         let counts =
             ["completion/poll", "completion/round"].map(|name| world.get_event_count(name));
         assert_eq!(counts, [0, 0]);

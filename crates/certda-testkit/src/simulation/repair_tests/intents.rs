@@ -1,10 +1,11 @@
 //! An honest app's writers sign one header for each sequence, whatever they lose (S18).
 
 use super::failover_app::WriteFlow::{OneCall, TwoCalls};
-use super::failover_app::{find_proposed_header, post_state};
+use super::failover_app::{create_block, find_proposed_header, post_state};
 use super::failovers::start_app;
 use super::proof_retention::replace_disks;
 use super::*;
+use certda_client::WriteError;
 use certda_core::StateHeader;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -42,6 +43,15 @@ async fn writers_that_are_killed_at_every_step_sign_one_chain() {
             let post = |flow| post_state(&writer, flow, StateRoot(world.random.draw_bytes()));
             let posts = join_all([OneCall, TwoCalls].map(post));
             if request_limit == usize::MAX {
+                // With a fast quorum of `q`, the unreachable validators leave an intent undecided.
+                while has_fast_quorum
+                    && let Err(WriteError::PendingUnrecoverable { header, .. }) =
+                        writer.synchronize().await
+                {
+                    let (state_root, sequence) = (header.state_root, Some(header.sequence));
+                    let _ =
+                        (writer.post_block(create_block(state_root), state_root, sequence)).await;
+                }
                 let results = posts.await;
                 assert!(results.iter().all(Result::is_ok), "{results:?}");
             } else {

@@ -127,7 +127,7 @@ async fn propose_proof(app: &ScriptedApp, draft: &Draft, voters: &[u16]) -> Opti
     let answers = Vec::from_iter(proof.fragments.iter().cloned().map(FragmentAnswer::Found));
     script_responses(world, ValidatorIndex(6), move |request| match request {
         Request::GetProofFragments { .. } => Some(Response::Fragments(List(answers.clone()))),
-        Request::GetPromises { blob_ids } if blob_ids.0 == [blob_id] => {
+        Request::GetAdmission { blob_id: asked_id } if *asked_id == blob_id => {
             Some(Response::Promises(List(vec![Some(Timestamp(1))])))
         }
         _ => None,

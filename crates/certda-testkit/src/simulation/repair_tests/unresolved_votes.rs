@@ -192,12 +192,24 @@ async fn the_wait_for_peers_adds_little_traffic() {
     let blob_id = post_undecided_blob(&world).await;
     wipe_target(&world);
     sleep(Duration::from_secs(25)).await;
+    let initial_poll_count = world.get_event_count("recovery/poll");
     let waiting_bytes = measure_peer_bytes().await;
+    let poll_count = world.get_event_count("recovery/poll") - initial_poll_count;
     let answer = read_fragment_answer(&world, blob_id).await;
     assert_eq!(answer, FragmentAnswer::CatchingUp);
     assert!(
-        waiting_bytes < 2 * usual_bytes,
-        "received {waiting_bytes} bytes during the wait, and {usual_bytes} before it"
+        poll_count <= 30 * u64::from(VALIDATOR_COUNT - 1),
+        "{poll_count} polls"
+    );
+    let poll_answer = Response::UnresolvedAge {
+        age_ms: 0,
+        undecided_prefixes: Vec::new(),
+    };
+    // The three silent peers of twelve answer no poll.
+    let other_bytes = waiting_bytes - 30 * 9 * certda_core::encode(&poll_answer).len() as u64;
+    assert!(
+        4 * other_bytes < 5 * usual_bytes,
+        "received {other_bytes} bytes besides the polls during the wait, and {usual_bytes} before it"
     );
     finish_test(&world);
 }
