@@ -117,7 +117,7 @@ fn describe_write_error(error: &WriteError) -> Failure {
         WriteError::NoQuorum { .. } => "no_quorum",
         WriteError::Timeout { .. } => "timeout",
         WriteError::Refused { reason_code, .. } => reason_code,
-        WriteError::Preempted { .. } => "preempted",
+        WriteError::Preempted => "preempted",
         WriteError::Conflict { .. } => "conflict",
         WriteError::Read(error) => describe_read_error(error).reason,
         _ => "other",
