@@ -32,6 +32,8 @@ pub(super) enum Event {
     BlobAbsent {
         header: StateHeader,
         validators: BTreeSet<ValidatorIndex>,
+        /// That of the [`Step::StoreCandidate`].
+        promise_count: usize,
     },
     Marked,
     Announced {
@@ -56,6 +58,7 @@ pub(super) enum Step {
     StoreCandidate {
         header: StateHeader,
         needs_offer: bool,
+        promise_count: usize,
     },
     ConfirmCandidate {
         announcement: Announcement,
@@ -101,6 +104,8 @@ struct CandidateBlob {
     stored_at: Option<Timestamp>,
     absent: BTreeSet<ValidatorIndex>,
     needs_offer: bool,
+    /// The promises that precede the answers in `absent`.
+    promise_count: usize,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -299,8 +304,18 @@ impl Chain {
             (Event::CandidateStored { header, timestamp }, ChainState::Finishing(own)) => {
                 own.blobs.entry(header).or_default().stored_at = Some(timestamp);
             }
-            (Event::BlobAbsent { header, validators }, ChainState::Finishing(own)) => {
-                own.blobs.entry(header).or_default().absent = validators;
+            (
+                Event::BlobAbsent {
+                    header,
+                    validators,
+                    promise_count,
+                },
+                ChainState::Finishing(own),
+            ) => {
+                let blob = own.blobs.entry(header).or_default();
+                if blob.promise_count == promise_count {
+                    blob.absent = validators;
+                }
             }
             (Event::Marked, ChainState::Running(session)) => {
                 session.is_marked = true;
@@ -381,13 +396,22 @@ impl Chain {
                 is_replacement,
                 round: earlier_round,
             } = candidate;
+            let promise_count = takeover.promises.promise_count();
+            // A validator that lacked its fragment may have accepted it before its late promise.
+            let is_outdated = |blob: &CandidateBlob| {
+                blob.promise_count < promise_count
+                    && takeover.promises.is_lost(&header, &blob.absent)
+            };
             let blob = takeover.blobs.get(&header);
-            if blob.is_none_or(|blob| blob.needs_offer && !needs_offer) {
+            if blob.is_none_or(|blob| (blob.needs_offer && !needs_offer) || is_outdated(blob)) {
                 self.steps.push_back(Step::StoreCandidate {
                     header,
                     needs_offer,
+                    promise_count,
                 });
-                takeover.blobs.entry(header).or_default().needs_offer = needs_offer;
+                let blob = takeover.blobs.entry(header).or_default();
+                (blob.needs_offer, blob.promise_count) = (needs_offer, promise_count);
+                blob.absent.clear();
             }
             let blob = &takeover.blobs[&header];
             match blob.stored_at {

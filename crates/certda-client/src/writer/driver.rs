@@ -271,10 +271,11 @@ impl Driver {
                 Step::StoreCandidate {
                     header,
                     needs_offer,
+                    promise_count,
                 } => {
                     let events = self.create_event_sender();
                     self.start_step(async move {
-                        store_candidate(&context, header, needs_offer, events).await
+                        store_candidate(&context, header, needs_offer, promise_count, events).await
                     });
                 }
                 Step::ConfirmCandidate {

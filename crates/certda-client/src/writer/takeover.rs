@@ -135,6 +135,7 @@ pub(super) async fn store_candidate(
     context: &Arc<Context>,
     header: StateHeader,
     needs_offer: bool,
+    promise_count: usize,
     events: Sender<Event>,
 ) -> Result<Event, Interruption> {
     let blob = match needs_offer {
@@ -159,7 +160,12 @@ pub(super) async fn store_candidate(
             };
         if validators.len() >= thresholds.quorum() && !validators.is_subset(&reported) {
             reported = validators.clone();
-            let _ = events.send(Event::BlobAbsent { header, validators }).await;
+            let event = Event::BlobAbsent {
+                header,
+                validators,
+                promise_count,
+            };
+            let _ = events.send(event).await;
         }
     }
     let timestamp = exchange.timestamp();
