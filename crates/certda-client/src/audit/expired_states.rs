@@ -7,30 +7,49 @@ use crate::reader::{Attempt, StateRange, retry_read};
 use certda_core::{AppId, Timestamp};
 use std::ops::{ControlFlow, Range};
 
+/// The leading states of a range that had expired at a given time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExpiredPrefix {
+    /// The first state that is not known to have expired, or the end of the range.
+    pub end_sequence: u64,
+    /// The states from `end_sequence` up to this exclusive end may have expired too: the validators
+    /// have deleted their certificates. It equals `end_sequence` if there are none.
+    pub undated_end_sequence: u64,
+}
+
+impl ExpiredPrefix {
+    fn from_exact_end(end_sequence: u64) -> Self {
+        Self {
+            end_sequence,
+            undated_end_sequence: end_sequence,
+        }
+    }
+}
+
 impl Auditor {
-    /// The first of `sequences` that is not known to have expired at `time`, or their end. The error
-    /// names the first state that could not be read; those before it had expired.
+    /// Finds the leading states of `sequences` that had expired at `time`. The error names the first
+    /// state that could not be read; those before it had expired.
     pub async fn skip_expired_states(
         &self,
         app_id: AppId,
         sequences: Range<u64>,
         time: Timestamp,
-    ) -> Result<u64, ReplayError> {
+    ) -> Result<ExpiredPrefix, ReplayError> {
         let (mut sequence, mut max_count) = (sequences.start, 1_u16);
         while sequence < sequences.end {
             let count = compute_range_length(sequence, sequences.end).min(max_count);
             let read = |attempt| self.skip_expired_range(app_id, sequence, count, time, attempt);
             match retry_read(self.reader.client().timeout, read).await {
                 Ok(ControlFlow::Continue(next_sequence)) => sequence = next_sequence,
-                Ok(ControlFlow::Break(end_sequence)) => return Ok(end_sequence),
+                Ok(ControlFlow::Break(prefix)) => return Ok(prefix),
                 Err(cause) => return Err(ReplayError::Read { sequence, cause }),
             }
             max_count = max_count.saturating_mul(8);
         }
-        Ok(sequences.end)
+        Ok(ExpiredPrefix::from_exact_end(sequences.end))
     }
 
-    /// Breaks with the first state that is not known to have expired, or continues after the range.
+    /// Breaks at the first state that is not known to have expired, or continues after the range.
     async fn skip_expired_range(
         &self,
         app_id: AppId,
@@ -38,7 +57,7 @@ impl Auditor {
         count: u16,
         time: Timestamp,
         attempt: Attempt,
-    ) -> Result<ControlFlow<u64, u64>, ReadError> {
+    ) -> Result<ControlFlow<ExpiredPrefix, u64>, ReadError> {
         let reader = &self.reader;
         let parameters = reader.client().network.parameters();
         let is_expired = |timestamp: &Timestamp| parameters.is_expired(*timestamp, time);
@@ -50,7 +69,13 @@ impl Auditor {
             } if is_expired(&certificate.timestamp) => {
                 return Ok(ControlFlow::Continue(last_sequence.saturating_add(1)));
             }
-            StateRange::Expired { .. } => return Ok(ControlFlow::Break(from)),
+            StateRange::Expired { certificate, .. } => {
+                let header = certificate.subject.state_header();
+                return Ok(ControlFlow::Break(ExpiredPrefix {
+                    end_sequence: from,
+                    undated_end_sequence: header.map_or(from, |header| header.sequence),
+                }));
+            }
         };
         let timestamps = states.iter().map(|state| state.timestamp);
         let mut timestamps = Vec::from_iter(timestamps.take_while(is_expired));
@@ -60,7 +85,7 @@ impl Auditor {
         let expired_count = timestamps.into_iter().take_while(is_expired).count();
         let end_sequence = from + expired_count as u64;
         Ok(match expired_count < states.len() {
-            true => ControlFlow::Break(end_sequence),
+            true => ControlFlow::Break(ExpiredPrefix::from_exact_end(end_sequence)),
             false => ControlFlow::Continue(end_sequence),
         })
     }

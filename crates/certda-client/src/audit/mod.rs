@@ -13,6 +13,7 @@ mod replay;
 
 pub use availability::{AvailabilityOptions, AvailabilityReport, BlobHolders, ValidatorService};
 pub use chain::{BrokenLink, check_link};
+pub use expired_states::ExpiredPrefix;
 pub use pending::{ContestedState, PendingState};
 pub use replay::{ReplayError, ReplayItem, ReplayOptions};
 

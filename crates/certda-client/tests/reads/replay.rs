@@ -562,8 +562,8 @@ async fn an_older_certificate_does_not_extend_the_initial_gap_over_a_renewed_sta
     let reader = network.create_reader();
     let time = reader.get_validator_time().await.unwrap();
     let auditor = Auditor::new(reader, 1);
-    let end_sequence = auditor.skip_expired_states(app_id, 0..5, time).await;
-    assert_eq!(end_sequence.unwrap(), 2);
+    let prefix = auditor.skip_expired_states(app_id, 0..5, time).await;
+    assert_eq!(prefix.unwrap().end_sequence, 2);
 }
 
 #[tokio::test(start_paused = true)]

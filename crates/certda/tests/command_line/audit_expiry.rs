@@ -192,29 +192,34 @@ fn an_expired_block_that_is_still_readable_belongs_to_the_initial_gap() {
 
 /// The first run reads nothing of the app, and the validators then report one range of three blocks.
 #[test]
-#[should_panic(expected = "known issue: a delayed search counts the initial gap as missed")]
-fn known_issue_a_delayed_search_for_the_initial_gap_counts_only_missed_blocks() {
+fn a_delayed_search_for_the_initial_gap_counts_only_missed_blocks() {
     let workspace = Workspace::with_localnet(NETWORK_FLAGS);
     post_blocks(&workspace, 0..2);
     wait_until_expired(&workspace, 0);
     wait_until_expired(&workspace, 1);
     post_blocks(&workspace, 2..3);
     workspace.run_json("audit replay --all --from 3 --output-dir export");
-    // A replay that is killed during its search leaves 0 in this field.
+    // A replay that is killed during its search leaves these values.
     let mut manifest = read_manifest(&workspace);
     let request = &mut manifest["position"]["requests"][workspace.get_app_id()];
     assert_eq!(request["initial_gap_end_sequence"], 2);
     request["initial_gap_end_sequence"] = json!(0);
+    request["undated_end_sequence"] = json!(0);
+    request["initial_state_count"] = json!(3);
     workspace.write_file("export/manifest.json", manifest.to_string());
     wait_until_expired(&workspace, 2);
     let list_ranges = || run_lines(&workspace, "audit replay --all --list", 4);
     wait_until(|| list_ranges()[0]["last_sequence"] == 2);
     let replay = "audit replay --all --from oldest --output-dir export";
-    assert_eq!(
-        run_lines(&workspace, replay, 4)[0]["missed_count"],
-        1,
-        "known issue: a delayed search counts the initial gap as missed"
-    );
+    // The second run has only the manifest's record of the range.
+    for _ in 0..2 {
+        let summary = run_lines(&workspace, replay, 4).remove(0);
+        assert_eq!(summary["missed_count"], 1);
+        assert_eq!(summary["possibly_missed_count"], 2);
+    }
+    let output = workspace.run_command("audit verify-export export --from oldest");
+    assert_exit_code(&output, 4);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("read them: 1, and up to 2 more"));
 }
 
 #[test]

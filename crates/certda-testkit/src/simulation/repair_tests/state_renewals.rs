@@ -160,7 +160,7 @@ async fn a_renewed_head_is_readable_after_its_first_certificate_expires() {
     assert_eq!(head.subject, state.subject);
     assert_eq!(reader.get_certified_blob(&head).await.unwrap(), bytes);
     let auditor = certda_client::Auditor::new(reader, 1);
-    let first_retained = auditor.skip_expired_states(app_id, 0..1, world.read_true_time());
-    assert_eq!(first_retained.await.unwrap(), 0);
+    let prefix = auditor.skip_expired_states(app_id, 0..1, world.read_true_time());
+    assert_eq!(prefix.await.unwrap().end_sequence, 0);
     finish_test(&world);
 }

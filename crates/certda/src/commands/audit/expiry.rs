@@ -3,6 +3,9 @@
 use super::manifest::{AppExport, AppRequest, SequenceRange};
 use crate::exit::ExitReason;
 use anyhow::Result;
+use serde::Serialize;
+use std::iter::Sum;
+use std::ops::Add;
 use std::str::FromStr;
 
 /// The value of `--from`.
@@ -44,6 +47,14 @@ impl AppRequest {
         self.initial_gap_end_sequence >= self.initial_state_count
     }
 
+    /// Ends the initial gap at `end_sequence`, so that no other certificate, such as a liar's or a
+    /// successor's, extends it. No timestamp is known from there up to `undated_end_sequence`.
+    pub fn close_initial_gap(&mut self, end_sequence: u64, undated_end_sequence: u64) {
+        let undated_end_sequence = undated_end_sequence.min(self.initial_state_count);
+        self.undated_end_sequence = self.undated_end_sequence.max(undated_end_sequence);
+        self.initial_state_count = self.initial_state_count.min(end_sequence);
+    }
+
     /// The end of the known initial gap, or 0 if that leaves no block up to `to`.
     pub fn get_accepted_end_sequence(&self, to: Option<u64>) -> u64 {
         let end_sequence = Some(self.initial_gap_end_sequence);
@@ -64,21 +75,64 @@ impl SequenceRange {
         let difference = last_sequence.checked_sub(self.first_sequence.max(from));
         difference.map_or(0, |difference| difference.saturating_add(1))
     }
+
+    /// Counts the blocks of this expired range from `start` to `to`.
+    pub fn count_missed_blocks(
+        self,
+        request: Option<&AppRequest>,
+        start: Option<Start>,
+        to: Option<u64>,
+    ) -> MissedBlocks {
+        let (from, undated_end_sequence) = match (start, request) {
+            (Some(Start::Oldest), Some(request)) => (
+                request.get_accepted_end_sequence(to),
+                request.undated_end_sequence,
+            ),
+            _ => (start.and_then(Start::get_sequence).unwrap_or(0), 0),
+        };
+        let missed_count = self.count_overlap(from.max(undated_end_sequence), to);
+        MissedBlocks {
+            missed_count,
+            possibly_missed_count: self.count_overlap(from, to) - missed_count,
+        }
+    }
 }
 
-/// The number of expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
+/// The expired blocks in the requested range.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct MissedBlocks {
+    missed_count: u64,
+    /// With `--from oldest`, the blocks that may instead belong to the initial gap.
+    possibly_missed_count: u64,
+}
+
+impl Add for MissedBlocks {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            missed_count: self.missed_count.saturating_add(other.missed_count),
+            possibly_missed_count: (self.possibly_missed_count)
+                .saturating_add(other.possibly_missed_count),
+        }
+    }
+}
+
+impl Sum for MissedBlocks {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), Add::add)
+    }
+}
+
+/// Counts the expired sequences of `app` from `start` to `to`. [`Start::Oldest`] excludes only
 /// the initial gap, which without a `request` is any gap before the first block.
 pub fn count_missed_blocks(
     app: &AppExport,
     request: Option<&AppRequest>,
     start: Option<Start>,
     to: Option<u64>,
-) -> u64 {
+) -> MissedBlocks {
     let initial_state_count = request.map_or(u64::MAX, |request| request.initial_state_count);
-    let from = match (start, request) {
-        (Some(Start::Oldest), Some(request)) => request.get_accepted_end_sequence(to),
-        _ => start.and_then(Start::get_sequence).unwrap_or(0),
-    };
     let is_accepted = |range: &SequenceRange| {
         start == Some(Start::Oldest)
             && range.first_sequence == app.first_sequence
@@ -86,17 +140,22 @@ pub fn count_missed_blocks(
     };
     (app.expired_ranges.iter())
         .filter(|range| !is_accepted(range))
-        .map(|range| range.count_overlap(from, to))
-        .fold(0, u64::saturating_add)
+        .map(|range| range.count_missed_blocks(request, start, to))
+        .sum()
 }
 
-/// Turns missed blocks into exit code 4.
-pub fn check_no_missed_blocks(missed_count: u64) -> Result<()> {
-    if missed_count == 0 {
+/// Turns missed and possibly missed blocks into exit code 4.
+pub fn check_no_missed_blocks(blocks: MissedBlocks) -> Result<()> {
+    if blocks == MissedBlocks::default() {
         return Ok(());
     }
+    let missed_count = blocks.missed_count;
+    let addition = match blocks.possibly_missed_count {
+        0 => String::new(),
+        count => format!(", and up to {count} more that may have expired before its start"),
+    };
     Err(ExitReason::NotFound.to_error(format!(
-        "blocks that expired before the replay read them: {missed_count}. `--from oldest` accepts \
-         those before the first retained block, and `--from N` those before sequence N"
+        "blocks that expired before the replay read them: {missed_count}{addition}. `--from oldest` \
+         accepts those before the first retained block, and `--from N` those before sequence N"
     )))
 }

@@ -61,6 +61,10 @@ pub struct AppRequest {
     /// Every state before this sequence is known to have expired at `initial_time_ms`.
     #[serde(default)]
     pub initial_gap_end_sequence: u64,
+    /// The validators deleted the states from `initial_gap_end_sequence` up to this exclusive end
+    /// before a run had read their timestamps, so they may belong to the initial gap.
+    #[serde(default)]
+    pub undated_end_sequence: u64,
     /// The numeric start of the app's export. Until that has begun, `--all` can only lower it.
     pub first_sequence: u64,
     /// The sequence after the last one that the latest run had to verify, or 0 if it had none.

@@ -3,7 +3,7 @@
 use super::app_queue::AppQueue;
 use super::app_selection::{SelectedApp, select_apps, wait_for_state_count, watch_apps};
 use super::coverage::{AppCoverage, UnverifiedState, check_no_unverified_states};
-use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
+use super::expiry::{MissedBlocks, Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::{Export, get_sequence};
 use super::manifest::{AppExport, AppFileNames, AppRequest, SequenceRange};
 use super::replay_arguments::ReplayArguments;
@@ -14,8 +14,8 @@ use crate::output::{print_result, write_standard_output};
 use anyhow::Result;
 use bytesize::ByteSize;
 use certda_client::{
-    Auditor, PendingState, ReadError, Reader, ReplayError, ReplayItem, ReplayOptions,
-    create_directory, write_file_atomically,
+    Auditor, ExpiredPrefix, PendingState, ReadError, Reader, ReplayError, ReplayItem,
+    ReplayOptions, create_directory, write_file_atomically,
 };
 use certda_core::{AppId, Artifact, Network, Timestamp};
 use futures::future::BoxFuture;
@@ -49,8 +49,9 @@ struct ReplaySummary {
     invalid_encoding_count: usize,
     equivocation_count: usize,
     expired_count: u64,
-    /// The expired blocks in the requested range, those in the export's earlier runs included.
-    missed_count: u64,
+    /// Includes those of the export's earlier runs.
+    #[serde(flatten)]
+    missed_blocks: MissedBlocks,
     failed_app_count: usize,
     seconds: f64,
     megabytes_per_second: f64,
@@ -62,8 +63,7 @@ struct ReplaySummary {
 /// What happens next in any of the running replays.
 enum Event {
     Item(AppId, Box<Result<ReplayItem, ReplayError>>),
-    /// With the gap's exclusive end.
-    GapSearchFinished(AppId, Box<(GapSearch, Result<u64, ReplayError>)>),
+    GapSearchFinished(AppId, Box<(GapSearch, Result<ExpiredPrefix, ReplayError>)>),
     SliceFinished(AppId),
     StatesCounted(AppId, u64),
     AppsListed(Vec<SelectedApp>),
@@ -203,6 +203,7 @@ impl Replay {
                     initial_state_count: start_time.map_or(0, |_| app.state_count),
                     initial_time_ms: start_time.map_or(0, |time| time.0),
                     initial_gap_end_sequence: 0,
+                    undated_end_sequence: 0,
                     first_sequence: self.arguments.get_from_sequence().unwrap_or(0),
                     end_sequence: 0,
                 };
@@ -249,9 +250,9 @@ impl Replay {
             export.record_request(app_id, request);
             if let Some(app) = export.get_app(app_id) {
                 is_before_first_block = app.is_empty();
-                let missed_count =
+                let missed_blocks =
                     count_missed_blocks(app, Some(&request), arguments.from, arguments.to);
-                self.add_missed_blocks(missed_count);
+                self.add_missed_blocks(missed_blocks);
             }
         }
         let coverage = AppCoverage {
@@ -330,19 +331,25 @@ impl Replay {
         &mut self,
         app_id: AppId,
         search: GapSearch,
-        result: Result<u64, ReplayError>,
+        result: Result<ExpiredPrefix, ReplayError>,
     ) -> Result<()> {
         self.running_search_count -= 1;
         let Some(app) = self.apps.get_mut(&app_id) else {
             return Ok(());
         };
-        if let Ok(sequence) | Err(ReplayError::Read { sequence, .. }) = result {
+        if let Ok(ExpiredPrefix {
+            end_sequence: sequence,
+            ..
+        })
+        | Err(ReplayError::Read { sequence, .. }) = result
+        {
             app.request.initial_gap_end_sequence = sequence;
         }
         let end_sequence = app.request.initial_gap_end_sequence;
-        if result.is_ok() && end_sequence < search.max_end_sequence {
-            // No other certificate, such as a liar's or a successor's, may extend the gap.
-            app.request.initial_state_count = end_sequence;
+        if let Ok(prefix) = &result
+            && end_sequence < search.max_end_sequence
+        {
+            (app.request).close_initial_gap(end_sequence, prefix.undated_end_sequence);
         }
         let (request, was_unavailable) = (app.request, std::mem::take(&mut app.is_unavailable));
         (self.export.iter_mut()).for_each(|export| export.record_request(app_id, request));
@@ -436,8 +443,8 @@ impl Replay {
         }
     }
 
-    fn add_missed_blocks(&mut self, block_count: u64) {
-        self.summary.missed_count = self.summary.missed_count.saturating_add(block_count);
+    fn add_missed_blocks(&mut self, blocks: MissedBlocks) {
+        self.summary.missed_blocks = self.summary.missed_blocks + blocks;
     }
 
     /// With `--from oldest`, a block that had expired at the start belongs to the initial gap even
@@ -489,7 +496,7 @@ impl Replay {
         let (request, parameters) = (&mut app.request, self.network.parameters());
         if !parameters.is_expired(certificate.timestamp, Timestamp(request.initial_time_ms)) {
             // The manifest has no timestamps, so later runs tell this range from the initial gap by the count.
-            request.initial_state_count = request.initial_state_count.min(first_sequence);
+            request.close_initial_gap(first_sequence, get_sequence(certificate));
             (self.export.iter_mut()).for_each(|export| export.record_request(app_id, *request));
         }
         app.is_before_first_block &= self.arguments.from == Some(Start::Oldest)
@@ -497,11 +504,10 @@ impl Replay {
         if app.is_before_first_block {
             return true;
         }
-        let from = match self.arguments.from {
-            Some(Start::Oldest) => app.request.get_accepted_end_sequence(self.arguments.to),
-            _ => 0,
-        };
-        self.add_missed_blocks(range.count_overlap(from, self.arguments.to));
+        let (request, to) = (app.request, self.arguments.to);
+        let start = self.arguments.from.filter(|start| *start == Start::Oldest);
+        self.add_missed_blocks(range.count_missed_blocks(Some(&request), start, to));
+        let from = start.map_or(0, |_| request.get_accepted_end_sequence(to));
         if from <= last_sequence {
             let first_sequence = first_sequence.max(from);
             self.progress_bar.suspend(|| {
@@ -796,6 +802,6 @@ impl Replay {
         self.first_error.map_or(Ok(()), Err)?;
         super::check_no_pending_states(&summary.pending_states)?;
         check_no_unverified_states(&summary.unverified_states)?;
-        check_no_missed_blocks(summary.missed_count)
+        check_no_missed_blocks(summary.missed_blocks)
     }
 }

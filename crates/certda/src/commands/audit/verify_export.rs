@@ -75,7 +75,7 @@ pub async fn run_verify_export(
             None,
         )
     });
-    check_no_missed_blocks(missed_counts.fold(0, u64::saturating_add))
+    check_no_missed_blocks(missed_counts.sum())
 }
 
 /// Checks the exports, directories of parts and parts at `paths` as one chain.
@@ -130,7 +130,9 @@ impl CheckedExport {
             block_count: app.block_count,
             bytes: app.bytes,
             invalid_encoding_count: app.range.invalid_sequences.len(),
-            expired_count: count_missed_blocks(&app.range, None, None, None),
+            expired_count: (app.range.expired_ranges.iter())
+                .map(|range| range.count_overlap(0, None))
+                .fold(0, u64::saturating_add),
             has_equivocation: app.range.has_equivocation,
             last_header_hash: app.last_header.map(|header| header.compute_hash()),
         };
