@@ -43,10 +43,11 @@ pub struct ValidatorStatus {
     /// Why the validator needs its operator: a full, failed or stalled disk, a skewed clock, or too
     /// few descriptors.
     pub problem: Option<String>,
-    /// Whether a current proposal would get a vote: it has caught up, its disk completes writes, and
-    /// the writers' timestamps are in its vote window. Writes succeed while a quorum reports this.
+    /// Whether a current proposal would get a vote: it has caught up, its disk completes writes, the
+    /// writers' timestamps are in its vote window, and its peers reach it. Writes succeed while a
+    /// quorum reports this.
     pub accepts_writes: bool,
-    /// What needs attention without preventing votes: a slow disk, or undecided blobs.
+    /// What else needs attention: a slow disk, undecided blobs, or links that work in one direction.
     pub warning: Option<String>,
     /// Set unless `state` is `Ready`.
     pub recovery: Option<RecoveryProgress>,

@@ -1,10 +1,12 @@
 //! Compares this validator's clock with the committee's. See journal/health-reporting.md.
 
 use crate::expiry::ClockSample;
+use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::validator::Validator;
 use certda_core::{
     Parameters, Request, Response, Thresholds, Timestamp, ValidatorIndex, check_vote_window,
 };
+use certda_net::CallError;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +20,8 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 const URGENT_QUERY_INTERVAL: Duration = Duration::from_millis(200);
 /// A smaller difference may come from rounding and from the age of a sample.
 const MEASUREMENT_ERROR: Duration = Duration::from_millis(50);
+/// Covers this validator's own order of queries, and the round trips of a peer's.
+const SPARE_ROUND_COUNT: u128 = 2;
 
 #[derive(Default)]
 pub(crate) struct ClockMonitor {
@@ -67,6 +71,14 @@ fn assess_times(
     }
 }
 
+/// The rounds of `round_duration` within which a correct peer queries this validator. Its queries are
+/// up to two of its own rounds apart, and `f` validators can each hold one until the timeout.
+fn compute_max_silent_rounds(thresholds: Thresholds, round_duration: Duration) -> u32 {
+    let timeouts_ms = thresholds.max_faulty() as u128 * PEER_TIMEOUT.as_millis();
+    let added_rounds = (2 * timeouts_ms).div_ceil(round_duration.as_millis());
+    u32::try_from(2 + added_rounds + SPARE_ROUND_COUNT).unwrap_or(u32::MAX)
+}
+
 impl Validator {
     pub(crate) async fn run_clock_monitor(self: Arc<Self>) {
         let mut is_first_round = true;
@@ -74,6 +86,8 @@ impl Validator {
             let peers = self.shuffle_peers();
             let peer_count = u32::try_from(peers.len()).unwrap_or(u32::MAX);
             let interval = (ROUND_DURATION / peer_count).min(MAX_QUERY_INTERVAL);
+            let max_silent_rounds =
+                compute_max_silent_rounds(self.network.thresholds(), interval * peer_count);
             for peer in peers {
                 let is_urgent = is_first_round || self.assess_clock().problem.is_some();
                 sleep(if is_urgent {
@@ -82,18 +96,22 @@ impl Validator {
                     interval
                 })
                 .await;
-                self.sample_peer_clock(peer).await;
+                let is_answered = self.sample_peer_clock(peer).await;
+                if !is_urgent {
+                    (self.links).record_query(peer, is_answered, max_silent_rounds);
+                }
                 self.update_agreed_time(self.list_times(self.environment.now()));
             }
             is_first_round = false;
         }
     }
 
-    async fn sample_peer_clock(&self, peer: ValidatorIndex) {
+    /// Returns whether `peer` has answered, if only with a refusal.
+    async fn sample_peer_clock(&self, peer: ValidatorIndex) -> bool {
         let sent_at = Instant::now();
         let response = self.call_peer(peer, &Request::GetStatus).await;
         let mut samples = self.health.clock.samples.lock();
-        if let Ok(Response::Status(status)) = response {
+        if let Ok(Response::Status(status)) = &response {
             // Of the times that the peer can have now, the nearest to the own.
             let latest_time = status.time + sent_at.elapsed();
             let time = self.environment.now().min(latest_time).max(status.time);
@@ -101,6 +119,10 @@ impl Validator {
         } else {
             samples.remove(&peer);
         }
+        matches!(
+            response,
+            Ok(_) | Err(PeerError::Call(CallError::Refused(_)))
+        )
     }
 
     /// The present times of the reachable peers, and `own_time`.

@@ -21,6 +21,7 @@ mod grant_forwarding;
 mod group_commit;
 mod intent_omission;
 mod intents;
+mod link_monitor;
 mod log;
 mod maintenance;
 mod metrics;

@@ -6,7 +6,7 @@ use certda_net::CallError;
 use std::time::Duration;
 
 /// Bounds a request whose answer is metadata.
-const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PeerError {

@@ -130,7 +130,13 @@ impl Session for ValidatorSession {
         request: Request,
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
-        let reservation = self.state.lock().reservation.upgrade().unwrap_or_default();
+        let (reservation, peer) = {
+            let state = self.state.lock();
+            (state.reservation.upgrade().unwrap_or_default(), state.peer)
+        };
+        if let Some(peer) = peer {
+            self.validator.links.record_request(peer);
+        }
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
         let is_completion = matches!(
             request,

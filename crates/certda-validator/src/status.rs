@@ -46,7 +46,8 @@ impl Validator {
             time: self.environment.now(),
             accepts_writes: state != ValidatorState::CatchingUp
                 && disk_problem.is_none()
-                && !clock.refuses_proposals,
+                && !clock.refuses_proposals
+                && self.find_unreachable_self_warning().is_none(),
             warning: self.join_warnings(),
             recovery: match state {
                 ValidatorState::CatchingUp => self.describe_catch_up(),
@@ -79,6 +80,8 @@ impl Validator {
 
     fn join_warnings(&self) -> Option<String> {
         let warnings = [
+            self.find_unreachable_self_warning(),
+            self.find_unreachable_peer_warning(),
             self.completion.find_undecided_warning(),
             self.find_disk_warning(),
         ];
@@ -142,8 +145,18 @@ impl Validator {
     /// Logs when a problem or warning begins or ends. It never waits for the disk.
     pub(crate) async fn run_health_log(self: Arc<Self>) {
         let mut logged = (None, false, false);
+        let mut logged_link_warning = None;
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
+            let link_warning = (self.find_unreachable_self_warning())
+                .or_else(|| self.find_unreachable_peer_warning());
+            if link_warning != logged_link_warning {
+                match &link_warning {
+                    Some(warning) => tracing::warn!(warning, "links work in one direction only"),
+                    None => tracing::info!("no link works in one direction only"),
+                }
+                logged_link_warning = link_warning;
+            }
             let disk_problem = self.find_disk_problem();
             let (clock_problem, warning) = (self.assess_clock().problem, self.find_disk_warning());
             let current = (disk_problem, clock_problem.is_some(), warning.is_some());

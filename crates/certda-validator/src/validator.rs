@@ -8,6 +8,7 @@ use crate::config::Limits;
 use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::grant_forwarding::UnsentGrants;
+use crate::link_monitor::LinkMonitor;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
@@ -83,6 +84,7 @@ pub struct Validator {
     pub(crate) expiry: Expiry,
     pub(crate) unsent_grants: UnsentGrants,
     pub(crate) health: Health,
+    pub(crate) links: LinkMonitor,
     pub(crate) metrics: Metrics,
 }
 
@@ -176,6 +178,7 @@ impl Validator {
             expiry: Expiry::default(),
             unsent_grants: UnsentGrants::default(),
             health: Health::default(),
+            links: LinkMonitor::new(network.thresholds()),
             metrics,
             network,
             index,

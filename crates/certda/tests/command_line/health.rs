@@ -166,3 +166,38 @@ fn the_default_listener_accepts_the_advertised_address() {
         }
     }
 }
+
+#[test]
+fn a_moved_validator_counts_against_the_quorum_until_its_peers_have_its_address() {
+    let workspace = Workspace::with_localnet("--validators 4");
+    let [old_address, stopped_address] =
+        [0, 1].map(|index| get_text(&get_validator(&workspace, index), "address"));
+    let new_address = find_free_ports(1).unwrap()[0].to_string();
+    workspace.run_json("localnet kill --dir net 0-1");
+    workspace.write_file("old.toml", workspace.read_file("net/network.toml"));
+    for name in ["net/network.toml", "net/validators/0/validator.toml"] {
+        let text = String::from_utf8(workspace.read_file(name)).unwrap();
+        workspace.write_file(name, text.replace(&old_address, &new_address));
+    }
+    workspace.run_json("localnet start --dir net 0");
+
+    wait_for_log_entry(&workspace, 2, &format!("validator 0 at {old_address}"));
+    wait_for_log_entry(&workspace, 0, "2 peers answer this validator");
+    let output = workspace.run_command("status --json");
+    assert_exit_code(&output, UNAVAILABLE);
+    let statuses: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(get_text(&statuses[0], "warning").contains(&new_address));
+    assert!(get_text(&statuses[2], "warning").contains(&old_address));
+    let output = workspace.run_with_input("post - --network old.toml --timeout 3s", b"blob");
+    assert_exit_code(&output, UNAVAILABLE);
+    let error = String::from_utf8_lossy(&output.stderr);
+    for (index, address) in [old_address, stopped_address].iter().enumerate() {
+        let expected = format!("validator {index}: {address}");
+        assert!(error.contains(&expected), "{error}");
+    }
+
+    workspace.run_json("localnet kill --dir net 2-3");
+    workspace.run_json("localnet start --dir net 2-3");
+    wait_until(|| workspace.run_command("status").status.success());
+    assert_status_and_write(&workspace, 0);
+}

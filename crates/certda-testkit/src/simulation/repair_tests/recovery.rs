@@ -214,3 +214,16 @@ async fn damage_after_a_repaired_disk_loss_needs_only_2f_peers() {
     assert_eq!(list_holders(&world, draft.header.blob_id).await, all[..3]);
     finish_test(&world);
 }
+
+/// The liars hold each peer's queries until their timeout, which spreads its queries of `TARGET`.
+#[tokio::test(start_paused = true)]
+async fn silent_liars_do_not_make_a_validator_report_itself_as_unreachable() {
+    let world = start_network(Some(ValidatorBehavior::Silent)).await;
+    let is_refusing = || !get_status(&world).unwrap().accepts_writes;
+    assert!(
+        !world
+            .wait_until(Duration::from_secs(600), is_refusing)
+            .await
+    );
+    finish_test(&world);
+}
