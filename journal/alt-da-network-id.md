@@ -12,3 +12,5 @@ that confirms its id, finds every valid certificate invalid, and answers 418. A 
 
 Codes 1 and 4 need no option: decoding does not depend on the network, and an invalid encoding has a certificate that verified.
 An operator who copies the id from the wrong file is not protected.
+
+This now applies to version 0 only. [Version 2](bugs/alt-da-commitment-names-no-network.md) names its network.

@@ -1,18 +1,21 @@
 //! The gateway's Alt-DA commitments, and its `Range`, `If-Range` and `If-None-Match` headers.
 
-use crate::fixture::{FIXTURE, decode_canonical};
+use crate::fixture::FIXTURE;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
-use certda_core::{BlobId, Certificate, encode};
+use certda_core::{BlobId, NetworkId, encode, parse_hex};
 use certda_gateway::{create_blob_response, parse_commitment};
 use futures::executor::block_on;
 
-const COMMITMENT_PREFIX: [u8; 3] = [1, 0x63, 0];
+const COMMITMENT_PREFIX: [u8; 2] = [1, 0x63];
 
 /// Input: a commitment; or a blob size and the three header values, one a line.
 pub fn check_input(input: &[u8]) {
-    if let Ok(bytes) = parse_commitment(&String::from_utf8_lossy(input), &COMMITMENT_PREFIX) {
-        decode_canonical::<Certificate>(&bytes);
+    let text = String::from_utf8_lossy(input);
+    if let Ok(commitment) = parse_commitment(&text, &COMMITMENT_PREFIX)
+        && let Ok(certificate) = commitment.certificate
+    {
+        assert!(parse_hex(&text).unwrap().ends_with(&encode(&certificate)));
     }
     let [size, lines @ ..] = input else { return };
     let names = [header::RANGE, header::IF_RANGE, header::IF_NONE_MATCH];
@@ -38,8 +41,11 @@ pub fn check_input(input: &[u8]) {
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    let commitment = encode(&(COMMITMENT_PREFIX, &FIXTURE.blob_certificate));
+    let certificate = &FIXTURE.blob_certificate;
+    let legacy_commitment = encode(&(COMMITMENT_PREFIX, 0_u8, certificate));
+    let commitment = encode(&(COMMITMENT_PREFIX, 2_u8, NetworkId::ZERO, 0_u64, certificate));
     let texts = [
+        format!("0x{}", hex::encode(legacy_commitment)),
         format!("0x{}", hex::encode(commitment)),
         format!("dbytes=3-20\n\"{0}\"\nW/\"other\", \"{0}0\"", BlobId::ZERO),
         "dbytes=-5, 7-\nSat, 29 Oct 1994 19:43:31 GMT\n*".to_owned(),

@@ -27,8 +27,10 @@ pub struct GatewayConfig {
     pub alt_da_app: Option<AppId>,
     /// The second byte of Alt-DA commitments.
     pub alt_da_layer: u8,
-    /// The id that the network must have. Without it, an Alt-DA certificate that fails to verify
-    /// gets no drop verdict, since it may be valid on the network that the chain uses.
+    /// Other networks, whose Alt-DA commitments get a drop verdict.
+    pub alt_da_skipped_networks: Vec<NetworkId>,
+    /// The id that the network must have. Without it, an Alt-DA commitment of version 0 that fails
+    /// to verify gets no drop verdict, since it may be valid on the network that the chain uses.
     pub network_id: Option<NetworkId>,
     pub limits: GatewayLimits,
 }
@@ -43,6 +45,7 @@ impl Default for GatewayConfig {
             fast_quorum: None,
             alt_da_app: None,
             alt_da_layer: DEFAULT_ALT_DA_LAYER,
+            alt_da_skipped_networks: Vec::new(),
             network_id: None,
             limits: GatewayLimits::default(),
         }
@@ -101,6 +104,10 @@ pub enum StartError {
         expected: NetworkId,
         found: NetworkId,
     },
+    #[error(
+        "the network file has the id {network_id}, which --alt-da-skip-network lists as another network"
+    )]
+    SkippedNetwork { network_id: NetworkId },
     #[error("cannot list the app directories in {}: {cause}", directory.display())]
     ListApps {
         directory: PathBuf,

@@ -18,7 +18,7 @@ use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader, WriteError};
-use certda_core::{AppId, BlobId, Certificate, CertificateError, Verified};
+use certda_core::{AppId, BlobId, Certificate, CertificateError, NetworkId, Verified};
 use certda_net::{ConnectionOwner, JobClass, create_bounded_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -46,6 +46,7 @@ pub struct GatewayContext {
     pub apps: HeldApps,
     pub alt_da_app: Mutex<Option<AppId>>,
     pub alt_da_layer: u8,
+    pub alt_da_skipped_networks: Vec<NetworkId>,
     /// Whether the operator has named the network id apart from the network file.
     pub is_network_id_pinned: bool,
     pub limits: GatewayLimits,
@@ -95,6 +96,9 @@ impl GatewayContext {
         if let Some(expected) = config.network_id.filter(|expected| *expected != found) {
             return Err(StartError::WrongNetwork { expected, found });
         }
+        if config.alt_da_skipped_networks.contains(&found) {
+            return Err(StartError::SkippedNetwork { network_id: found });
+        }
 
         let (min, max) = client.network.thresholds().fast_quorum_range().into_inner();
         if let Some(fast_quorum) = config
@@ -127,6 +131,7 @@ impl GatewayContext {
             apps: HeldApps::default(),
             alt_da_app: Mutex::new(config.alt_da_app),
             alt_da_layer: config.alt_da_layer,
+            alt_da_skipped_networks: config.alt_da_skipped_networks.clone(),
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
             fast_quorum: config.fast_quorum,

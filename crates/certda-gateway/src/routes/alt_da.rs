@@ -1,9 +1,12 @@
 //! The OP Stack Alt-DA server contract, as an adapter over blob writes and reads.
 //!
-//! A commitment is `01 | layer | format version | certificate`. Rollup nodes verify nothing, and
-//! some drop a commitment for good on status 418. That status is therefore only for verdicts that
-//! every gateway of the network reaches, whatever its options, version and clock.
+//! Rollup nodes verify nothing, and some drop a commitment for good on status 418. That status is
+//! therefore only for verdicts that no other gateway of the chain contradicts with a payload,
+//! whatever its network file, version and clock.
 
+use super::alt_da_commitment::{
+    GENERIC_COMMITMENT_TYPE, KECCAK_REFUSAL, Origin, encode_commitment, parse_commitment,
+};
 use super::schemas::Binary;
 use super::writes::post_blob;
 use super::{ApiPath, ApiQuery, SharedContext};
@@ -18,21 +21,14 @@ use axum::{Extension, Json, Router};
 use axum_extra::extract::WithRejection;
 use bytes::Bytes;
 use certda_client::Reader;
-use certda_core::{Certificate, decode, encode_into, parse_hex};
-use certda_net::ConnectionOwner;
+use certda_net::{CURRENT_EPOCH, ConnectionOwner};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
-const GENERIC_COMMITMENT_TYPE: u8 = 1;
-const FORMAT_VERSION: u8 = 0;
-
 const DROP_UNPARSABLE_CERTIFICATE: u8 = 1;
 const DROP_INVALID_CERTIFICATE: u8 = 3;
 const DROP_INVALID_ENCODING: u8 = 4;
-
-const KECCAK_REFUSAL: &str =
-    "keccak commitments are not supported; run the batcher with --altda.da-service=true";
 
 /// Tells the rollup node to skip the commitment.
 #[derive(Serialize, ToSchema)]
@@ -54,12 +50,8 @@ pub struct CommitmentQuery {
 impl CommitmentQuery {
     fn build_prefix(&self, context: &GatewayContext) -> Vec<u8> {
         match self.commitment_mode.as_deref() {
-            Some("standard") => vec![FORMAT_VERSION],
-            _ => vec![
-                GENERIC_COMMITMENT_TYPE,
-                context.alt_da_layer,
-                FORMAT_VERSION,
-            ],
+            Some("standard") => Vec::new(),
+            _ => vec![GENERIC_COMMITMENT_TYPE, context.alt_da_layer],
         }
     }
 }
@@ -99,8 +91,11 @@ pub async fn put_payload(
         ))
     })?;
     let certificate = post_blob(&context, app_id, request).await?;
-    let mut commitment = query.build_prefix(&context);
-    encode_into(&*certificate, &mut commitment);
+    let origin = Origin {
+        network_id: context.client.network.id(),
+        epoch: CURRENT_EPOCH.into(),
+    };
+    let commitment = encode_commitment(&query.build_prefix(&context), origin, &certificate);
     Ok(create_download_response(Bytes::from(commitment)))
 }
 
@@ -110,9 +105,10 @@ pub async fn put_payload(
     params(("commitment" = String, Path, description = "The commitment in hex."), CommitmentQuery),
     responses(
         (status = 200, body = Binary, content_type = "application/octet-stream", description = "The verified payload."),
+        (status = 400, body = ErrorBody, description = "The commitment is for another layer, version or network."),
         (status = 404, body = ErrorBody, description = "The retention period has ended on the clocks of a quorum."),
         (status = 418, body = DropVerdict, description = "The commitment can never yield a payload."),
-        (status = 503, body = ErrorBody, description = "Too few validators are reachable, or the certificate may be another network's and the gateway has no `--network-id`. Retry."),
+        (status = 503, body = ErrorBody, description = "Too few validators are reachable, the commitment's epoch is unknown, or a commitment of version 0 may be another network's. Retry."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     )
 )]
@@ -122,8 +118,19 @@ pub async fn get_payload(
     WithRejection(Path(commitment), _): ApiPath<String>,
     WithRejection(Query(query), _): ApiQuery<CommitmentQuery>,
 ) -> Result<Response, ApiError> {
-    let certificate_bytes = parse_commitment(&commitment, &query.build_prefix(&context))?;
-    let certificate: Certificate = match decode(&certificate_bytes) {
+    let commitment = parse_commitment(&commitment, &query.build_prefix(&context))?;
+    if let Some(origin) = commitment.origin {
+        if context.alt_da_skipped_networks.contains(&origin.network_id) {
+            let cause = format!(
+                "the chain skips the commitments of network {}",
+                origin.network_id
+            );
+            return create_drop_response(&context, DROP_INVALID_CERTIFICATE, cause).await;
+        }
+        check_origin(&context, origin)?;
+    }
+    let is_network_confirmed = commitment.origin.is_some() || context.is_network_id_pinned;
+    let certificate = match commitment.certificate {
         Ok(certificate) => certificate,
         Err(error) => {
             return create_drop_response(&context, DROP_UNPARSABLE_CERTIFICATE, error).await;
@@ -131,10 +138,10 @@ pub async fn get_payload(
     };
     let certificate = match context.verify_certificate(certificate).await? {
         Ok(certificate) => certificate,
-        Err(invalid) if context.is_network_id_pinned || invalid.is_invalid_on_every_network => {
+        Err(invalid) if is_network_confirmed || invalid.is_invalid_on_every_network => {
             return create_drop_response(&context, DROP_INVALID_CERTIFICATE, invalid.error).await;
         }
-        // A commitment does not name its network, and a wrong verdict forks the rollup node.
+        // Version 0 does not name its network, and a wrong verdict forks the rollup node.
         Err(InvalidCertificate { error, .. }) => {
             return Err(Reason::Unavailable.with_message(format!(
                 "the certificate is invalid under network id {} ({error}), but may be another network's; a drop verdict needs --network-id with the id of the chain's network",
@@ -158,21 +165,20 @@ pub async fn get_payload(
     }
 }
 
-/// Returns what follows `prefix`. Another prefix is no verdict: another server may understand it.
-pub fn parse_commitment(text: &str, prefix: &[u8]) -> Result<Vec<u8>, ApiError> {
-    let commitment = parse_hex(text)
-        .map_err(|error| Reason::InvalidRequest.with_message(format!("commitment: {error}")))?;
-    // In the standard mode, `prefix` equals the type byte of a keccak commitment.
-    if matches!(commitment.as_slice(), [0, digest @ ..] if digest.len() == 32) {
-        return Err(Reason::InvalidRequest.with_message(KECCAK_REFUSAL));
+/// Another origin is no verdict: this gateway's network file may be the wrong or an outdated one.
+fn check_origin(context: &GatewayContext, origin: Origin) -> Result<(), ApiError> {
+    let (Origin { network_id, epoch }, own_id) = (origin, context.client.network.id());
+    if network_id != own_id {
+        return Err(Reason::InvalidRequest.with_message(format!(
+            "the commitment names network id {network_id}, and this gateway's network file has {own_id}; use the network file of the chain"
+        )));
     }
-    let certificate_bytes = commitment.strip_prefix(prefix).ok_or_else(|| {
-        Reason::InvalidRequest.with_message(format!(
-            "expected a commitment that starts with 0x{}",
-            hex::encode(prefix)
-        ))
-    })?;
-    Ok(certificate_bytes.to_vec())
+    if epoch != u64::from(CURRENT_EPOCH) {
+        return Err(Reason::Unavailable.with_message(format!(
+            "the commitment names epoch {epoch}, and the latest that this gateway knows is {CURRENT_EPOCH}"
+        )));
+    }
+    Ok(())
 }
 
 /// Under a wrong network file every valid certificate fails, so a verdict needs a quorum of

@@ -1,6 +1,7 @@
 //! The route table. The OpenAPI description is generated from the same handlers.
 
 mod alt_da;
+mod alt_da_commitment;
 mod alt_da_path;
 mod app_list;
 mod headers;
@@ -13,7 +14,7 @@ mod reads;
 mod schemas;
 mod writes;
 
-pub use alt_da::parse_commitment;
+pub use alt_da_commitment::parse_commitment;
 pub use openapi::generate_openapi;
 
 use crate::context::GatewayContext;

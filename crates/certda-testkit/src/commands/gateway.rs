@@ -8,7 +8,7 @@ use crate::runner::PartialTransport;
 use anyhow::Result;
 use certda::options::GlobalOptions;
 use certda_client::Client;
-use certda_gateway::{AppSources, DEFAULT_ALT_DA_LAYER, Gateway, GatewayConfig, GatewayLimits};
+use certda_gateway::{AppSources, Gateway, GatewayConfig};
 use std::io::Write;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -32,13 +32,8 @@ pub async fn run_gateway(options: &GlobalOptions, fast_quorum: usize) -> Result<
             directories: vec![options.get_app_directory()?.to_owned()],
             parent_directory: None,
         },
-        network_id: None,
-        token: None,
-        token_file: None,
         fast_quorum: Some(fast_quorum),
-        alt_da_app: None,
-        alt_da_layer: DEFAULT_ALT_DA_LAYER,
-        limits: GatewayLimits::default(),
+        ..GatewayConfig::default()
     };
     let gateway = Gateway::bind(record_votes(client, &history), config).await?;
     writeln!(std::io::stdout(), "{}", gateway.local_address())?;

@@ -47,7 +47,10 @@ pub struct GatewayArguments {
     #[arg(long, value_name = "0-126", default_value_t = DEFAULT_ALT_DA_LAYER)]
     #[arg(value_parser = clap::value_parser!(u8).range(..127))]
     alt_da_layer: u8,
-    /// Refuse to start on another network. Alt-DA needs it to answer 418 for an invalid certificate
+    /// Answer 418 for the Alt-DA commitments of this other network. May be repeated
+    #[arg(long, value_name = "ID")]
+    alt_da_skip_network: Vec<NetworkId>,
+    /// Refuse to start on another network. Alt-DA needs it to answer 418 for an invalid commitment of version 0
     #[arg(long, value_name = "ID")]
     network_id: Option<NetworkId>,
     /// The total memory to keep to [default: 4GiB, or the network's minimum if that is higher]
@@ -94,6 +97,7 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         fast_quorum: arguments.fast_quorum,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
+        alt_da_skipped_networks: arguments.alt_da_skip_network,
         network_id: arguments.network_id,
         limits,
     };

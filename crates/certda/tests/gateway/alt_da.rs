@@ -2,19 +2,38 @@
 
 use crate::support::*;
 use certda_client::read_network_file;
-use certda_core::{Certificate, decode, encode};
+use certda_core::{Certificate, NetworkId, decode, encode};
 use reqwest::Method;
 use serde_json::Value;
+
+/// After the type, the layer, the version and the network id.
+const EPOCH_OFFSET: usize = 35;
+const CERTIFICATE_OFFSET: usize = 43;
+
+/// The commitment that an earlier release made for the same certificate.
+fn convert_to_version_0(commitment: &[u8]) -> Vec<u8> {
+    [&commitment[..2], &[0], &commitment[CERTIFICATE_OFFSET..]].concat()
+}
 
 fn build_get_path(commitment: &[u8]) -> String {
     format!("/get/0x{}", hex::encode(commitment))
 }
 
-fn format_network_id_option(network: &TestNetwork, file_name: &str) -> String {
-    let network_id = read_network_file(&network.get_path(file_name))
+fn read_network_id(network: &TestNetwork, file_name: &str) -> NetworkId {
+    read_network_file(&network.get_path(file_name))
         .unwrap()
-        .id();
-    format!("--network-id {network_id}")
+        .id()
+}
+
+fn format_network_id_option(network: &TestNetwork, file_name: &str) -> String {
+    format!("--network-id {}", read_network_id(network, file_name))
+}
+
+async fn expect_verdict(gateway: &TestGateway, commitment: &[u8], expected_code: u8) {
+    let response = expect_status(gateway.get(&build_get_path(commitment)), 418).await;
+    let verdict: Value = response.json().await.unwrap();
+    assert_eq!(verdict["StatusCode"], expected_code);
+    assert!(verdict["Msg"].is_string());
 }
 
 #[tokio::test]
@@ -22,14 +41,17 @@ async fn every_spelling_returns_a_raw_commitment_that_another_gateway_resolves()
     let network = TestNetwork::start();
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
     let reader = network.start_gateway("").await;
+    let network_id = read_network_id(&network, "network.toml");
+    let expected_prefix = [&[0x01, 0x63, 0x02][..], &network_id.0, &[0; 8]].concat();
     for method in [Method::POST, Method::PUT] {
         for path in ["/put", "/put/"] {
             let payload = format!("{method} {path}");
             let request = gateway.create_request(method.clone(), path);
             let commitment = expect_bytes(request.body(payload.clone())).await;
-            assert_eq!(commitment[..3], [0x01, 0x63, 0x00]);
-            let digits = hex::encode(commitment);
+            assert_eq!(commitment[..CERTIFICATE_OFFSET], expected_prefix);
+            let digits = hex::encode(&commitment);
             for path in [
+                build_get_path(&convert_to_version_0(&commitment)),
                 format!("/get/0x{digits}"),
                 format!("/get/{digits}?l1_inclusion_block_number=7"),
             ] {
@@ -38,9 +60,12 @@ async fn every_spelling_returns_a_raw_commitment_that_another_gateway_resolves()
         }
     }
     let commitment = expect_bytes(gateway.put("/put?commitment_mode=standard", "plain")).await;
-    assert_eq!(commitment[0], 0x00);
-    let path = build_get_path(&commitment) + "?commitment_mode=standard";
-    assert_eq!(expect_bytes(reader.get(&path)).await, b"plain");
+    assert_eq!(commitment[0], 0x02);
+    let legacy_commitment = [&[0], &commitment[CERTIFICATE_OFFSET - 2..]].concat();
+    for commitment in [commitment, legacy_commitment] {
+        let path = build_get_path(&commitment) + "?commitment_mode=standard";
+        assert_eq!(expect_bytes(reader.get(&path)).await, b"plain");
+    }
 }
 
 #[tokio::test]
@@ -57,11 +82,10 @@ async fn only_verdicts_that_every_gateway_reaches_are_418() {
         tampered
     };
 
-    for (tampered, expected_code) in [(commitment[..50].to_vec(), 1), (flip_bit(50), 3)] {
-        let response = expect_status(gateway.get(&build_get_path(&tampered)), 418).await;
-        let verdict: Value = response.json().await.unwrap();
-        assert_eq!(verdict["StatusCode"], expected_code);
-        assert!(verdict["Msg"].is_string());
+    expect_verdict(&gateway, &commitment[..EPOCH_OFFSET], 1).await;
+    for (tampered, expected_code) in [(commitment[..90].to_vec(), 1), (flip_bit(90), 3)] {
+        expect_verdict(&gateway, &tampered, expected_code).await;
+        expect_verdict(&gateway, &convert_to_version_0(&tampered), expected_code).await;
     }
     // Another type, layer or format version, a keccak commitment, and bad hex.
     let others = [flip_bit(0), flip_bit(1), flip_bit(2), vec![0; 33]];
@@ -161,6 +185,7 @@ async fn a_gateway_with_a_wrong_network_file_gives_no_verdict() {
 
     let pin = format_network_id_option(&network, "other.toml");
     let reader = (network.start_gateway(&format!("--network other.toml --timeout 1s {pin}"))).await;
+    let commitment = convert_to_version_0(&commitment);
     for commitment in [&commitment, &commitment[..50]] {
         let request = reader.get(&build_get_path(commitment));
         let error = expect_error(request, 503, "unavailable").await;
@@ -175,7 +200,8 @@ async fn a_gateway_with_a_wrong_network_file_gives_no_verdict() {
 async fn a_gateway_on_another_running_network_gives_no_verdict() {
     let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
-    let path = build_get_path(&expect_bytes(gateway.put("/put", "payload")).await);
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    let path = build_get_path(&convert_to_version_0(&commitment));
     let reader = other_network.start_gateway("").await;
     let error = expect_error(reader.get(&path), 503, "unavailable").await;
     assert!(get_text(&error, "message").contains("--network-id"));
@@ -190,7 +216,7 @@ async fn a_gateway_on_another_running_network_gives_no_verdict() {
 async fn a_certificate_that_no_network_accepts_gets_its_verdict_without_a_network_id() {
     let network = TestNetwork::start();
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
-    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    let commitment = convert_to_version_0(&expect_bytes(gateway.put("/put", "payload")).await);
     let get_edited = |edit: fn(&mut Certificate)| {
         let mut certificate = decode(&commitment[3..]).unwrap();
         edit(&mut certificate);
@@ -211,37 +237,56 @@ async fn a_certificate_that_no_network_accepts_gets_its_verdict_without_a_networ
     expect_error(request, 503, "unavailable").await;
 }
 
-/// The status of a valid commitment at a gateway of another running network.
-async fn get_status_on_other_network(is_network_id_pinned: bool) -> u16 {
+#[tokio::test]
+async fn a_network_id_from_the_wrong_file_drops_only_commitments_of_version_0() {
     let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
     let gateway = network.start_gateway("--app-dir apps/app-0").await;
-    let path = build_get_path(&expect_bytes(gateway.put("/put", "payload")).await);
+    let commitment = expect_bytes(gateway.put("/put", "payload")).await;
     let pin = format_network_id_option(&other_network, "network.toml");
-    let options = if is_network_id_pinned { &pin } else { "" };
-    let reader = other_network.start_gateway(options).await;
-    let status = reader.get(&path).send().await.unwrap().status().as_u16();
-    assert!([418, 503].contains(&status), "{status}");
-    status
+    let reader = other_network.start_gateway(&pin).await;
+    let request = reader.get(&build_get_path(&commitment));
+    let error = expect_error(request, 400, "invalid_request").await;
+    for network in [&network, &other_network] {
+        let network_id = read_network_id(network, "network.toml").to_string();
+        assert!(get_text(&error, "message").contains(&network_id), "{error}");
+    }
+    expect_verdict(&reader, &convert_to_version_0(&commitment), 3).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a wrong --network-id drops valid commitments")]
-async fn known_issue_a_network_id_from_the_wrong_file_drops_valid_commitments() {
-    let status = get_status_on_other_network(true).await;
-    assert_eq!(
-        status, 503,
-        "known issue: a wrong --network-id drops valid commitments"
-    );
+async fn a_foreign_commitment_is_dropped_once_the_chain_lists_its_network() {
+    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    let batcher = other_network.start_gateway("--app-dir apps/app-0").await;
+    let mut commitment = expect_bytes(batcher.put("/put", "payload")).await;
+    let reader = network.start_gateway("").await;
+    let request = reader.get(&build_get_path(&commitment));
+    expect_error(request, 400, "invalid_request").await;
+
+    let other_id = read_network_id(&other_network, "network.toml");
+    let option = format!("--alt-da-skip-network {other_id}");
+    expect_verdict(&network.start_gateway(&option).await, &commitment, 3).await;
+    let output = (other_network.create_gateway_command(&option).output()).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("lists as another network"));
+
+    // A foreign certificate under this network's id needs no option.
+    commitment[3..EPOCH_OFFSET].copy_from_slice(&read_network_id(&network, "network.toml").0);
+    expect_verdict(&reader, &commitment, 3).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a foreign commitment stalls a node without --network-id")]
-async fn known_issue_a_foreign_commitment_stalls_a_node_without_a_network_id() {
-    let status = get_status_on_other_network(false).await;
-    assert_eq!(
-        status, 418,
-        "known issue: a foreign commitment stalls a node without --network-id"
-    );
+async fn a_commitment_of_a_later_epoch_gets_no_verdict() {
+    let network = TestNetwork::start();
+    let pin = format_network_id_option(&network, "network.toml");
+    let gateway = (network.start_gateway(&format!("--app-dir apps/app-0 {pin}"))).await;
+    let mut commitment = expect_bytes(gateway.put("/put", "payload")).await;
+    commitment[EPOCH_OFFSET] = 1;
+    // A later epoch's certificate may have a format that this release cannot decode.
+    for commitment in [&commitment, &commitment[..CERTIFICATE_OFFSET + 1]] {
+        let error =
+            expect_error(gateway.get(&build_get_path(commitment)), 503, "unavailable").await;
+        assert!(get_text(&error, "message").contains("epoch 1"), "{error}");
+    }
 }
 
 #[tokio::test]
