@@ -28,7 +28,7 @@ forced. Those are f + 1 together, so no q validators deny it.
 **Test.** `after_a_forced_recovery_an_unpublished_certificate_is_not_reported_as_not_found`.
 
 **What has no fix.** If every correct signer lost its disk, the remaining disks equal those of a run in which the blob was never posted. Only denying nothing at all would be right in both:
-`known_issue_after_the_loss_of_all_its_signers_a_blob_has_no_quorum_of_denials`. By reading, the f + 1 also shrink with each signer that lies and each later loss of one of their disks,
+`after_the_loss_of_all_its_signers_a_blob_with_an_unpublished_certificate_is_denied`. By reading, the f + 1 also shrink with each signer that lies and each later loss of one of their disks,
 since an ordinary recovery copies no promises. A read by certificate is never not found.
 
 ## A survivor that lied about its inventory stalled the command

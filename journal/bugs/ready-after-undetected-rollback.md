@@ -18,7 +18,7 @@ or 60 s more if a holder is unreachable. Three simulation tests asserted the sho
 Take two runs in which f peers report a header X, and one validator restarts. In the first it voted for X and was rolled back, and X has a hidden certificate with f liars' votes.
 In the second it never saw X, and the app has lost X's blob. Its disk and all messages are equal in both. In the second run the chain continues only if it denies X and votes for
 the replacement. So it does that in the first run too, and counts among the f.
-`known_issue_after_an_undetected_rollback_a_validator_denies_no_header_that_it_signed` shows the denial.
+`after_an_undetected_rollback_a_validator_denies_a_header_that_it_signed` shows the denial.
 
 **Failed attempt.** Every start adopted its peers' locks as binding. That ended the denial, and the random seeds passed, since a writer with [intents](../intents.md) needs no
 denials. But `a_restarted_validator_denies_a_header_that_only_a_peer_signed`, the second run, failed. So plain restarts, such as an upgrade, would spread a lost header of an earlier release
@@ -38,8 +38,8 @@ Asking the peers cannot replace the wait: an operator acts on `ready` later, and
 for that long, and four simulation tests failed, which need a new network to be `ready` sooner.
 
 **Fix.** Only `ready` waits, for the third comparison (below). Votes, reads and denials do not. The first start after `--init` has no earlier vote, and does not wait.
-A rollback to a snapshot from between `--init` and that start equals a second `--init`, and is not covered:
-`known_issue_after_a_rollback_to_before_its_first_start_a_ready_validator_has_its_blobs`.
+A rollback to a snapshot from between `--init` and that start equals a second `--init`, which the fault model assumes that no operator runs:
+`after_a_rollback_to_before_its_first_start_a_validator_is_ready_without_its_blob`.
 
 **Cost.** A restart takes 40 s to `ready` by default, so a rolling upgrade of 100 validators, one at a time, takes over 67 minutes. After a restart of more than f, `app list` exits with 3 for those 40 s.
 

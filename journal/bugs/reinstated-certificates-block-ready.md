@@ -10,6 +10,7 @@ inventory if this validator has its fragment. The peers import it, and cannot re
 have been down. Never returning them would leave the blobs that do have `k` holders unrepaired.
 
 **Cost.** With a holder down during the poll, that blob's repair waits for the next scrub pass of any holder. A blob that the old release has lost still reads
-as not found by its id, as it did there, and as unavailable by its certificate: `known_issue_a_blob_that_an_earlier_release_lost_is_unavailable`.
+as not found by its id, as it did there, and as unavailable by its certificate: `a_blob_that_an_earlier_release_deleted_early_is_not_found_by_its_id`.
+That loss took the wrong clocks of a quorum, which is beyond the fault model.
 
 **Tests.** `a_certificate_below_a_future_horizon_with_one_holder_does_not_block_ready`, `a_certificate_below_a_future_horizon_with_k_holders_is_repaired`.

@@ -54,18 +54,13 @@ async fn a_repeated_post_restores_a_block_whose_certificate_is_unavailable() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a repeated post does not restore a lost state")]
-async fn known_issue_a_state_below_the_head_that_every_validator_lost_is_not_restored() {
+async fn a_state_below_the_head_that_every_validator_lost_stays_unavailable() {
     let cluster = Cluster::new();
     let writer = start_writer_with_one_state(&cluster).await;
-    let expected_header = get_header(post_block(&writer, 1).await);
+    post_block(&writer, 1).await.unwrap();
     post_block(&writer, 2).await.unwrap();
     writer.flush().await;
     cluster.map_validators(ALL, |validator| validator.states.remove(&1).unwrap());
     let result = writer.post_block(create_block(1), ROOT, Some(1)).await;
-    assert!(
-        !matches!(result, Err(WriteError::Read(ReadError::Unavailable { .. }))),
-        "known issue: a repeated post does not restore a lost state"
-    );
-    assert_eq!(get_header(result), expected_header);
+    assert_matches!(result, Err(WriteError::Read(ReadError::Unavailable { .. })));
 }

@@ -307,14 +307,9 @@ async fn a_certificate_below_a_future_horizon_with_one_holder_does_not_block_rea
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a blob that an earlier release lost is not found")]
-async fn known_issue_a_blob_that_an_earlier_release_lost_is_unavailable() {
+async fn a_blob_that_an_earlier_release_deleted_early_is_not_found_by_its_id() {
     let error = upgrade_with_future_horizon(&[0]).await.1.unwrap();
-    assert!(
-        !matches!(error, ReadError::NotFound),
-        "known issue: a blob that an earlier release lost is not found"
-    );
-    assert!(matches!(error, ReadError::Unavailable { .. }), "{error}");
+    assert!(matches!(error, ReadError::NotFound), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

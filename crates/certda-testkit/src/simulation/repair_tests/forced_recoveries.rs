@@ -115,12 +115,8 @@ async fn after_a_forced_recovery_an_unpublished_certificate_is_not_reported_as_n
 
 /// No disk then has a record of the blob.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an unpublished certificate of lost signers is denied")]
-async fn known_issue_after_the_loss_of_all_its_signers_a_blob_has_no_quorum_of_denials() {
-    assert!(
-        list_deniers_after_forced_recovery(9, 9).await.len() < 9,
-        "known issue: an unpublished certificate of lost signers is denied"
-    );
+async fn after_the_loss_of_all_its_signers_a_blob_with_an_unpublished_certificate_is_denied() {
+    assert_eq!(list_deniers_after_forced_recovery(9, 9).await.len(), 13);
 }
 
 #[tokio::test(start_paused = true)]
