@@ -16,4 +16,13 @@ The blob is completed and readable. The head is pending and audits fail, as [bes
 With six correct signers of seven, the head then had the hidden certificate's timestamp. But such a vote is outside the vote window, so the simulation's check of S4 failed. S4 and that check would need an exception,
 which has had no review. The case with only `k` correct signers was not run.
 
+**A second review found no safe rule.** Either some time ends all votes for a header, or none does.
+
+- With such a time, the liar collects its certificate just before it, and that certificate's votes cannot be repeated. A later deadline only moves the case.
+- Without one, for example while the header's blob has an unexpired certificate, the case closes: each late vote gets the blob certified again, and so keeps the header open. But then no signed header ever ends.
+  A writer that takes over drops a header whose blob has expired, and reports its sequence as free. A liar that kept the header could certify it after that, as soon as the app posts equal bytes, such as an empty block.
+  That trades a pending head for a wrong answer to an honest app. Evidence that names the header, from k validators, leaves the same race with one correct holder outside the writer's quorum.
+
+This is an argument about these two families, and no proof. No rule helps against the dishonest app of the report, though: with the same single liar, and f correct validators on a rival, it gets the same result.
+
 **Test.** `known_issue_a_state_that_is_certified_just_before_its_signature_expires_is_completed`.

@@ -73,10 +73,12 @@ impl Validator {
         {
             return Ok(FragmentAnswer::InvalidEncoding(certificate));
         }
+        // On a new disk the store's horizon can be up to a retention behind the agreed time.
+        let missing = (status.missing).filter(|timestamp| !self.is_expired(*timestamp));
         // Checked again, because the lookups may have found damage.
         let can_deny = could_deny
             && self.is_inventory_scanned()
-            && status.missing.or(status.promised).is_none()
+            && missing.or(status.promised).is_none()
             && !store.has_adopted_promise(blob_id)?;
         Ok(if can_deny {
             FragmentAnswer::NotFound

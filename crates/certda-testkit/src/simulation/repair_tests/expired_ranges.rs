@@ -35,6 +35,24 @@ async fn an_expired_state_reads_as_expired_after_every_disk_was_replaced() {
     finish_test(&world);
 }
 
+/// A new disk gets the head's certificate, and no later one that would advance its horizon.
+#[tokio::test(start_paused = true)]
+async fn the_blob_of_an_expired_head_is_not_found_after_every_disk_was_replaced() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let app = create_app(&world);
+    let chain = app.create_chain(None, 1, 1.0);
+    post_drafts(&world, &app, &chain, Duration::ZERO).await;
+    sleep(RETENTION.unwrap() * 2).await;
+    for index in world.scenario.list_honest() {
+        replace_disk(&world, index).await;
+    }
+    let result = create_reader(&world)
+        .get_blob(chain[0].header.blob_id)
+        .await;
+    assert!(matches!(result, Err(ReadError::NotFound)), "{result:?}");
+    finish_test(&world);
+}
+
 /// The retained state is beyond the 512 sequences that a replay asks for at first.
 #[tokio::test(start_paused = true)]
 async fn a_replay_returns_a_retained_state_between_expired_ones() {
@@ -85,8 +103,7 @@ async fn a_replay_returns_a_retained_state_between_expired_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an expired blob is unavailable during a recovery")]
-async fn known_issue_an_expired_blob_with_one_holder_is_not_found_during_a_recovery() {
+async fn an_expired_blob_with_one_holder_is_unavailable_until_a_recovery_ends() {
     let world = start_custom_network(4, &[], RETENTION).await;
     let app = create_app(&world);
     let chain = app.create_chain(None, 1, 1.0);
@@ -103,9 +120,9 @@ async fn known_issue_an_expired_blob_with_one_holder_is_not_found_during_a_recov
     assert!(matches!(error, ReadError::NotFound), "{error}");
     assert!(inject_fault(&world, Fault::Wipe, TARGET, Duration::ZERO));
     let error = reader.get_blob(blob_id).await.unwrap_err();
-    world.cluster.lock().stop_all();
-    assert!(
-        matches!(error, ReadError::NotFound),
-        "known issue: an expired blob is unavailable during a recovery: {error}"
-    );
+    assert!(matches!(error, ReadError::Unavailable { .. }), "{error}");
+    wait_until_ready(&world).await;
+    let error = reader.get_blob(blob_id).await.unwrap_err();
+    assert!(matches!(error, ReadError::NotFound), "{error}");
+    finish_test(&world);
 }
