@@ -9,7 +9,7 @@ import { promisify } from "node:util";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, numberToBytes, type Hex } from "viem";
 
-export const CERTDA_BINARY = process.env.CERTDA_BINARY ?? "certda";
+const CERTDA_BINARY = process.env.CERTDA_BINARY ?? "certda";
 
 export interface FileVector {
   name: string;
@@ -64,10 +64,14 @@ export class Workspace {
   }
 
   /** `command` is split at spaces. Returns its standard output. */
-  async runCertda(command: string): Promise<string> {
+  async runCertda(command: string, binary = CERTDA_BINARY): Promise<string> {
     const variables = { CERTDA_NETWORK: "net/network.toml", CERTDA_APP_DIR: "net/apps/app-0" };
     const options = { cwd: this.directory, env: { ...process.env, ...variables } };
-    return (await promisify(execFile)(CERTDA_BINARY, command.split(" "), options)).stdout.trim();
+    return (await promisify(execFile)(binary, command.split(" "), options)).stdout.trim();
+  }
+
+  runTestkit(command: string): Promise<string> {
+    return this.runCertda(command, `${CERTDA_BINARY}-testkit`);
   }
 
   async printCalldata(command: string): Promise<Hex> {

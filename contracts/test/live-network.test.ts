@@ -83,6 +83,29 @@ for (const [sequence, size] of [100, 5000, 13_000, 60_000, 1_000_000].entries())
   });
 }
 
+test("an auditor's challenge keeps an invalid block from being finalized", async () => {
+  const dishonestApp = "--app-dir net/apps/app-1";
+  const json = await workspace.runCertda(`app show --json ${dishonestApp}`);
+  const { app_id: dishonestId } = JSON.parse(json) as Summary;
+  const contract = await chain.deploySettlement(verifier, `0x${dishonestId}`, 60);
+  await workspace.runTestkit(`dishonest-app --behavior inconsistent-fragments ${dishonestApp}`);
+  await workspace.runCertda(`head --app-id ${dishonestId} --certificate head`);
+  await contract.sendTransaction(await workspace.printCalldata("submit-state head"));
+
+  const outputs = "--sequence 0 --certificate verdict --state-certificate state";
+  await workspace.runCertda(`audit certify-invalid --app-id ${dishonestId} ${outputs}`);
+  await chain.setTime((await chain.client.getBlock()).timestamp + 60n);
+  await contract.assertVerdict("valid", "finalizeState", 0);
+  await contract.sendTransaction(await workspace.printCalldata("challenge-state state verdict"));
+  await contract.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 0);
+
+  const { blob_id: validId } = await postBytes(randomBytes(10));
+  await assert.rejects(workspace.runCertda(`audit certify-invalid --blob-id ${validId}`), {
+    code: 1,
+    stderr: /valid encoding of 10 bytes/,
+  });
+});
+
 test("the calldata of a challenge is accepted for the vectors' certificates", async () => {
   const [state, verdict] = ["state/quorum", "invalid_encoding/full"].map((name) =>
     certificateVectors.certificates.find((vector) => vector.name === name),

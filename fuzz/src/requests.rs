@@ -202,6 +202,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             proof_blob_id: BlobId::ZERO,
             offset: 1,
         },
+        Request::ReportInvalidEncoding {
+            blob_id: BlobId::ZERO,
+        },
     ];
     requests.iter().map(encode).collect()
 }

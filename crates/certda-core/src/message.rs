@@ -149,6 +149,9 @@ pub enum Request {
     /// `RoundPromise` without locks, which promises nothing. Needs a validator's authentication, and is
     /// refused like `CatchUp`.
     GetIntents { app_id: AppId },
+    /// `Certificates` with the certificate that the blob is an invalid encoding, or `Done` if the
+    /// validator will check that. Needs no authentication.
+    ReportInvalidEncoding { blob_id: BlobId },
 }
 
 impl Request {

@@ -57,6 +57,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
             max_age_ms: None, ..
         }
         | Request::GetPromises { .. }
+        | Request::ReportInvalidEncoding { .. }
         | Request::GetUsage { .. } => (Read, None),
         _ => (Peer, None),
     }

@@ -200,6 +200,7 @@ fn is_public_read(request: &Request) -> bool {
                 max_age_ms: None,
                 ..
             }
+            | Request::ReportInvalidEncoding { .. }
     )
 }
 
@@ -463,6 +464,9 @@ impl ValidatorSession {
                 max_age_ms,
             } => (validator.read_unresolved_age(includes_windows, max_age_ms)).await,
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
+            Request::ReportInvalidEncoding { blob_id } => {
+                (validator.accept_encoding_report(self.get_owner(), blob_id)).await
+            }
             Request::GetSummaries { parent } => {
                 let is_peer = self.state.lock().peer.is_some();
                 validator.read_summaries(parent, is_peer).await

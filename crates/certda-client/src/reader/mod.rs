@@ -20,6 +20,7 @@ mod arrival;
 mod blob;
 mod blob_fetch;
 mod claims;
+mod encoding_report;
 mod expired_locks;
 mod fetch;
 mod fragment_check;

@@ -138,6 +138,7 @@ pub fn list_requests() -> Vec<Request> {
             fragment: Some(create_fragment()),
         }),
         Request::GetIntents { app_id: APP_ID },
+        Request::ReportInvalidEncoding { blob_id: BLOB_ID },
     ]
 }
 

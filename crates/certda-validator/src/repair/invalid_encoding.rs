@@ -179,6 +179,11 @@ impl Validator {
         Duration::from_millis(size.saturating_mul(1000 * validator_count) / bytes_per_second)
     }
 
+    /// How long a correct proposer takes to send such a proof.
+    pub(super) fn estimate_proof_transfer(&self, size: u64) -> Duration {
+        self.compute_upload_duration(size, EXPECTED_BYTES_PER_SECOND)
+    }
+
     /// Defers once to another validator's proposal about `blob_id`, and lets other proofs go first
     /// meanwhile. That is decided with the lock held, because the wait for it may be long.
     async fn lock_proposals(&self, blob_id: BlobId, size: u64) -> MutexGuard<'_, ()> {
@@ -195,7 +200,7 @@ impl Validator {
     /// Requesters move on to further repairers within seconds, and each may have another proof. The
     /// wait is bounded, because the validator that proposed first may be faulty.
     async fn wait_for_other_proposer(&self, blob_id: BlobId, size: u64) {
-        let expected = self.compute_upload_duration(size, EXPECTED_BYTES_PER_SECOND);
+        let expected = self.estimate_proof_transfer(size);
         let factor = 1 + self.environment.generate_seed()[0] % MAX_DEFERRAL_FACTOR;
         let deadline = Instant::now() + (MIN_ROUND_INTERVAL + expected) * u32::from(factor);
         while Instant::now() < deadline

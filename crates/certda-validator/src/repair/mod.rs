@@ -3,13 +3,14 @@
 //! `anti_entropy` finds what is missing, through `certificate_sync`, and `restoration` decides when that is restored.
 //! `requester` asks a repairer for each missing fragment. `repairer` decodes a blob once for all
 //! validators that lack it, and `invalid_encoding` replaces a blob that does not decode with its proof,
-//! which the others check in `proof_admission` and `proof_voting`.
+//! which the others check in `proof_admission` and `proof_voting`. `encoding_reports` starts that for a client.
 
 mod anti_entropy;
 mod batch_length;
 mod certificate_sync;
 mod deliveries;
 mod early_denials;
+mod encoding_reports;
 mod expired_states;
 mod invalid_encoding;
 mod leases;
@@ -30,6 +31,7 @@ use crate::validator::Validator;
 use certda_core::{BlobId, BucketSummary, Thresholds, ValidatorIndex};
 use certda_net::JobClass;
 use early_denials::EarlyDenials;
+use encoding_reports::EncodingReports;
 use invalid_encoding::ProofQueue;
 use leases::KeyLeases;
 use parking_lot::Mutex;
@@ -58,6 +60,7 @@ pub(crate) struct Repair {
     coding_lock: tokio::sync::Mutex<()>,
     history_imported_at: Mutex<Option<Instant>>,
     repairer: Repairer,
+    encoding_reports: EncodingReports,
     proof_queue: ProofQueue,
     proof_admissions: ProofAdmissions,
     proof_voting: ProofVoting,
@@ -75,6 +78,7 @@ impl Repair {
             coding_lock: tokio::sync::Mutex::default(),
             history_imported_at: Mutex::default(),
             repairer: Repairer::new(limits),
+            encoding_reports: EncodingReports::default(),
             proof_queue: ProofQueue::default(),
             proof_admissions: ProofAdmissions::default(),
             proof_voting: ProofVoting::new(thresholds),

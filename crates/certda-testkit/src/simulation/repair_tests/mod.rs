@@ -10,6 +10,7 @@ mod completion_load;
 mod completion_timestamps;
 mod debt_checks;
 mod dishonest_intents;
+mod encoding_reports;
 mod expired_ranges;
 mod failover_app;
 mod failovers;

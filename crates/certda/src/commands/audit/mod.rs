@@ -4,6 +4,7 @@ mod app_checker;
 mod app_queue;
 mod app_selection;
 mod availability;
+mod certify_invalid;
 mod coverage;
 mod expiry;
 mod export;
@@ -30,6 +31,8 @@ pub enum AuditCommand {
     VerifyExport(verify_export::VerifyExportArguments),
     /// Ask all validators for certified blobs, and report who holds them
     Availability(availability::AvailabilityArguments),
+    /// Have the validators certify that a block or blob is an invalid encoding
+    CertifyInvalid(certify_invalid::CertifyInvalidArguments),
 }
 
 pub async fn run_audit(options: &GlobalOptions, command: AuditCommand) -> Result<()> {
@@ -40,6 +43,9 @@ pub async fn run_audit(options: &GlobalOptions, command: AuditCommand) -> Result
         }
         AuditCommand::Availability(arguments) => {
             availability::run_availability(options, arguments).await
+        }
+        AuditCommand::CertifyInvalid(arguments) => {
+            certify_invalid::run_certify_invalid(options, arguments).await
         }
     }
 }

@@ -1,0 +1,41 @@
+# Certifying an invalid encoding on request
+
+## Problem
+
+The settlement contract needs the certificate of an invalid encoding, since checking the proof would cost over 160 million gas by calculation. Validators issued one only when a
+fragment needed repair. An app that gave every validator its fragment was never certified as invalid. Auditors have no key, so the request has to be open to anyone.
+
+## Options
+
+| Option | |
+|---|---|
+| The auditor uploads the proof | A false report costs its sender as much as the validator. But anonymous frames are small, and 64 MiB from any address needs its own memory pool and slow-upload rules |
+| A short witness: one chunk of k + 1 fragments | It does not always exist. The app can commit to a leaf whose fragment nobody has |
+| Validators check every blob | k times the traffic of a write |
+| **The auditor names the blob, and one validator reads it** | Chosen. It reuses the repairer's path. 32 bytes cause a download, so the rate needs a bound |
+
+## Bounding the cost
+
+- **False reports.** One check at a time, at 4 MiB/s, with each blob counted as at least 512 KiB. That is about a validator's nominal ingest. A plain rate limit would let
+  the guilty app use up the budget, so reports queue in order, with one for each source. Remembering valid blobs does not help: the history has more than any cache.
+- **True reports.** Each validator decodes from other fragments, and so finds another proof, which all validators download and store. An app could report its own invalid blob to
+  everyone at once. Only f + 1 validators take a report, and they start one after another.
+
+## Measurements
+
+In the simulation, with 13 validators:
+
+| Case | Result |
+|---|---|
+| One invalid blob of 512 KiB, reported to all at once | 1 decoding and 1 certificate. Without the staggered start, 5 validators certified it, since the existing deferral sees a rival only once it has proposed |
+| The first f holders are silent or lie | Certified after 4 to 10 s, as the test asserts |
+| 16 sources report valid blobs 800 times a second in all | At most 161 checks in 20 s. A true report to the same validator is certified within 3 s |
+| A valid blob of 8 MiB, reported for 7 s | 4 checks |
+
+On real processes (a debug build on one busy machine), `certda audit certify-invalid` took 0.56 to 0.65 s for 512 KiB on 100 validators, and 1.2 to 3.1 s for
+64 MiB on 7, in three runs each. Each run caused one certification.
+
+## What remains
+
+The delay grows with an attacker's addresses. By calculation, 1,000 sources that name blobs of 64 MiB delay a report by 4.4 hours, and 16,384 keep it out. Uploading the proof, or a
+priority for admitted apps, would remove that. The effect of a report flood on the latency of writes was not measured.
