@@ -1,15 +1,16 @@
 //! Exhaustive model checks of the voting and catch-up rules. The ignored ones take minutes of CPU time.
 //!
 //! [`model`] covers one sequence with clocks, syncs and catch-up rounds; its scenarios are in this file.
-//! [`chains`] covers the safety of chained votes, and [`intents`] the progress of an honest app.
+//! [`chains`] covers the safety of chained votes, and [`takeover`] the writers of an honest app.
 
 mod chains;
 mod fixtures;
-mod intents;
+mod messages;
 mod model;
 mod rules;
 mod search;
 mod state_table;
+mod takeover;
 
 use model::{ReducedScenario, Scenario};
 use stateright::{Checker, HasDiscoveries, Model};

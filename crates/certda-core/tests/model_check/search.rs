@@ -59,6 +59,7 @@ impl<S: System> Graph<S> {
     }
 
     /// The trace to the first state from which no guaranteed steps lead to a goal.
+    #[allow(dead_code, reason = "only tests/epoch_model calls it")]
     pub fn find_blocked_trace(&mut self, is_goal: impl Fn(&S::State) -> bool) -> Option<String> {
         let mut can_reach_goal = Vec::from_iter(self.states.iter().map(is_goal));
         let mut pending_indexes = Vec::from_iter(0..self.states.len());

@@ -1,9 +1,10 @@
 //! Numbers each distinct `AppState`, and caches what the product's rules do with each input.
 
 use crate::fixtures::*;
+use crate::messages::{Message, Path};
 use certda_core::{
-    AppState, Attestation, Ed25519Signature, Lock, LockKind, Parameters, RoundPromise, StateHeader,
-    Timestamp, ValidatorIndex,
+    Accepted, AppState, Attestation, Ed25519Signature, Intent, LockKind, Locks, Parameters, Record,
+    Refusal, StateHeader, Timestamp, ValidatorIndex, Verified,
 };
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -12,85 +13,21 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 /// timestamp, as in a completion.
 const NOW: Timestamp = Timestamp(100);
 
-/// The name of a header, as in [`create_header`]. The empty path is the predecessor of sequence 0.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Path([u8; 8]);
-
-impl Path {
-    pub fn new(path: &str) -> Self {
-        path.bytes().fold(Self::default(), Self::append_letter)
-    }
-
-    pub fn from_header(header: &StateHeader) -> Self {
-        Self(
-            *header
-                .state_root
-                .0
-                .first_chunk()
-                .expect("a state root has 32 bytes"),
-        )
-    }
-
-    pub fn truncate_to(mut self, length: usize) -> Self {
-        self.0[length..].fill(0);
-        self
-    }
-
-    pub fn append_letter(mut self, letter: u8) -> Self {
-        self.0[self.len()] = letter;
-        self
-    }
-
-    /// Also the sequence of its successors.
-    pub fn len(self) -> usize {
-        self.0.iter().take_while(|letter| **letter != 0).count()
-    }
-
-    pub fn as_str(&self) -> &str {
-        std::str::from_utf8(&self.0[..self.len()]).expect("letters are ASCII")
-    }
-
-    pub fn starts_with(self, ancestor: Self) -> bool {
-        self.0.starts_with(&ancestor.0[..ancestor.len()])
-    }
-
-    pub fn is_successor_of(self, previous: Self) -> bool {
-        self.len() == previous.len() + 1 && self.starts_with(previous)
-    }
-}
-
-impl std::fmt::Debug for Path {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str(self.as_str())
-    }
-}
-
 /// An index into a [`StateTable`]. The default is the empty state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateId(u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SignedPath {
-    pub path: Path,
-    pub timestamp: u8,
-    pub is_replacement: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct IntendedPath {
-    pub path: Path,
-    pub round: u8,
-    pub is_replacement: bool,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     Round(u8),
-    Intent(IntendedPath),
-    /// A writer merges the promise of a validator with this state.
-    Promise(StateId),
-    Proposal(SignedPath),
-    Certificate(Path),
+    /// The voting rule decides on it.
+    Request(Message),
+    /// Its records are applied without a decision, as by a liar.
+    Claim(Message),
+    /// Of the intent at this sequence.
+    Omission(usize),
+    /// Leaves what the answer to `GetIntents` has.
+    WithoutLocks,
     /// See [`merge_attestations`].
     Attestations {
         peer: StateId,
@@ -112,6 +49,20 @@ pub struct StateTable {
     normalize_state: fn(&mut AppState),
 }
 
+fn decide_on_record(state: &AppState, record: Record) -> Result<Accepted, Refusal> {
+    match record {
+        Record::Lock(lock) => {
+            let proposal = Verified::new_unchecked(lock.proposal);
+            state.handle_proposal(&proposal, NOW, &Parameters::default(), NOW)
+        }
+        Record::Intent(intent) => state.handle_intent(&intent),
+        Record::Mark(mark) => state.handle_mark(mark),
+        record => Ok(Accepted {
+            record: Some(record),
+        }),
+    }
+}
+
 impl StateTable {
     pub fn new(normalize_state: fn(&mut AppState)) -> Self {
         Self {
@@ -126,13 +77,6 @@ impl StateTable {
     }
 
     pub fn insert_state(&mut self, mut state: AppState) -> StateId {
-        // No lock becomes stale before `NOW`, so its timestamp decides nothing.
-        let clear_timestamp = |lock: &Lock| {
-            let mut lock = lock.clone();
-            lock.proposal.signed_header.timestamp = Timestamp(0);
-            lock
-        };
-        state.locks = state.locks.iter().map(clear_timestamp).collect();
         state.unresolved.blobs.clear();
         (self.normalize_state)(&mut state);
         let index = self.states.insert_full(state).0;
@@ -151,31 +95,26 @@ impl StateTable {
     }
 
     fn compute_state(&self, mut state: AppState, input: Input) -> Option<AppState> {
-        let parameters = Parameters::default();
         let record = match input {
-            Input::Proposal(signed) => {
-                let timestamp = Timestamp(signed.timestamp.into());
-                let proposal =
-                    create_proposal(signed.path.as_str(), timestamp, signed.is_replacement);
-                let result = state.handle_proposal(&proposal, NOW, &parameters, NOW);
-                result.ok()?.record
-            }
             Input::Round(number) => state.handle_round(create_round(number)).ok()?.record,
-            Input::Intent(intended) => {
-                let path = intended.path.as_str();
-                let intent = create_intent(path, intended.round, intended.is_replacement);
-                state.handle_intent(&intent).ok()?.record
-            }
-            Input::Promise(validator) => {
-                let RoundPromise { head, intents, .. } =
-                    self.get_state(validator).create_round_promise();
-                let answer = AppState {
-                    head,
-                    intents,
-                    ..AppState::EMPTY
-                };
-                merge_answer(&mut state, &answer, LockKind::Loss, None);
+            Input::Request(message) => {
+                for record in message.list_records() {
+                    let record = decide_on_record(&state, record).ok()?.record;
+                    record.iter().for_each(|record| state.apply_record(record));
+                }
                 None
+            }
+            Input::Claim(message) => {
+                (message.list_records().iter()).for_each(|record| state.apply_record(record));
+                None
+            }
+            Input::WithoutLocks => {
+                state.locks = Locks::EMPTY;
+                None
+            }
+            Input::Omission(sequence) => {
+                let intent = state.intents.get_at_sequence(sequence as u64)?;
+                Some(Record::IntentOmission(intent.clone()))
             }
             Input::Attestations {
                 peer,
@@ -190,7 +129,6 @@ impl StateTable {
                 merge_attestations(&mut state, self.get_state(peer), attestation);
                 None
             }
-            Input::Certificate(path) => Some(create_head_record(path.as_str())),
             Input::Answer {
                 answer,
                 kind,
@@ -218,14 +156,21 @@ impl StateTable {
             .map(|lock| format!("{:?} {}", lock.kind, format_header(lock.header())));
         let fence = (state.fence.iter()).map(|fence| format!("fence {}", fence.0));
         let round = (state.intents.round.iter()).map(|round| format!("round {}", round.number));
-        let intents = (state.intents.accepted.iter()).map(|intent| {
-            format!(
-                "intent {} in {}",
-                format_header(&intent.header),
-                intent.round.number
-            )
-        });
-        let items = head.chain(locks).chain(fence).chain(round).chain(intents);
+        let mark = (state.intents.mark.iter()).map(|mark| format!("mark {}", mark.round.number));
+        let format_intent = |intent: &Intent| {
+            let stage = if intent.is_confirmed() {
+                "confirmed"
+            } else {
+                "prepared"
+            };
+            let header = match intent.get_first_cancelled_sequence() {
+                Some(_) => "cancellation".to_owned(),
+                None => format_header(&intent.header),
+            };
+            format!("{stage} {header} in {}", intent.round.number)
+        };
+        let intents = state.intents.accepted.iter().map(format_intent);
+        let items = (head.chain(locks).chain(fence).chain(round).chain(mark)).chain(intents);
         format!("[{}]", Vec::from_iter(items).join(", "))
     }
 }

@@ -27,11 +27,12 @@ impl Chains {
         }
         let mut knowledge = Knowledge::default();
         for (bit, path) in Vec::from_iter(self.list_paths(HeaderSet::MAX)) {
-            let replacement = Input::Intent(IntendedPath {
+            let replacement = Input::Request(Message::Intent(IntendedPath {
                 path: path.truncate_to(path.len() - 1).append_letter(b'z'),
                 round: 0,
                 is_replacement: true,
-            });
+                stage: IntentStage::Confirmed,
+            }));
             let is_replaceable = self.table.apply_input(id, replacement).is_some();
             let (state, header) = (self.table.get_state(id), create_header(path.as_str()));
             let is_kept = state.locks.find_lock(&header).is_some_and(Lock::is_binding)

@@ -8,9 +8,10 @@ mod invariants;
 mod scenarios;
 
 use crate::fixtures::{create_locks, list_peer_sets};
+use crate::messages::{IntendedPath, IntentStage, Message, Path, SignedPath};
 use crate::search::System;
-use crate::state_table::{Input, IntendedPath, Path, SignedPath, StateId, StateTable};
-use certda_core::{AppState, Lock, LockKind, Thresholds};
+use crate::state_table::{Input, StateId, StateTable};
+use certda_core::{AppState, Lock, LockKind, SignedHeader, Thresholds, Timestamp};
 use invariants::Knowledge;
 use rustc_hash::FxHashMap;
 
@@ -88,12 +89,18 @@ struct Chains {
 
 fn normalize_state(state: &mut AppState) {
     state.equivocation = None;
-    // Only equivocation findings read a lock's domain.
-    let clear_domain = |lock: &Lock| Lock {
-        proposal: lock.proposal.signed_header.into(),
-        kind: lock.kind,
+    // Only equivocation findings read a lock's domain, and no lock becomes stale.
+    let normalize_lock = |lock: &Lock| {
+        let signed_header = SignedHeader {
+            timestamp: Timestamp(0),
+            ..lock.proposal.signed_header
+        };
+        Lock {
+            proposal: signed_header.into(),
+            kind: lock.kind,
+        }
     };
-    state.locks = state.locks.iter().map(clear_domain).collect();
+    state.locks = state.locks.iter().map(normalize_lock).collect();
 }
 
 impl State {
@@ -146,7 +153,8 @@ impl Chains {
                 timestamp: 1,
                 is_replacement,
             };
-            self.table.apply_input(id, Input::Proposal(signed))
+            self.table
+                .apply_input(id, Input::Request(Message::Proposal(signed)))
         })
     }
 
@@ -255,7 +263,9 @@ impl Chains {
                 });
             }
             if state.certified & bit != 0
-                && let Some(id) = self.table.apply_input(node.state, Input::Certificate(path))
+                && let Some(id) = self
+                    .table
+                    .apply_input(node.state, Input::Request(Message::Certificate(path)))
             {
                 add_step(Action::SubmitCertificate(path), id, &|next| {
                     next.submitted |= bit

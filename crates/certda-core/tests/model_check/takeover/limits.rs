@@ -1,0 +1,53 @@
+//! The known violations. Each needs a signed header that has no intent, or that outlasts its blob.
+
+use super::scenarios::{FOUR, FOUR_WITH_A_LIAR, check_scenario, create_upgrade};
+use super::upgrade::{DENIED_LOCK, LOCK_OF_CERTIFIED_BLOB, REPLACEMENT};
+use super::*;
+
+/// Its holder is not among the promises, and completes it after the mark.
+#[test]
+#[should_panic(expected = "violated: no earlier block takes a sequence")]
+fn known_issue_an_unseen_lock_of_an_earlier_release_takes_a_free_sequence() {
+    check_scenario(create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR));
+}
+
+/// Likewise, although the app has synchronized before the upgrade.
+#[test]
+#[should_panic(expected = "violated: no earlier block takes a sequence")]
+fn known_issue_the_first_mark_lifts_the_fence_of_a_denied_header() {
+    check_scenario(create_upgrade(DENIED_LOCK, FOUR));
+}
+
+/// No round refuses a signed header, and no promise expires.
+#[test]
+#[should_panic(expected = "violated: no earlier block takes a sequence")]
+fn known_issue_a_writer_that_is_paused_for_a_retention_takes_a_free_sequence() {
+    check_scenario(Scenario {
+        expiry_count: 1,
+        has_surviving_writers: true,
+        posts_states: true,
+        unchecked_properties: &[Property::NoWait],
+        ..FOUR
+    });
+}
+
+/// The holder of the lost header never votes for its replacement.
+#[test]
+#[should_panic(expected = "violated: the correct validators can certify another block")]
+fn known_issue_a_replacement_needs_the_vote_of_a_liar() {
+    check_scenario(Scenario {
+        expiry_count: 1,
+        ..FOUR_WITH_A_LIAR
+    });
+}
+
+/// The recovered validator adopts both locks, and votes for neither header.
+#[test]
+#[should_panic(expected = "violated: the correct validators can certify another block")]
+fn known_issue_a_hidden_replacement_and_a_wipe_split_the_locks() {
+    check_scenario(Scenario {
+        wipe_count: 1,
+        unchecked_properties: &[Property::FreeSequence],
+        ..create_upgrade(REPLACEMENT, FOUR)
+    });
+}
