@@ -104,12 +104,12 @@ pub enum CrashMode {
     MovedDirectory,
     /// The process is stopped while another one posts, and then continues with its outdated chain.
     StaleWriter,
-    /// Only the key and the grant survive, without write permission.
+    /// Only the key, the grant and the token file survive, without write permission.
     ReadOnlyFiles,
     /// A second process posts while the first one does.
     TwoProcesses,
-    /// The process is a gateway with a window of blocks in flight. Only its key and grant survive,
-    /// and a validator restarts before or while the next one starts.
+    /// The process is a gateway with a window of blocks in flight. Only its key, grant and token file
+    /// survive, and a validator restarts before or while the next one starts.
     LostDirectory,
     /// Like `LostDirectory`, with a `fast_quorum` of `q`.
     LostDirectoryWithFastQuorum,

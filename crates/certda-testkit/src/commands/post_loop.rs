@@ -38,10 +38,15 @@ pub async fn post_blocks(options: &GlobalOptions, arguments: PostLoopArguments) 
         break;
     }
     for _ in 0..arguments.count {
-        let seed = environment.generate_seed();
+        let (seed, mut sequence) = (environment.generate_seed(), None);
         loop {
-            match post_block(seed, None).await {
+            match post_block(seed, sequence).await {
                 Err(WriteError::Preempted) => {}
+                // Another process has finished the first attempt, since no two blocks are equal.
+                Err(WriteError::SequenceRequired {
+                    equal_sequence: equal_sequence @ Some(_),
+                    ..
+                }) => sequence = equal_sequence,
                 result => break drop(result?),
             }
         }

@@ -32,7 +32,9 @@ impl History {
             content,
             result: match &result {
                 Ok(certificate) => PostResult::Certificate(encode_certificate(certificate)),
-                Err(WriteError::Preempted) => PostResult::Preempted,
+                Err(WriteError::Preempted | WriteError::SequenceRequired { .. }) => {
+                    PostResult::Preempted
+                }
                 Err(error) => PostResult::Error(error.to_string()),
             },
         };

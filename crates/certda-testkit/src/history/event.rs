@@ -115,7 +115,7 @@ impl Content {
 #[serde(rename_all = "snake_case")]
 pub enum PostResult {
     Certificate(Box<Encoded<Certificate>>),
-    /// Another writer of the app took a round, and the outcome is unknown.
+    /// Another writer of the app took a round, and may have finished the post.
     Preempted,
     Error(String),
 }

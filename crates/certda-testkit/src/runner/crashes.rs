@@ -5,7 +5,7 @@ use super::disks::replace_directory;
 use crate::history::{Event, Operation};
 use crate::trace::CrashMode;
 use anyhow::{Context, Result, bail, ensure};
-use certda_client::{APP_GRANT_FILE, APP_KEY_FILE};
+use certda_client::{APP_GRANT_FILE, APP_KEY_FILE, APP_TOKEN_FILE};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -191,7 +191,7 @@ pub(super) async fn change_directory(directory: &Path, mode: CrashMode) -> Resul
         | CrashMode::LostDirectoryWithFastQuorum => {
             std::fs::rename(directory, &copy)?;
             std::fs::create_dir(directory)?;
-            for name in [APP_KEY_FILE, APP_GRANT_FILE] {
+            for name in [APP_KEY_FILE, APP_GRANT_FILE, APP_TOKEN_FILE] {
                 std::fs::copy(copy.join(name), directory.join(name))?;
                 if mode == CrashMode::ReadOnlyFiles {
                     std::fs::set_permissions(directory.join(name), Permissions::from_mode(0o400))?;

@@ -4,7 +4,7 @@ use super::blocks::{Block, BlockIndex};
 use super::honest_app::{HonestApp, derive_block};
 use super::process::{Host, Process};
 use super::request_filter::filter_requests;
-use certda_client::{WriteError, Writer};
+use certda_client::{ReadError, WriteError, Writer};
 use certda_core::{Certificate, StateHeader, StateRoot, ValidatorIndex, Verified};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -160,6 +160,12 @@ impl<'app> AppWriter<'app> {
                     let detail = format!("{block:?} conflicts with {existing:?}");
                     app.report_finding(("false_conflict", detail));
                 }
+            }
+            // The state at its sequence, or its first attempt, can no longer be read.
+            Err(WriteError::Read(ReadError::Expired { timestamp }))
+                if world.may_be_expired(*timestamp) && block.may_have_state() =>
+            {
+                app.blocks.lock().abandon_block(index);
             }
             // The call for an earlier sequence has failed.
             Err(WriteError::SequenceGap { .. }) if block.sequence.is_some() => {}

@@ -22,6 +22,13 @@ pub(super) struct Block {
     is_abandoned: bool,
 }
 
+impl Block {
+    /// Whether its call may concern an existing state.
+    pub fn may_have_state(&self) -> bool {
+        self.sequence.is_some() || self.call_count > 1
+    }
+}
+
 /// `synchronize` returned `next_sequence`.
 #[derive(Debug)]
 struct FreeSequence {

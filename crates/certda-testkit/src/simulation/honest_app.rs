@@ -233,9 +233,20 @@ impl HonestApp {
         let fast_quorum = self.world.proposals.lock().find_lowest_fast_quorum(header);
         let may_be_undecided = fast_quorum.is_some_and(|fast_quorum| {
             fast_quorum < scenario.thresholds.quorum() + scenario.byzantine.len()
+                || self.may_be_adopted(fast_quorum)
         });
         may_be_undecided
             || (self.world.has_expired_blob(header) && !self.is_droppable(header).await)
+    }
+
+    /// A known issue: a validator that adopts an intent after a loss counts as silent, unless `n = 3f + 1`.
+    fn may_be_adopted(&self, fast_quorum: usize) -> bool {
+        let (scenario, cluster) = (&self.world.scenario, self.world.cluster.lock());
+        let (thresholds, mut validators) = (scenario.thresholds, scenario.list_honest());
+        validators.retain(|index| cluster.has_ever_lost_data(*index));
+        thresholds.validator_count() % 3 != 1
+            && fast_quorum < thresholds.validator_count()
+            && !validators.is_empty()
     }
 
     /// Whether a quorum of the honest validators has no binding lock at the sequence of `header`.

@@ -280,6 +280,18 @@ async fn a_prepared_intent_on_two_of_five_validators_is_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an adopted intent is neither omitted nor dropped")]
+async fn known_issue_a_prepared_intent_on_two_of_five_validators_is_dropped_after_a_disk_replacement()
+ {
+    let (world, app) = start_app(5, &[], None).await;
+    app.interrupt_prepare(app.primary, FastQuorum, &[0, 1])
+        .await;
+    replace_disk(&world, ValidatorIndex(2)).await;
+    let issue = "an adopted intent is neither omitted nor dropped";
+    assert_chain_continues(&app, app.add_host(), issue).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prepared_intent_is_dropped_beside_a_silent_validator() {
     let (_, app) = start_app(4, &[(3, ValidatorBehavior::Silent)], None).await;
     app.interrupt_prepare(app.primary, OneCall, &[0]).await;
