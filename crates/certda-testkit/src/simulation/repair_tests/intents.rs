@@ -119,3 +119,41 @@ async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_d
     assert_eq!(head.unwrap().subject.state_header().unwrap().sequence, 1);
     finish_test(&world);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a busy writer keeps preempting another")]
+async fn known_issue_a_writer_posts_beside_one_that_never_pauses() {
+    let (world, app) = start_app(4, &[], None).await;
+    // Each post then takes longer than the quota's interval.
+    let standby = app.add_host();
+    for host in [app.primary, standby] {
+        world.set_added_latency(
+            host,
+            world.scenario.list_honest(),
+            Duration::from_millis(10),
+        );
+    }
+    let [(_, busy_writer), (_, writer)] =
+        [app.primary, standby].map(|host| app.start_writer(host, |_, _| true));
+    let draw_root = || StateRoot(world.random.draw_bytes());
+    let post_for_ever = async {
+        loop {
+            let _ = post_state(&busy_writer, OneCall, draw_root()).await;
+        }
+    };
+    let post_once = async {
+        sleep(Duration::from_secs(1)).await;
+        while post_state(&writer, OneCall, draw_root()).await.is_err() {}
+    };
+    let is_posted = tokio::select! {
+        biased;
+        () = post_once => true,
+        () = post_for_ever => false,
+        () = sleep(Duration::from_secs(20)) => false,
+    };
+    finish_test(&world);
+    assert!(
+        is_posted,
+        "known issue: a busy writer keeps preempting another"
+    );
+}
