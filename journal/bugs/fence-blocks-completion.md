@@ -17,4 +17,4 @@ Uniqueness does not depend on fences: the model check in `chains/` lets the app 
 **Cost.** Each of the up to 64 replacements after a failover waits for the submission of its predecessor, which a slow validator delays by up to 250 ms.
 A denial of the hidden state's own sequence still fences it on validators that did not vote.
 
-**Tests.** `a_denial_of_the_next_sequence_does_not_block_a_completion` and `no_fence_of_a_higher_sequence_blocks_a_repeated_vote` failed before the fix.
+**Tests.** `a_denial_of_the_next_sequence_does_not_block_a_completion` (now `a_mark_and_a_replacement_of_the_next_sequence_do_not_block_a_completion`) and `no_fence_of_a_higher_sequence_blocks_a_repeated_vote` failed before the fix.

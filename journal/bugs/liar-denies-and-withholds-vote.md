@@ -9,4 +9,4 @@
 **Fix.** A writer [stores the blob first](../blob-before-header.md) and [announces the header](../intents.md), so the successor finishes it and needs no denials, even if its holder is silent. A rule by which the holder votes for the
 replacement was built and withdrawn, because two states could be certified at one sequence through it.
 
-**Test.** `a_chain_continues_if_a_liar_denies_and_does_not_vote`.
+**Test.** `a_chain_continues_if_a_liar_promises_and_does_not_vote`.

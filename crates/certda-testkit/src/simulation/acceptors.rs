@@ -67,6 +67,13 @@ impl Acceptors {
 }
 
 impl Acknowledged {
+    /// A validator may omit a prepared intent once its fragment is gone.
+    pub fn remove_expired_intents(&mut self, may_be_expired: impl Fn(Timestamp) -> bool) {
+        (self.intents).retain(|_, intent| {
+            intent.is_confirmed() || !intent.get_timestamp().is_some_and(&may_be_expired)
+        });
+    }
+
     /// `self` dates from before the request of `round` arrived at a validator with an intact disk.
     pub fn check_response(&self, round: WriterRound, response: &Response) -> Result<(), Finding> {
         if self.round > Some(round) {

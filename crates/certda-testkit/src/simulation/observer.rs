@@ -191,7 +191,7 @@ impl World {
         request: &Request,
     ) -> Option<impl FnOnce(&Response) + Send + use<>> {
         let (round, world, request) = (get_round(request)?, self.clone(), request.clone());
-        let acknowledged = (self.acceptors.lock()).get_acknowledged(validator, round.app_id);
+        let mut acknowledged = (self.acceptors.lock()).get_acknowledged(validator, round.app_id);
         let voted_headers = (self.ledger.lock()).list_voted_headers(validator, round.app_id);
         Some(move |response: &Response| {
             if !is_acknowledgement(response) {
@@ -205,6 +205,7 @@ impl World {
                 _ => Ok(()),
             };
             if !world.cluster.lock().has_ever_lost_data(validator) {
+                acknowledged.remove_expired_intents(|timestamp| world.may_be_expired(timestamp));
                 result = result.and_then(|()| acknowledged.check_response(round, response));
             }
             if let Err((check, detail)) = result {

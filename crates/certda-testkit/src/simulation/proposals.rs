@@ -90,6 +90,13 @@ impl Proposals {
         self.header_timestamps.get(header).copied()
     }
 
+    pub fn find_latest_successor(&self, header: &StateHeader) -> Option<StateHeader> {
+        let successors = (self.header_timestamps.iter())
+            .filter(|(own, _)| own.is_successor_of(Some(header)))
+            .map(|(own, timestamp)| (*timestamp, *own));
+        successors.max().map(|(_, successor)| successor)
+    }
+
     pub fn find_lowest_fast_quorum(&self, header: &StateHeader) -> Option<usize> {
         let get_fast_quorum = |intent: &Intent| match intent.kind {
             IntentKind::Prepared { fast_quorum, .. } if intent.header == *header => {

@@ -12,14 +12,20 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Every writer has a wrong clock, and cannot reach `f` validators. Two of three
-/// are killed after a number of requests that covers each step of a failover and of two posts.
 #[tokio::test(start_paused = true)]
 async fn writers_that_are_killed_at_every_step_sign_one_chain() {
-    for (validator_count, has_fast_quorum) in [4, 5, 7]
-        .into_iter()
-        .flat_map(|count| [(count, false), (count, true)])
-    {
+    check_kills_at_every_step(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_with_a_fast_quorum_that_are_killed_at_every_step_sign_one_chain() {
+    check_kills_at_every_step(true).await;
+}
+
+/// Every writer has a wrong clock, and cannot reach `f` validators. Two of three
+/// are killed after a number of requests that covers each step of a failover and of two posts.
+async fn check_kills_at_every_step(has_fast_quorum: bool) {
+    for validator_count in [4, 5, 7] {
         let (world, app) = start_app(validator_count, &[], None).await;
         let (validator_count, max_faulty) = (
             usize::from(validator_count),
