@@ -5,13 +5,13 @@ use super::honest_app::{HonestApp, derive_block};
 use super::process::{Host, Process};
 use super::request_filter::filter_requests;
 use certda_client::{ReadError, WriteError, Writer};
-use certda_core::{Certificate, StateHeader, StateRoot, ValidatorIndex, Verified};
+use certda_core::{Certificate, Request, StateHeader, StateRoot, ValidatorIndex, Verified};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-const SYNCHRONIZE_PROBABILITY: f64 = 0.2;
+const SYNCHRONIZE_PROBABILITY: f64 = 0.3;
 const RETRY_PROBABILITY: f64 = 0.7;
 const EQUAL_BLOCK_PROBABILITY: f64 = 0.1;
 const TWO_CALL_PROBABILITY: f64 = 0.25;
@@ -20,12 +20,30 @@ pub(super) struct AppWriter<'app> {
     app: &'app HonestApp,
     pub process: Arc<Process>,
     writer: Writer,
-    /// No request reaches these.
-    unreached_validators: Arc<Mutex<Vec<ValidatorIndex>>>,
+    reach: Arc<Mutex<Reach>>,
     /// `synchronize` has reported the states of the earlier blocks, so a writer takes their content for new.
     first_retryable_index: AtomicUsize,
     /// The highest next sequence that the writer has reported.
     next_sequence: AtomicU64,
+}
+
+pub(super) type RequestPredicate = fn(&Request) -> bool;
+
+/// Which validators a writer's requests reach.
+struct Reach {
+    unreached_validators: Vec<ValidatorIndex>,
+    /// From the first request that the predicate accepts, these are not reached either.
+    failure: Option<(RequestPredicate, Vec<ValidatorIndex>)>,
+}
+
+impl Reach {
+    fn is_delivered(&mut self, validator: ValidatorIndex, request: &Request) -> bool {
+        if let Some((_, validators)) = self.failure.take_if(|(is_first, _)| is_first(request)) {
+            tracing::info!(?validators, "writer is failing");
+            self.unreached_validators.extend(validators);
+        }
+        !self.unreached_validators.contains(&validator)
+    }
 }
 
 /// Ends a call, even if its process is killed.
@@ -44,30 +62,42 @@ impl Drop for AppWriter<'_> {
 }
 
 impl<'app> AppWriter<'app> {
-    pub fn start(app: &'app HonestApp, host: Host, fast_quorum: usize) -> Self {
+    pub fn start(
+        app: &'app HonestApp,
+        host: Host,
+        fast_quorum: usize,
+        unreached_validators: Vec<ValidatorIndex>,
+    ) -> Self {
         let process = Process::start(&app.world, host);
-        let unreached_validators = Arc::new(Mutex::new(Vec::new()));
-        let unreached = unreached_validators.clone();
+        tracing::info!(host, fast_quorum, ?unreached_validators, "writer started");
+        let reach = Arc::new(Mutex::new(Reach {
+            unreached_validators,
+            failure: None,
+        }));
+        let shared_reach = reach.clone();
         let client = filter_requests(
             app.world.create_client(&process, None),
-            move |validator, _| !unreached.lock().contains(&validator),
+            move |validator, request| shared_reach.lock().is_delivered(validator, request),
         );
         let writer = Writer::new(client, app.key.clone(), app.grant.clone())
             .and_then(|writer| writer.with_fast_quorum(fast_quorum));
-        tracing::info!(host, fast_quorum, "writer started");
         Self {
             app,
             process,
             writer: writer.expect("the grant and fast_quorum are valid"),
-            unreached_validators,
+            reach,
             first_retryable_index: AtomicUsize::new(0),
             next_sequence: AtomicU64::new(0),
         }
     }
 
-    pub fn set_unreached_validators(&self, validators: Vec<ValidatorIndex>) {
-        tracing::info!(host = self.process.host, ?validators, "writer is failing");
-        *self.unreached_validators.lock() = validators;
+    /// No request reaches `validators` from the first one that `is_first_lost` accepts.
+    pub fn schedule_failure(
+        &self,
+        is_first_lost: RequestPredicate,
+        validators: Vec<ValidatorIndex>,
+    ) {
+        self.reach.lock().failure = Some((is_first_lost, validators));
     }
 
     pub async fn flush_requests(&self) {

@@ -1,6 +1,6 @@
 //! An app whose writers are killed at any point, or keep running beside their successors.
 
-use super::app_writer::AppWriter;
+use super::app_writer::{AppWriter, RequestPredicate};
 use super::blocks::Blocks;
 use super::faults::{Fault, inject_fault};
 use super::ledger::{Certifiable, Finding};
@@ -9,7 +9,9 @@ use super::process::Host;
 use super::scripted_app::ScriptedApp;
 use super::world::World;
 use bytes::Bytes;
-use certda_core::{AppGrant, Ed25519SecretKey, StateHeader, StateRoot, to_milliseconds};
+use certda_core::{
+    AppGrant, Ed25519SecretKey, Request, StateHeader, StateRoot, ValidatorIndex, to_milliseconds,
+};
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
@@ -23,6 +25,15 @@ use tokio::time::{sleep, timeout};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 /// A write takes at most three round trips, and a takeover before it up to seven more.
 const ROUND_TRIP_COUNTS: [u64; 2] = [3, 10];
+/// The requests at which a failing writer stops reaching some validators.
+const FAILURE_STEPS: [RequestPredicate; 6] = [
+    |request| matches!(request, Request::Prepare { .. }),
+    |request| matches!(request, Request::ConfirmIntent(_)),
+    |request| matches!(request, Request::Propose(own) if own.body.subject().state_header().is_some()),
+    |request| matches!(request, Request::SubmitCertificate { .. }),
+    |request| matches!(request, Request::StoreBlob(_)),
+    |request| matches!(request, Request::AcceptMark { .. }),
+];
 
 pub(super) struct HonestApp {
     pub world: Arc<World>,
@@ -99,7 +110,7 @@ impl HonestApp {
         app.process.kill();
     }
 
-    fn start_writer(&self) -> AppWriter<'_> {
+    fn start_writer(&self, unreached_validators: Vec<ValidatorIndex>) -> AppWriter<'_> {
         let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
         let validator_count = thresholds.validator_count();
         let fast_quorum = match self.world.scenario.writers.has_fast_quorums {
@@ -110,7 +121,15 @@ impl HonestApp {
             self.world.count_event("app/lower_fast_quorum");
         }
         self.world.proposals.lock().add_writer(self.key.app_id());
-        AppWriter::start(self, random.choose_item(&self.hosts), fast_quorum)
+        let host = random.choose_item(&self.hosts);
+        AppWriter::start(self, host, fast_quorum, unreached_validators)
+    }
+
+    fn draw_validators(&self, max_count: usize) -> Vec<ValidatorIndex> {
+        let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
+        let mut validators = random.shuffle_items(thresholds.validator_indexes());
+        validators.truncate(random.draw_count(1..=max_count));
+        validators
     }
 
     fn draw_round_trips(&self, max_count: u64) -> Duration {
@@ -128,8 +147,13 @@ impl HonestApp {
 
     /// Dropping `successor` starts the next writer.
     async fn run_writer(&self, successor: oneshot::Sender<()>) {
-        let (world, writer) = (&self.world, self.start_writer());
+        let world = &self.world;
         let (scenario, random) = (&world.scenario, &world.random);
+        // Successive writers then hear from different quorums.
+        let writer = self.start_writer(match random.draw_chance(0.3) {
+            true => self.draw_validators(scenario.thresholds.max_faulty()),
+            false => Vec::new(),
+        });
         let post_burst = || writer.process.run_task(writer.post_burst());
         let post_until_failure = async {
             while world.is_injecting_faults() && !random.draw_chance(scenario.app_crash_probability)
@@ -172,12 +196,17 @@ impl HonestApp {
     /// In its last moments a writer may reach only some validators.
     async fn wait_for_crash(&self, writer: &AppWriter<'_>, lifetime: Duration) {
         let (thresholds, random) = (self.world.scenario.thresholds, &self.world.random);
+        let validators = self.draw_validators(thresholds.validator_count());
+        if random.draw_chance(0.6) {
+            // The first three steps leave a header that a takeover must finish or drop.
+            let step_count = random.choose_item(&[3, FAILURE_STEPS.len()]);
+            writer.schedule_failure(random.choose_item(&FAILURE_STEPS[..step_count]), validators);
+            return sleep(lifetime + self.draw_round_trips(ROUND_TRIP_COUNTS[1])).await;
+        }
         let full_reach = random.draw_duration(0..=to_milliseconds(lifetime));
         sleep(full_reach).await;
-        if random.draw_chance(0.6) {
-            let mut validators = random.shuffle_items(thresholds.validator_indexes());
-            validators.truncate(random.draw_count(1..=validators.len() - 1));
-            writer.set_unreached_validators(validators);
+        if random.draw_chance(0.5) {
+            writer.schedule_failure(|_| true, validators);
         }
         sleep(lifetime - full_reach).await;
     }
@@ -206,7 +235,7 @@ impl HonestApp {
 
     /// P4: with all honest validators ready, a new state is certified within seconds.
     pub async fn check_progress(&self) {
-        let (writer, mut last_error) = (self.start_writer(), None);
+        let (writer, mut last_error) = (self.start_writer(Vec::new()), None);
         let post = async {
             loop {
                 let state_root = StateRoot(self.world.random.draw_bytes());

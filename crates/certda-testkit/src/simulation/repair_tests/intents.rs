@@ -10,7 +10,7 @@ use certda_core::StateHeader;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 #[tokio::test(start_paused = true)]
 async fn writers_that_are_killed_at_every_step_sign_one_chain() {
@@ -162,4 +162,56 @@ async fn known_issue_a_writer_posts_beside_one_that_never_pauses() {
         is_posted,
         "known issue: a busy writer keeps preempting another"
     );
+}
+
+/// The header is signed on the liar's answer, and reaches nobody. Each successor needs the liar's promise.
+#[tokio::test(start_paused = true)]
+async fn no_false_promise_drops_a_signed_header() {
+    for behavior in [
+        ValidatorBehavior::DiscardPrepares,
+        ValidatorBehavior::PromiseLies,
+    ] {
+        let (world, app) = start_app(4, &[(3, behavior)], None).await;
+        for sequence in 1..=60 {
+            let is_signed = Arc::new(AtomicBool::new(false));
+            let shared_flag = is_signed.clone();
+            let (process, writer) = app.start_writer(app.primary, move |_, request| {
+                let is_header = find_proposed_header(request).is_some();
+                shared_flag.fetch_or(is_header, Ordering::Relaxed);
+                !is_header && !matches!(request, Request::ConfirmIntent(_))
+            });
+            let state_root = StateRoot(world.random.draw_bytes());
+            process.spawn(async move { drop(post_state(&writer, OneCall, state_root).await) });
+            let timeout = Duration::from_secs(3);
+            assert!(
+                world
+                    .wait_until(timeout, || is_signed.load(Ordering::Relaxed))
+                    .await
+            );
+            process.kill();
+
+            let (process, successor) = app.start_writer(app.primary, |validator, request| {
+                validator != TARGET || !matches!(request, Request::PromiseRound(_))
+            });
+            assert_eq!(successor.synchronize().await.unwrap(), sequence + 1);
+            successor.flush().await;
+            process.kill();
+        }
+        finish_test(&world);
+    }
+}
+
+/// The second quorum has both holders, and too few other validators to drop their intent.
+#[tokio::test(start_paused = true)]
+async fn a_sequence_that_was_reported_as_free_is_not_taken_by_a_dropped_intent() {
+    let (world, app) = start_app(4, &[], None).await;
+    app.interrupt_prepare(app.primary, OneCall, &[0, 1]).await;
+    for unreached_index in [0, 3] {
+        let (process, writer) = app.start_writer(app.add_host(), move |validator, _| {
+            validator.0 != unreached_index
+        });
+        assert_eq!(writer.synchronize().await.unwrap(), 1);
+        process.kill();
+    }
+    finish_test(&world);
 }
