@@ -4,13 +4,14 @@ use super::app_writer::{AppWriter, RequestPredicate};
 use super::blocks::Blocks;
 use super::faults::{Fault, inject_fault};
 use super::ledger::{Certifiable, Finding};
-use super::probe::list_app_states;
+use super::probe::{list_app_states, list_holders, query_app_state};
 use super::process::Host;
 use super::scripted_app::ScriptedApp;
 use super::world::World;
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, Ed25519SecretKey, Request, StateHeader, StateRoot, ValidatorIndex, to_milliseconds,
+    AppGrant, AppState, Ed25519SecretKey, Request, StateHeader, StateRoot, ValidatorIndex,
+    to_milliseconds,
 };
 use futures::StreamExt;
 use futures::future::join;
@@ -278,13 +279,20 @@ impl HonestApp {
             && !validators.is_empty()
     }
 
-    /// Whether a quorum of the honest validators has no binding lock at the sequence of `header`.
+    /// Whether a quorum of the honest validators has neither a fragment of the blob of `header`, nor a
+    /// binding lock at its sequence.
     async fn is_droppable(&self, header: &StateHeader) -> bool {
-        let states = list_app_states(&self.world, header.app_id).await;
-        let unlocked = states.iter().filter(|state| {
-            (state.locks.get_at_sequence(header.sequence).iter()).all(|lock| !lock.is_binding())
-        });
-        unlocked.count() >= self.world.scenario.thresholds.quorum()
+        let holders = list_holders(&self.world, header.blob_id).await;
+        let mut absent_count = 0;
+        for index in self.world.scenario.list_honest() {
+            let is_unlocked = |state: AppState| {
+                (state.locks.get_at_sequence(header.sequence).iter()).all(|lock| !lock.is_binding())
+            };
+            let state = query_app_state(&self.world, index, header.app_id).await;
+            absent_count +=
+                usize::from(!holders.contains(&index) && state.is_some_and(is_unlocked));
+        }
+        absent_count >= self.world.scenario.thresholds.quorum()
     }
 
     /// The final states, by sequence.

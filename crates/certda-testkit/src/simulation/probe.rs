@@ -115,16 +115,25 @@ pub(super) async fn check_signed_blobs(
 pub(super) async fn list_app_states(world: &World, app_id: AppId) -> Vec<AppState> {
     let mut states = Vec::new();
     for index in world.scenario.list_honest() {
-        let request = Request::GetStates {
-            app_id,
-            from: 0,
-            count: 0,
-        };
-        if let Some(Response::States(answer)) = query_index(world, index, request).await {
-            states.push(answer.app_state);
-        }
+        states.extend(query_app_state(world, index, app_id).await);
     }
     states
+}
+
+pub(super) async fn query_app_state(
+    world: &World,
+    index: ValidatorIndex,
+    app_id: AppId,
+) -> Option<AppState> {
+    let request = Request::GetStates {
+        app_id,
+        from: 0,
+        count: 0,
+    };
+    match query_index(world, index, request).await? {
+        Response::States(answer) => Some(answer.app_state),
+        _ => None,
+    }
 }
 
 /// `None` if the validator is not running.
@@ -138,7 +147,6 @@ pub(super) async fn query_index(
 }
 
 /// The honest validators that serve a valid fragment of the blob.
-#[cfg(test)]
 pub(super) async fn list_holders(world: &World, blob_id: BlobId) -> Vec<ValidatorIndex> {
     let (codec, mut holders) = (world.network.codec(), Vec::new());
     for index in world.scenario.list_honest() {

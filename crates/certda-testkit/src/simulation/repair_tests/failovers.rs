@@ -4,7 +4,7 @@
 
 use super::super::process::Host;
 use super::failover_app::WriteFlow::{FastQuorum, OneCall, TwoCalls};
-use super::failover_app::{FailoverApp, create_block};
+use super::failover_app::{FailoverApp, create_block, find_proposed_header, post_state};
 use super::*;
 use certda_client::WriteError;
 use certda_core::{ProposalBody, Record, SignedHeader};
@@ -171,6 +171,40 @@ async fn known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires()
     world.block_links(&[0, 1], &[2, 3], EXPIRY_DURATION);
     sleep(EXPIRY_DURATION).await;
     assert_chain_continues(&app, app.add_host(), "a lock outlasts its blob").await;
+}
+
+/// The header reaches nobody. Two validators keep its blob 200 s longer than the other three.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: each takeover renews the last fragments")]
+async fn known_issue_a_chain_continues_once_the_last_fragments_of_an_intent_expire() {
+    let (world, app) = start_app(5, &[], RETENTION).await;
+    let (process, writer) = app.start_writer(app.primary, |_, request| {
+        find_proposed_header(request).is_none()
+    });
+    let state_root = StateRoot([1; 32]);
+    post_state(&writer, TwoCalls, state_root).await.unwrap_err();
+    process.kill();
+    sleep(Duration::from_secs(200)).await;
+    let signer = ScriptedApp::new(&world, app.primary, (app.key.clone(), app.grant.clone()));
+    let draft = signer.encode_draft(None, state_root, create_block(state_root), true);
+    let peers = [0, 1, 2, 3, 4];
+    world.block_links(&peers, &peers, Duration::from_secs(250));
+    signer.propose_blob(&draft, &to_indexes(&[0, 1])).await;
+    sleep(Duration::from_secs(250)).await;
+    assert_eq!(
+        list_holders(&world, draft.header.blob_id).await,
+        to_indexes(&[0, 1])
+    );
+    // Each attempt lasts for 180 s, so the second one outlasts the retention of those two.
+    let _ = app.continue_chain(app.primary).await;
+    let result = app.continue_chain(app.primary).await;
+    sleep(EXPIRY_DURATION).await;
+    app.continue_chain(app.primary).await.unwrap();
+    finish_test(&world);
+    assert!(
+        result.is_ok(),
+        "known issue: each takeover renews the last fragments: {result:?}"
+    );
 }
 
 /// `n = 5`, so `q = 4` and `k = 3`.
