@@ -15,6 +15,7 @@ use certda_core::{
 };
 use stateright::{Model, Property};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 const HEADERS: [u8; 2] = [0, 1];
@@ -43,8 +44,9 @@ pub struct Scenario {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Node {
-    memory: AppState,
-    disk: AppState,
+    /// Shared between states, since most steps change one node at most.
+    memory: Arc<AppState>,
+    disk: Arc<AppState>,
     /// A vote that waits for the sync of its lock: the header and the timestamp.
     unsynced_vote: Option<(u8, u8)>,
     boot_count: u8,
@@ -130,15 +132,16 @@ impl State {
 impl Node {
     /// Drops what no rule reads at a single sequence, so that equivalent states are one.
     fn apply_record(&mut self, record: &Record) {
-        self.memory.apply_record(record);
-        self.memory.equivocation = None;
-        self.memory.unresolved = UnresolvedVotes::EMPTY;
+        let memory = Arc::make_mut(&mut self.memory);
+        memory.apply_record(record);
+        memory.equivocation = None;
+        memory.unresolved = UnresolvedVotes::EMPTY;
         let normalize_lock = |lock: &Lock| {
             let mut lock = lock.clone();
             lock.proposal.signed_header.timestamp = Timestamp(0);
             lock
         };
-        self.memory.locks = self.memory.locks.iter().map(normalize_lock).collect();
+        memory.locks = memory.locks.iter().map(normalize_lock).collect();
     }
 
     fn merge_answer(&mut self, answer: &AppState) {
@@ -238,7 +241,7 @@ impl Scenario {
                 .as_ref()
                 .is_some_and(|recovery| recovery.has_lost_locks);
         let disk = if is_wiped {
-            AppState::default()
+            Arc::default()
         } else {
             node.disk.clone()
         };
@@ -429,7 +432,7 @@ impl Model for Scenario {
         // The headers are interchangeable, so the first vote is always for header 0.
         let header_count = if state.has_accepted_proposal { 2 } else { 1 };
         for (index, node) in self.list_nodes().zip(&state.nodes) {
-            let has_state = node.memory != AppState::default();
+            let has_state = *node.memory != AppState::EMPTY;
             // After the prelude the second header needs no votes: a forgotten lock is the failure.
             for header in HEADERS
                 .into_iter()
