@@ -118,6 +118,29 @@ async fn acceptances_from_different_vote_windows_do_not_add_up() {
     assert_eq!(cluster.list_signed_headers(), []);
 }
 
+/// No validator checks the age of a confirmed intent, so only the writer can expire the answers.
+#[tokio::test(start_paused = true)]
+async fn confirmations_from_different_vote_windows_do_not_add_up() {
+    let vote_window = TIMEOUT / 4;
+    let cluster = Cluster::with_parameters(Parameters {
+        vote_window,
+        clock_allowance: vote_window / 4,
+        ..Parameters::default()
+    });
+    let writer = cluster.start_writer().await;
+    let blob = writer.post_blob(create_block(0)).await.unwrap();
+    cluster.set_fault(4..7, Fault::DropsConfirmations);
+    let exchange_validators = async {
+        sleep(vote_window / 2).await;
+        cluster.set_fault(0..3, Fault::DropsConfirmations);
+        sleep(vote_window / 2).await;
+        cluster.map_validators(4..7, |validator| validator.fault = None);
+    };
+    let (result, ()) = join(writer.post_state(&blob, ROOT, None), exchange_validators).await;
+    assert_matches!(result, Err(WriteError::NoQuorum { vote_count: 4, .. }));
+    assert_eq!(cluster.list_signed_headers(), []);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_preempted_writer_finishes_the_header_of_the_other_one() {
     let cluster = Cluster::new();

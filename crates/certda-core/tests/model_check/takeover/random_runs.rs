@@ -4,7 +4,7 @@ use super::*;
 use std::mem::discriminant;
 
 /// The tables are discarded after this many runs, which bounds the memory.
-const BATCH_LENGTH: u64 = 500;
+const BATCH_LENGTH: u64 = 25;
 
 /// Deliveries outweigh the other kinds of action, so that writers get far before a fault or a takeover.
 fn select_step(
