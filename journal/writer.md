@@ -54,6 +54,15 @@ would fail once. Each call causes at most one successful round, so two writers c
   any blob above 10 s of age again. That check first ran before the window, one call at a time, which would have limited a backlog to one state for each round trip.
 - **Wait for a validator whose response time is unknown.** After an outage, the first window then waited a round trip for two silent validators. Flow control took the longer
   write for congestion, and at a round trip of 1.5 s refused 40 of the 100 writes that began 20 s after the outage. A writer now waits only for validators that have answered in time.
+- **A writer that holds a round knows its chain.** An independent test of killed writers found four wrong answers of a writer that had not yet learned of its successor.
+  `SequenceRequired` named a next sequence that was taken, or an older equal state than the latest, or came for a call whose own block the successor had finished.
+  `SequenceGap` came for the true next sequence while the window had no quorum. Each of these answers now needs a quorum's acceptance of a request that was sent after the call arrived,
+  and a call whose header was sent gets `Preempted`. The tests are in `stale_writers.rs`.
+- **A signed header may be signed again at any time.** The model showed a writer that returned after a whole retention, and certified a header that its successor had dropped as lost.
+  A writer now abandons a block or a takeover after half of the retention, and takes a new round.
+- **The first mark can replace a stored fence.** It cannot: the model certified a denied header at a sequence that had been reported as free. A fence stays for good, and costs nothing.
+- **A call that finds its writer preempted may always take over at once.** A writer that posted without a pause then starved every other one for over 30 s.
+  It now backs off if its own round was accepted within the last four round trips.
 - **Any verified head ends a request.** A liar could then restart a takeover with each of an app's old certificates. Only requests for a header accept one.
 
 ## Size

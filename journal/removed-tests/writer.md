@@ -31,4 +31,5 @@ All are in `crates/certda-client/tests/writes`. `recovery.rs` became `failover.r
 | `a_call_with_an_unknown_outcome_*`; `no_header_is_signed_while_*`; `post_state_retrieves_nothing_when_*`; `a_pending_state_*_after_its_blob_has_expired` | A block without a quorum may be dropped |
 | `a_restart_finishes_a_proposal_*`; `retries_after_a_crash_with_a_full_window_*` | The retries pass their sequences |
 | `a_running_writer_that_another_one_overtook_*` | A call without a sequence continues after the other writer's states, instead of getting `Conflict` |
+| `a_blob_that_expires_while_its_header_waits_*` | Waited for a slow log. It now waits for a lost intent, and expects every signed header to be finished |
 | `post_state_sends_missing_fragments_*`; `waiting_state_posts_hold_*` | There is no cache: a needed fragment is always retrieved, and a waiting post holds nothing |

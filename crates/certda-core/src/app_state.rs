@@ -18,7 +18,7 @@ pub struct AppState {
     pub locks: Locks,
     /// The first equivocation seen.
     pub equivocation: Option<EquivocationProof>,
-    /// From format versions 2 and 3. Until the first mark, only headers signed later get a vote.
+    /// From format versions 2 and 3. Only headers signed later get a vote.
     pub fence: Option<Timestamp>,
     /// Never sent. The store encodes it after the other fields.
     #[borsh(skip)]
@@ -247,12 +247,11 @@ impl AppState {
             Record::Certificate(certificate) => self.apply_certificate(certificate),
             Record::Grant(grant) if self.is_new_grant(grant) => self.grant = Some(grant.clone()),
             Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
-            Record::Fence { timestamp, .. } if self.intents.mark.is_none() => {
+            Record::Fence { timestamp, .. } => {
                 self.fence = self.fence.max(Some(*timestamp));
             }
             Record::Mark(mark) if self.is_new_mark(mark) => {
                 self.intents.apply_mark(mark);
-                self.fence = None;
             }
             Record::AttestedHeader(attested)
                 if self.is_in_window(attested.proposal.header().sequence) =>

@@ -276,17 +276,18 @@ impl Reservation {
     }
 
     /// Requires twice the duration of recent blocks. A call that has hardly waited passes below
-    /// `MAX_CONCURRENCY_NEAR_TIMEOUT`, or an outdated latency would never be measured again. So does
-    /// the only write: after its refusal the later calls would start a takeover, and delay its retry again.
+    /// `MAX_CONCURRENCY_NEAR_TIMEOUT`, or an outdated latency would never be measured again. The only
+    /// write needs no margin: after its refusal the later calls would start a takeover, and delay its retry again.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
         let state = self.admission.state.lock();
         let (delay, block_duration) = (
             self.arrived_at.elapsed(),
             state.sustained_latency * self.block_round_trip_count,
         );
-        let is_exempt = state.running.is_empty()
-            || (delay <= self.timeout / 10 && state.running.len() < MAX_CONCURRENCY_NEAR_TIMEOUT);
-        if is_exempt || delay + 2 * block_duration <= self.timeout {
+        let is_exempt =
+            delay <= self.timeout / 10 && state.running.len() < MAX_CONCURRENCY_NEAR_TIMEOUT;
+        let margin_factor = if state.running.is_empty() { 1 } else { 2 };
+        if is_exempt || delay + margin_factor * block_duration <= self.timeout {
             return Ok(());
         }
         let cause =

@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// A blob is stored again once the retention divided by this has passed.
+/// A later writer may have to finish the header, so a blob is stored again once the retention divided
+/// by this has passed.
 const RENEWAL_DIVISOR: u32 = 8;
 /// An older blob may have been lost with more than `f` disks, and its header would block the chain.
 const MAX_UNCHECKED_BLOB_AGE: Duration = Duration::from_secs(10);
@@ -36,23 +37,6 @@ pub(super) fn create_storage_exchange(
         Request::StoreBlob(create_blob_proposal(context, blob_id, timestamp))
     })
     .in_chain(header.sequence, None)
-}
-
-/// Returns the timestamp of the new promises.
-pub(super) async fn store_blob(
-    context: &Arc<Context>,
-    header: &StateHeader,
-    fragments: Fragments,
-) -> Result<Timestamp, Interruption> {
-    let mut exchange = create_storage_exchange(context, header, fragments);
-    (exchange.collect_acceptances(context.thresholds().quorum())).await?;
-    Ok(exchange.timestamp())
-}
-
-/// A later writer may have to finish the header, so its blob must not be about to expire.
-pub(super) fn is_renewal_due(context: &Context, blob_age: Duration) -> bool {
-    let retention = context.client.network.parameters().retention;
-    retention.is_some_and(|retention| blob_age > retention / RENEWAL_DIVISOR)
 }
 
 impl Announcement {
@@ -92,14 +76,21 @@ impl Announcement {
     ) -> Result<(), Interruption> {
         let (mut timestamp, sequence) = (certificate.timestamp, self.header.sequence);
         let age = context.get_corrected_time().duration_since(timestamp);
-        if age > MAX_UNCHECKED_BLOB_AGE || is_renewal_due(context, age) {
-            let storage = store_blob(context, &self.header, Fragments::OfCertificate(certificate));
-            timestamp = storage.await.map_err(|interruption| match interruption {
-                Interruption::BlobUnavailable(error) => {
-                    Interruption::UnreadableBlob { sequence, error }
+        let retention = context.client.network.parameters().retention;
+        if age > MAX_UNCHECKED_BLOB_AGE || retention.is_some_and(|own| age > own / RENEWAL_DIVISOR)
+        {
+            let fragments = Fragments::OfCertificate(certificate);
+            let mut exchange = create_storage_exchange(context, &self.header, fragments);
+            match exchange
+                .collect_acceptances(context.thresholds().quorum())
+                .await
+            {
+                Err(Interruption::BlobUnavailable(error)) => {
+                    return Err(Interruption::UnreadableBlob { sequence, error });
                 }
-                interruption => interruption,
-            })?;
+                result => result?,
+            }
+            timestamp = exchange.timestamp();
         }
         self.confirm_intent(context, timestamp).await
     }

@@ -156,6 +156,7 @@ impl CallQueue {
             arrived_at: Instant::now(),
             deadline,
             has_held_round: false,
+            is_sent: false,
             answer,
         });
         let idle_driver = state.idle_driver.take();

@@ -72,7 +72,9 @@ pub(super) struct Call {
     pub deadline: Instant,
     /// A quorum has accepted the writer's round while this call waited.
     pub has_held_round: bool,
-    /// Its answer depends on whether another writer has been active, which only a new round shows.
+    /// Validators may have a header for this call, which a later writer may finish.
+    pub is_sent: bool,
+    /// Its answer depends on whether another writer has been active, which only a quorum can show.
     pub needs_view: bool,
     pub answer: oneshot::Sender<Result<Answer, WriteError>>,
 }
@@ -83,6 +85,8 @@ pub(super) struct Gap {
     pub sequence: u64,
     /// When the window last grew.
     pub since: Instant,
+    /// For the calls before this index, a quorum has shown that no other writer has filled the gap.
+    pub view_index: u64,
     /// A post of `sequence` is being received, or will probably be retried.
     pub is_expected: bool,
     /// A post of `sequence` is being received.
@@ -104,6 +108,11 @@ impl Calls {
         self.0
             .iter()
             .find(|call| call.sequence.is_none_or(|own| own == end_sequence))
+    }
+
+    /// Follows the index of every waiting call.
+    pub fn get_end_index(&self) -> u64 {
+        self.0.back().map_or(0, |call| call.index + 1)
     }
 
     pub fn find_call(&mut self, index: u64) -> Option<&mut Call> {
@@ -180,7 +189,10 @@ impl Calls {
             expired.contains(&call.index).then_some(())?;
             Some(Err(
                 match gap.zip(call.sequence).filter(|_| call.deadline > now) {
-                    Some((gap, sequence)) if !gap.is_expected || Some(sequence) > max_sequence => {
+                    Some((gap, sequence))
+                        if call.index < gap.view_index
+                            && (!gap.is_expected || Some(sequence) > max_sequence) =>
+                    {
                         WriteError::SequenceGap {
                             sequence,
                             next_sequence: gap.sequence,

@@ -39,6 +39,8 @@ pub(super) struct Context {
     pub retrieval_budget: Mutex<Arc<dyn RetrievalBudget>>,
     /// May hold the write-ahead log of an earlier release.
     pub app_directory: OnceLock<PathBuf>,
+    /// When the chain's oldest unfinished block or takeover started, on the local clock.
+    pub chain_started_at: Mutex<Option<Timestamp>>,
     /// The chain's requests in flight, each with its sequence. They explain a call's timeout.
     requests: Mutex<Vec<(u64, Weak<Mutex<QuorumCollector>>)>>,
 }
@@ -56,6 +58,7 @@ impl Context {
             offers: BlobOffers::default(),
             retrieval_budget: Mutex::new(super::retrieval::create_default_budget()),
             app_directory: OnceLock::new(),
+            chain_started_at: Mutex::default(),
             requests: Mutex::default(),
             client,
             key,
@@ -127,6 +130,15 @@ impl Context {
             };
             blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })
         }
+    }
+
+    /// After a retention, another writer may drop a header as lost. A writer that was paused or cut off
+    /// for that long must not sign it again, nor rely on its earlier promises.
+    pub fn is_chain_outdated(&self) -> bool {
+        let retention = self.client.network.parameters().retention;
+        (retention.zip(*self.chain_started_at.lock())).is_some_and(|(retention, started_at)| {
+            self.client.environment.now().duration_since(started_at) > retention / 2
+        })
     }
 
     pub fn register_request(&self, sequence: u64, collector: &Arc<Mutex<QuorumCollector>>) {

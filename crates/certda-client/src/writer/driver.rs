@@ -3,7 +3,6 @@
 //! Its task runs only while a call waits. A header that is still in flight then is left to the next
 //! takeover, so an idle writer holds no block.
 
-use super::announcement::{is_renewal_due, store_blob};
 use super::ballot::{Ballot, certify_header};
 use super::calls::{Answer, Call, CallKind, Calls, Gap, WINDOW_LENGTH};
 use super::chain::{Chain, Event, Step};
@@ -16,6 +15,7 @@ use super::preparation::{BlobStorage, Block, Preparation, Prepared};
 use super::rounds::RoundSchedule;
 use super::takeover::{collect_promises, send_mark, store_candidate};
 use crate::ReadError;
+use certda_core::Timestamp;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -37,8 +37,10 @@ pub(super) struct Driver {
     chain: Chain,
     rounds: RoundSchedule,
     calls: Calls,
-    /// The calls before this index arrived before the current round was sent.
+    /// The calls before this index arrived before a request that shows the writer's round to be the
+    /// highest. It counts once the round is marked.
     view_index: u64,
+    round_started_at: Timestamp,
     /// When the window last grew, or a takeover ended.
     advanced_at: Instant,
     window_permits: Arc<Semaphore>,
@@ -64,6 +66,7 @@ impl Driver {
             rounds: RoundSchedule::new(&context),
             calls: Calls::default(),
             view_index: 0,
+            round_started_at: Timestamp::default(),
             advanced_at: Instant::now(),
             window_permits: Arc::new(Semaphore::new(permit_count)),
             blocks: BTreeMap::new(),
@@ -103,6 +106,9 @@ impl Driver {
         if !self.has_calls() {
             return;
         }
+        let block_start = self.blocks.first_key_value().map(|(_, own)| own.started_at);
+        let round_start = (!self.chain.is_marked()).then_some(self.round_started_at);
+        *self.context.chain_started_at.lock() = round_start.or(block_start);
         let takeover_event = self.takeover_events.as_mut().map(|own| own.1.recv());
         let preparation = self.preparation.as_mut().map(|own| &mut own.1);
         tokio::select! {
@@ -185,6 +191,7 @@ impl Driver {
         (self.chain.is_marked() && self.calls.find_next_call(sequence).is_none()).then(|| Gap {
             sequence,
             since: self.advanced_at,
+            view_index: self.view_index,
             is_expected: self.expected_posts.is_expected(sequence),
             is_announced: self.expected_posts.is_announced(sequence),
         })
@@ -223,11 +230,8 @@ impl Driver {
             self.rounds.sign_next_round(&self.context),
         );
         self.chain.begin_takeover(round);
-        self.view_index = self
-            .calls
-            .0
-            .back()
-            .map_or(self.view_index, |call| call.index + 1);
+        self.view_index = self.calls.get_end_index();
+        self.round_started_at = context.client.environment.now();
         let (head, events) = (self.chain.head().cloned(), self.create_event_sender());
         self.start_step(async move { collect_promises(&context, round, head, events).await });
     }
@@ -314,15 +318,11 @@ impl Driver {
                 } => {
                     self.history.lock().record_signature(&header);
                     let block = self.blocks.get(&header.sequence);
-                    let age = block.and_then(|own| Some(own.announced_at?.elapsed()));
                     let fragments = match block.map(|own| &own.storage) {
                         Some(BlobStorage::Unsent(blob)) => Fragments::OnRequest(blob.clone()),
                         _ => Fragments::OfHeader(header),
                     };
                     self.steps.push(Box::pin(async move {
-                        if age.is_some_and(|age| is_renewal_due(&context, age)) {
-                            store_blob(&context, &header, fragments.clone()).await?;
-                        }
                         let vote =
                             certify_header(&context, header, is_replacement, has_rival, fragments);
                         let (certificate, ballot) = vote.await?;
@@ -366,10 +366,12 @@ impl Driver {
                     .0
                     .iter_mut()
                     .for_each(|call| call.has_held_round = true);
+                self.rounds.record_acceptance();
                 if let Event::Announced { sequence } = &event
                     && let Some(block) = self.blocks.get_mut(sequence)
                 {
                     block.record_announcement(&self.context);
+                    self.view_index = self.view_index.max(block.view_index);
                 }
                 if let Event::Marked = event {
                     self.advanced_at = Instant::now();
@@ -415,7 +417,7 @@ impl Driver {
                 self.calls.fail_calls(&error.mark_pending(), |_| true)
             }
             Interruption::Failed(error) => self.calls.fail_calls(&error, |_| true),
-            Interruption::UnreadableBlob { .. } => {}
+            Interruption::UnreadableBlob { .. } | Interruption::Outdated => {}
             // The next takeover finishes or drops the header.
             Interruption::BlobUnavailable(_) => self.rounds.delay_next_round(&self.context),
         }
@@ -452,6 +454,7 @@ impl Driver {
 
     fn handle_preparation(&mut self, result: Result<Prepared, WriteError>) {
         let index = self.preparation.take().map(|own| own.0);
+        let end_index = self.calls.get_end_index();
         let Some(call) = index.and_then(|index| self.calls.find_call(index)) else {
             return;
         };
@@ -459,7 +462,7 @@ impl Driver {
             post.reservation = None;
         }
         let error = match result {
-            Ok(Prepared::New(block)) => {
+            Ok(Prepared::New(mut block)) => {
                 let Some(announcement) = self.chain.append_block(block.blob_id, block.state_root)
                 else {
                     return;
@@ -470,6 +473,7 @@ impl Driver {
                 self.history
                     .lock()
                     .record_attempt(announcement.header, call.index);
+                (call.is_sent, block.view_index) = (true, end_index);
                 self.blocks.insert(sequence, block);
                 return self.start_step(async move {
                     match storage {
@@ -483,11 +487,14 @@ impl Driver {
                     .map(|()| Event::Announced { sequence })
                 });
             }
-            Ok(Prepared::Repeated(FirstAttempt::Certain { sequence })) => {
-                call.needs_view = true;
-                call.sequence = (call.index < self.view_index).then_some(sequence);
-                return;
+            Ok(Prepared::Repeated(_)) if call.index >= self.view_index => {
+                return call.needs_view = true;
             }
+            Ok(Prepared::Repeated(FirstAttempt::Certain { sequence })) => {
+                return call.sequence = Some(sequence);
+            }
+            // The equal state may be this call's own, and a final error would deny that.
+            Ok(Prepared::Repeated(_)) if call.is_sent => WriteError::Preempted,
             Ok(Prepared::Repeated(FirstAttempt::Possible { sequence })) => {
                 WriteError::SequenceRequired {
                     equal_sequence: sequence,

@@ -15,6 +15,8 @@ pub(super) enum Interruption {
     Preempted(Box<WriterRound>),
     /// This head covers the request's sequence.
     Superseded(Box<Verified<Certificate>>),
+    /// The chain has waited for half of the retention.
+    Outdated,
     /// Validators lack their fragments, and the blob could not be read.
     BlobUnavailable(WriteError),
     /// Likewise, for a call's header that has no intent yet.
@@ -96,13 +98,13 @@ pub enum WriteError {
         /// The first sequence without a state.
         next_sequence: u64,
     },
-    /// A call without a sequence may be either a retry or a new state. Nothing was signed.
+    /// A call without a sequence may be either a retry or a new state. Nothing was sent for it.
     #[error(
         "this post needs a sequence: {}; for a new state, pass sequence {next_sequence}",
         describe_possible_retry(*equal_sequence)
     )]
     SequenceRequired {
-        /// Of a state with equal content, whose certificate the app may have received. `None` if the
+        /// Of the latest state with equal content, whose certificate the app may have received. `None` if the
         /// blob may be stored already, and the states of other writers are too many to search.
         equal_sequence: Option<u64>,
         /// The sequence that a new state would get.

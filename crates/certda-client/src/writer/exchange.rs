@@ -208,6 +208,13 @@ impl Exchange {
         {
             self.start_next_attempt();
         }
+        // After the attempt has taken its timestamp, which validators refuse after a further pause.
+        if self.sequence.is_some()
+            && self.attempt.ends_at.is_some()
+            && self.context.is_chain_outdated()
+        {
+            return Err(Interruption::Outdated);
+        }
         self.send_due_requests().await;
         let (due_at, wake_count) = {
             let collector = self.collector();

@@ -20,7 +20,7 @@ pub(super) async fn find_first_attempt(
     deadline: Instant,
 ) -> Result<Option<FirstAttempt>, WriteError> {
     let find_known = || (history.lock()).find_first_attempt(call_index, content, next_sequence);
-    if let Some(first_attempt) = find_known() {
+    if let Some(first_attempt @ FirstAttempt::Certain { .. }) = find_known() {
         return Ok(Some(first_attempt));
     }
     let ranges = history.lock().list_unsearched_ranges();

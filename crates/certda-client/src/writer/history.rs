@@ -23,7 +23,7 @@ pub(super) fn get_content(header: &StateHeader) -> StateContent {
 pub(super) enum FirstAttempt {
     /// The call is a retry of this state.
     Certain { sequence: u64 },
-    /// It may be a retry of this state, or of one of too many to search.
+    /// It may be a retry of this state, which is the latest equal one, or of one of too many to search.
     Possible { sequence: Option<u64> },
 }
 
@@ -178,22 +178,27 @@ impl PostHistory {
         next_sequence: u64,
     ) -> Option<FirstAttempt> {
         let is_equal = |own: &&Attempt| get_content(&own.header) == content;
-        let first_attempt = self.list_retried(call_index).find(is_equal);
-        let Some(sequence) = first_attempt.map(|own| own.header.sequence) else {
-            let mut states = self.foreign_states.iter();
-            let (sequence, _) = states.rfind(|(_, own)| **own == content)?;
-            return Some(FirstAttempt::Possible {
-                sequence: Some(*sequence),
-            });
-        };
-        let attempt = self.attempts.get_mut(&sequence)?;
-        if attempt.is_skipped && sequence < next_sequence {
-            return Some(FirstAttempt::Possible {
-                sequence: Some(sequence),
-            });
+        let equal_attempts = self.list_retried(call_index).filter(is_equal);
+        let sequences = Vec::from_iter(equal_attempts.map(|own| own.header.sequence));
+        if let Some(&sequence) = sequences.first()
+            && let Some(attempt) = self.attempts.get_mut(&sequence)
+            && !(attempt.is_skipped && sequence < next_sequence)
+        {
+            (attempt.call_index, attempt.ended_before, attempt.is_skipped) =
+                (call_index, None, false);
+            return Some(FirstAttempt::Certain { sequence });
         }
-        (attempt.call_index, attempt.ended_before, attempt.is_skipped) = (call_index, None, false);
-        Some(FirstAttempt::Certain { sequence })
+        let equal_states = self
+            .foreign_states
+            .iter()
+            .filter(|(_, own)| **own == content);
+        let sequence = equal_states
+            .map(|(sequence, _)| *sequence)
+            .chain(sequences)
+            .max();
+        sequence
+            .is_some()
+            .then_some(FirstAttempt::Possible { sequence })
     }
 
     /// The foreign states that must still be read. `None` if they are too many.

@@ -8,7 +8,7 @@ use super::context::Context;
 use super::error::WriteError;
 use super::first_attempt::find_first_attempt;
 use super::history::{FirstAttempt, PostHistory};
-use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Verified};
+use certda_core::{BlobId, Certificate, EncodedBlob, StateRoot, Timestamp, Verified};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,7 +28,9 @@ pub(super) struct Block {
     pub blob_id: BlobId,
     pub state_root: StateRoot,
     pub storage: BlobStorage,
-    pub announced_at: Option<Instant>,
+    pub started_at: Timestamp,
+    /// The calls before this index arrived before its intent was sent.
+    pub view_index: u64,
     pub permit: Permit,
     _window_permit: OwnedSemaphorePermit,
 }
@@ -41,7 +43,6 @@ fn count_round_trips(context: &Context, is_upload: bool) -> u32 {
 
 impl Block {
     pub fn record_announcement(&mut self, context: &Context) {
-        self.announced_at = Some(Instant::now());
         let is_upload = matches!(self.storage, BlobStorage::Unsent(_));
         (self.permit).set_round_trip_count(count_round_trips(context, is_upload));
     }
@@ -116,7 +117,8 @@ impl Preparation {
             blob_id,
             state_root,
             storage,
-            announced_at: None,
+            started_at: context.client.environment.now(),
+            view_index: 0,
             permit,
             _window_permit,
         })))

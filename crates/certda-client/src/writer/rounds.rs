@@ -6,8 +6,10 @@ use certda_core::WriterRound;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A takeover and one block take about this many round trips.
-const BACKOFF_ROUND_TRIP_COUNT: u32 = 4;
+/// A takeover with a candidate, and one block, take up to half of these round trips.
+const BACKOFF_ROUND_TRIP_COUNT: u32 = 16;
+/// Another writer cannot take a round and certify a block in fewer.
+const HANDOVER_ROUND_TRIP_COUNT: u32 = 4;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(super) struct RoundSchedule {
@@ -17,6 +19,8 @@ pub(super) struct RoundSchedule {
     /// The interruptions since this writer's last block.
     failure_count: u32,
     earliest_time: Instant,
+    /// When a quorum last accepted one of this writer's rounds.
+    accepted_at: Option<Instant>,
     random: fastrand::Rng,
 }
 
@@ -28,6 +32,7 @@ impl RoundSchedule {
             min_number: 0,
             failure_count: 0,
             earliest_time: Instant::now(),
+            accepted_at: None,
             random: fastrand::Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|index| {
                 seed[16 + index]
             }))),
@@ -49,6 +54,10 @@ impl RoundSchedule {
         self.earliest_time
     }
 
+    pub fn record_acceptance(&mut self) {
+        self.accepted_at = Some(Instant::now());
+    }
+
     pub fn record_progress(&mut self) {
         self.failure_count = 0;
     }
@@ -62,7 +71,12 @@ impl RoundSchedule {
         is_contended: bool,
     ) {
         self.min_number = self.min_number.max(round.number.saturating_add(1));
-        match is_contended || self.failure_count > 1 {
+        // Otherwise a writer that posts without a pause would end every other writer's takeover.
+        let handover = HANDOVER_ROUND_TRIP_COUNT * context.observations.lock().quorum_latency;
+        let is_recent = self
+            .accepted_at
+            .is_some_and(|time| time.elapsed() < handover);
+        match is_contended || is_recent || self.failure_count > 1 {
             true => self.delay_next_round(context),
             false => self.failure_count += 1,
         }
@@ -73,7 +87,7 @@ impl RoundSchedule {
         let unit = FIRST_BACKOFF.max(BACKOFF_ROUND_TRIP_COUNT * latency);
         let limit = unit.saturating_mul(2_u32.saturating_pow(self.failure_count));
         let limit = limit.min(MAX_BACKOFF.max(unit));
-        self.earliest_time = Instant::now() + limit * self.random.u32(256..=1024) / 1024;
+        self.earliest_time = Instant::now() + limit * self.random.u32(512..=1024) / 1024;
         self.failure_count = self.failure_count.saturating_add(1);
     }
 }

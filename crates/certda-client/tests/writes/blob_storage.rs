@@ -91,7 +91,9 @@ async fn a_blob_that_expires_while_its_header_waits_is_stored_again() {
     };
     let posts = join(post_block(&writer, 1), post_later_blocks);
     (timeout(3 * retention, join(posts, expire_later)).await).unwrap_err();
-    assert_eq!(fail_over(&cluster).await, 4);
+    let signed_count = cluster.list_signed_headers().len() as u64;
+    assert!(signed_count > 1);
+    assert_eq!(fail_over(&cluster).await, signed_count);
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,9 +47,15 @@ pub struct Cluster {
     started_at: Instant,
 }
 
-struct Connection {
+pub struct Connection {
     cluster: Arc<Cluster>,
     is_open: AtomicBool,
+}
+
+impl Connection {
+    pub fn reopen(&self) {
+        self.is_open.store(true, Ordering::Relaxed);
+    }
 }
 
 impl Cluster {
@@ -143,9 +149,15 @@ impl Cluster {
 
     /// The writers' background tasks can send nothing more.
     pub fn kill_writers(&self) {
-        for connection in self.connections.lock().drain(..) {
+        self.disconnect_writers();
+    }
+
+    pub fn disconnect_writers(&self) -> Vec<Arc<Connection>> {
+        let connections = std::mem::take(&mut *self.connections.lock());
+        for connection in &connections {
             connection.is_open.store(false, Ordering::Relaxed);
         }
+        connections
     }
 
     pub fn get_validator(&self, index: usize) -> MappedMutexGuard<'_, Validator> {

@@ -50,6 +50,8 @@ async fn a_running_writer_that_another_one_overtook_continues() {
     assert_matches!(result, Err(WriteError::Conflict { existing }) if existing.sequence == 1);
     assert_eq!(get_header(post_block(&writer, 3).await).sequence, 3);
     assert_eq!(get_header(post_block(&other_writer, 4).await).sequence, 4);
+    // The writer has sent this block before it learns of the equal one, which might then be its own.
+    assert_matches!(post_block(&writer, 4).await, Err(WriteError::Preempted));
     assert_sequence_required(post_block(&writer, 4).await, 4, 5);
     cluster.assert_no_equivocation();
 }

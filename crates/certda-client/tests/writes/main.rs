@@ -18,6 +18,7 @@ mod restoration;
 mod retries;
 mod retry_histories;
 mod sequences;
+mod stale_writers;
 mod submission;
 mod upgrade;
 mod validator;

@@ -79,7 +79,7 @@ fn only_an_own_vote_without_a_rival_is_an_ancestor() {
 }
 
 #[test]
-fn a_stored_fence_refuses_every_signature_up_to_its_timestamp_until_the_first_mark() {
+fn a_stored_fence_refuses_every_signature_up_to_its_timestamp() {
     let (fence, later) = (Timestamp(5), Timestamp(6));
     let mut state = AppState::default();
     state.apply_record(&create_fence(fence));
@@ -88,8 +88,7 @@ fn a_stored_fence_refuses_every_signature_up_to_its_timestamp_until_the_first_ma
     assert_eq!(vote(&state, fence), Err(Refusal::Fenced { fence }));
     assert_eq!(vote(&state, later), Ok(()));
     state.apply_record(&Record::Mark(create_mark(0, 0, LOCK_WINDOW)));
-    state.apply_record(&create_fence(fence));
-    assert_eq!(vote(&state, fence), Ok(()));
+    assert_eq!(vote(&state, fence), Err(Refusal::Fenced { fence }));
 }
 
 #[test]

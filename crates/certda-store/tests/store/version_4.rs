@@ -121,11 +121,8 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
         check_extended_content(&content, &opened, &chains, &records);
         for chain in &chains {
             let app = &opened.apps[&chain[0].header.app_id];
-            // The mark has ended the fence and the intent of version 3.
-            assert_eq!(
-                (app.intents.mark, app.fence),
-                (Some(create_mark(chain)), None)
-            );
+            // The mark has ended the intent of version 3.
+            assert_eq!(app.intents.mark, Some(create_mark(chain)));
             assert_eq!(app.intents.accepted, create_intents(chain));
             assert_eq!(app.locks[0].proposal.kind, ProposalKind::Replacement);
             let has_intent =

@@ -11,17 +11,17 @@ fn known_issue_an_unseen_lock_of_an_earlier_release_takes_a_free_sequence() {
     check_scenario(create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR));
 }
 
-/// Likewise, although the app has synchronized before the upgrade.
+/// The app has synchronized before the upgrade.
 #[test]
-#[should_panic(expected = "violated: no earlier block takes a sequence")]
-fn known_issue_the_first_mark_lifts_the_fence_of_a_denied_header() {
+fn the_fence_of_a_denied_header_outlasts_the_first_mark() {
     check_scenario(create_upgrade(DENIED_LOCK, FOUR));
 }
 
-/// No round refuses a signed header, and no promise expires.
+/// No round refuses a signed header. The model has no time, so its writers lack the rule that ends their
+/// work after half of the retention. This shows that the rule is needed.
 #[test]
 #[should_panic(expected = "violated: no earlier block takes a sequence")]
-fn known_issue_a_writer_that_is_paused_for_a_retention_takes_a_free_sequence() {
+fn without_its_time_limit_a_paused_writer_takes_a_free_sequence() {
     check_scenario(Scenario {
         expiry_count: 1,
         has_surviving_writers: true,

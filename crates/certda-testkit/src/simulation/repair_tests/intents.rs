@@ -127,8 +127,7 @@ async fn an_acknowledged_state_is_completed_after_a_successor_took_a_round_and_d
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a busy writer keeps preempting another")]
-async fn known_issue_a_writer_posts_beside_one_that_never_pauses() {
+async fn a_writer_posts_beside_one_that_never_pauses() {
     let (world, app) = start_app(4, &[], None).await;
     // Each post then takes longer than the quota's interval.
     let standby = app.add_host();
@@ -158,10 +157,7 @@ async fn known_issue_a_writer_posts_beside_one_that_never_pauses() {
         () = sleep(Duration::from_secs(20)) => false,
     };
     finish_test(&world);
-    assert!(
-        is_posted,
-        "known issue: a busy writer keeps preempting another"
-    );
+    assert!(is_posted, "a busy writer keeps preempting another");
 }
 
 /// The header is signed on the liar's answer, and reaches nobody. Each successor needs the liar's promise.
