@@ -31,6 +31,9 @@ struct Options {
     /// The length of the load phase
     #[arg(long, default_value_t = 20)]
     seconds: u32,
+    /// The pause after each write of the takeover phase
+    #[arg(long, default_value_t = 50)]
+    pause_ms: u64,
     /// Run one phase instead of all
     #[arg(long)]
     only: Option<Phase>,
@@ -81,7 +84,8 @@ async fn run_phases(localnet: &Localnet, options: &Options) -> Result<()> {
     }
     if is_selected(Phase::Takeover) {
         let (_process, other_gateway) = start_gateway(localnet, options.apps).await?;
-        takeover::measure_takeovers([&gateway, &other_gateway]).await?;
+        let pause = Duration::from_millis(options.pause_ms);
+        takeover::measure_takeovers([&gateway, &other_gateway], pause).await?;
     }
     if is_selected(Phase::Load) {
         load::run_load(&gateway, options.seconds).await?;

@@ -8,10 +8,8 @@ use std::time::{Duration, Instant};
 
 const BLOCK_BYTES: usize = 512 << 10;
 const CHANGE_COUNT: usize = 100;
-/// Lets a post's background uploads finish.
-const PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn measure_takeovers(gateways: [&HttpClient; 2]) -> Result<()> {
+pub async fn measure_takeovers(gateways: [&HttpClient; 2], pause: Duration) -> Result<()> {
     let app_id = gateways[0].app_ids[0];
     let mut sequence = gateways[0].get_next_sequence(app_id).await?;
     let mut histograms: [LatencyHistogram; 2] = Default::default();
@@ -25,7 +23,7 @@ pub async fn measure_takeovers(gateways: [&HttpClient; 2]) -> Result<()> {
             if index >= gateways.len() {
                 histogram.record(start.elapsed());
             }
-            tokio::time::sleep(PAUSE).await;
+            tokio::time::sleep(pause).await;
             let bytes = gateway.get_block(app_id, sequence).await?;
             ensure!(
                 payload.is_equal_to(&bytes),
