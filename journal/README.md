@@ -87,6 +87,7 @@ at its own time. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [gateway.md](gateway.md) | The gateway: bounded memory, verdicts, and what it costs |
+| [interchangeable-gateways.md](interchangeable-gateways.md) | Gateways that store nothing: rounds, waiting writes and tokens |
 | [gateway-memory.md](gateway-memory.md) | One memory total for the gateway |
 | [gateway-write-budget.md](gateway-write-budget.md) | The gateway's write budget |
 | [alt-da-network-id.md](alt-da-network-id.md) | Alt-DA verdicts on another network |

@@ -39,7 +39,7 @@ impl RetrievalBudget for AppRetrievalBudget {
         )))
     }
 
-    /// Posts that wait for this block may fill the write budget, so it takes read memory if that is free first.
+    /// Posts that wait for this blob may fill the write budget, so it takes read memory if that is free first.
     fn wait_for_bytes(&self, size: u64) -> BoxFuture<'_, MemoryGuard> {
         let size = size.min(self.max_blob_bytes);
         let (_, total) = self.classes.select_budgets(size);
