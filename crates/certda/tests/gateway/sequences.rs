@@ -47,7 +47,7 @@ async fn a_write_waits_for_the_upload_of_its_predecessor() {
 
 #[tokio::test]
 async fn writes_that_wait_for_a_predecessor_leave_connections_to_other_requests() {
-    const CONNECTION_COUNT: u64 = 8;
+    const CONNECTION_COUNT: usize = 8;
     let network = TestNetwork::start();
     let options = format!("{OPTIONS} --timeout 10m --max-connections {CONNECTION_COUNT}");
     let gateway = network.start_gateway(&options).await;
@@ -55,14 +55,14 @@ async fn writes_that_wait_for_a_predecessor_leave_connections_to_other_requests(
     let mut stalled = (gateway.begin_request("PUT", &build_block_path(0), headers)).await;
     stalled.read_u8().await.unwrap();
     let mut sockets = Vec::new();
-    for sequence in (1..2 * CONNECTION_COUNT).rev() {
+    for sequence in (1..2 * CONNECTION_COUNT as u64).rev() {
         let (path, headers) = (
             build_block_path(sequence),
             "Content-Length: 0\r\nConnection: close",
         );
         sockets.push(gateway.begin_request("PUT", &path, headers).await);
     }
-    let waiting_sockets = sockets.split_off(sockets.len() - CONNECTION_COUNT as usize / 2);
+    let waiting_sockets = sockets.split_off(sockets.len() - CONNECTION_COUNT / 2);
     for socket in sockets {
         let response = read_until_closed(socket).await;
         assert!(response.starts_with("HTTP/1.1 429"), "{response}");
