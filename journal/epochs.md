@@ -5,6 +5,7 @@
 The committee was fixed. An operator who quit or leaked a key used up one of the f faults for ever, and an app with a stolen key could not be stopped.
 The rules below were modelled before any code, in `crates/certda-core/tests/epoch_model`, and are the specification for that code.
 They replace a first design, in which the models and a review found [the faults listed below](#counterexamples).
+[An independent review](#an-independent-review) then corrected them again. Its own corrections have had no second review.
 A rule marked *not modelled* has only been reviewed. S1 to S18 are in the [fault model](../docs/fault-model.md#safety-rules).
 
 A *seat* is a validator index. n, k and the network id never change. An *amendment* ends one *epoch* and defines the committee of the next.
@@ -15,9 +16,11 @@ Epoch 0 is the first network file. A *new seat* is one whose validator starts wi
 1. In each epoch, at most f of its keys are dishonest or leaked.
 2. For epoch e, that must stay true until every correct validator has entered epoch e + 2. After that all its keys may leak, and no validator's head, and no head
    read by a client that knows epoch e + 2, is affected. An amendment that changes nothing shortens the wait.
-3. Whoever still starts from a network file of epoch e or e + 1, or verifies a certificate of epoch e offline, needs assumption 1 for e for as long as they do.
-   That includes a validator that lost its disk: give it a current network file.
+3. Whoever still has e or e + 1 as their latest epoch, or verifies a certificate of epoch e offline, needs assumption 1 for e for as long as they do.
+   That includes an idle client, and a validator that lost its disk or was rolled back: give it a current network file.
+   Old keys can forge a file with the right network id, so take the hash of a recent amendment from a trusted source too.
 4. For P1 and P4, a new seat counts among the f from the approval of its amendment until it is `ready`. A liar can hide a certified amendment and show it at the worst time.
+   A suspended validator (H6) counts among the f for that app's P4.
 
 ## Choosing an amendment
 
@@ -29,8 +32,10 @@ Each validator keeps two values for the next amendment: `current_attempt`, initi
 | **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval. |
 | **A3** | Given a prepare certificate whose attempt is at least `current_attempt`, a validator makes it its `lock`, sets `current_attempt` to its attempt, and signs a *commit*. This needs no operator. A commit is a vote under S4: it has a timestamp in the vote window, and q commits with one attempt and one timestamp certify the amendment. |
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
-| **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock. If a change is stuck, all operators withdraw, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
+| **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance`, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
 | **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It then withdraws, and takes the highest lock in the answers as its own. |
+
+`current_attempt` never falls, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
 
 Validators poll each other's latest approval and lock, so whoever sees q approvals forms the prepare certificate, and every lock reaches everyone.
 Holders of a lock collect the commits in turn, as in a completion (S15). So the ordinary change takes each operator one command, and so does a retry with a rival draft.
@@ -43,27 +48,32 @@ which is later than any attempt that the validator can have entered before.
 An amendment is valid if all of these hold (*not modelled*):
 
 - Its epoch is the next one, and it names the hash of the previous amendment, or the network id.
-- It changes the keys of at most f seats.
+- It changes the keys of at most f seats. Its committee passes the checks of a network file, and no key has small order.
+- A finite retention does not follow an unlimited one.
 - Each new key has never been in this network, and comes with its owner's signature. That signature does not cover the amendment, so a new operator signs once, before the draft exists.
 
-A validator or client never accepts a second amendment for an epoch that it has.
+An amendment's identity is its hash, whatever the attempt and the signers of its certificate. A validator or client never accepts a second amendment for an epoch that it has.
 
 ## Changing the epoch
 
 | | Rule |
 |---|---|
-| **H1** | A validator that sees the next certified amendment syncs it, and from then on signs and answers only in the new epoch. It keeps its heads, locks, rounds, intents, marks and unresolved votes. It votes again for a header that it has locked or that is its head. One that has lost its seat stops, and has no further duty. |
+| **H1** | A validator that sees the next certified amendment syncs it, and from then on signs and answers only in the new epoch. It keeps its heads, locks, rounds, intents, marks and unresolved votes. It votes again for a header that it has locked or that is its head, and for a subject whose stored certificate is *old*: of an epoch before the previous one. One that has lost its seat hands out the amendment until q seats have it, and then stops. |
 | **H2** | Votes, receipts and answers name their epoch, and those of different epochs never add up. The side that lags fetches the amendments, and a collector then starts its step again. The app's signatures name no epoch, so any later committee can complete a write. |
 | **H3** | A new seat starts as after a loss of locks (S10, S11). Every full pass and full comparison counts only peers in the validator's own epoch, and starts again when that changes. Those peers must have resolved their votes of earlier epochs too. `--init` is refused after epoch 0. |
 | **H4** | A reader counts q answers of one epoch, each from that epoch's identity key. If any answer proves a later epoch, it moves there and starts again. Clients store their epoch, and never go back. |
 | **H5** | A state certificate of the current or the previous epoch is accepted as a head, as today. An older one is accepted only if f + 1 validators of the current epoch report that header **as their head**. A lock is no confirmation. This applies to validators, readers and writers, and to every path that can move a head: submission, catch-up, repair, completion, a mark, and a proposal's predecessor. |
-| **H6** | An answer whose head for an app is not accepted, and is above the highest accepted one, does not count for that app: not in a full pass, a takeover or a read. A recovering validator that therefore has fewer than 2f + 1 answers for an app is *suspended* for it: it casts no vote and gives no counted answer there, and keeps asking. Other apps are unaffected. |
-| **H7** | A validator approves an amendment only if the seats whose keys it changes, and the seats that have not just reported `ready` in the current epoch, are together at most f. The check is skipped for the amendment of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
+| **H6** | An answer whose head for an app is not accepted, and is above the highest accepted one, does not count for that app: not in a full pass, a takeover, a read, or the omission of an intent or a lock. A recovering validator that therefore has fewer than 2f + 1 answers for an app is *suspended* for it: it casts no vote and gives no counted answer there, and keeps asking. Other apps are unaffected. A suspension delays `ready` by at most 60 s, like an undecided blob, and then shows in the status and in `network approve`. |
+| **H7** | A validator approves an amendment only if the seats whose keys it changes, and the seats that have not just reported `ready` in the current epoch, are together at most f. The check is skipped for an amendment that changes no seat's keys or address, and for that of its `lock`, since A2 leaves it no other. The default is one seat for each amendment. |
+| **H8** | Any other old certificate from a validator is stored, or reported by a reader, only if f + 1 validators of the current epoch store one **with that subject and timestamp**. Equal bucket summaries confirm a whole bucket. A state is also confirmed by the hashes from an accepted head, an invalid encoding by its proof, and `last_expired` by f + 1 answers that reach its sequence. A peer that lists an unconfirmed certificate does not count in a full comparison, unless that has expired, is above the accepted head (H6), or a later one for its subject is stored. No old certificate is taken from an app. *Not modelled* |
+| **H9** | A writer keeps its round, its headers and every **completed** quorum across an epoch change. It discards all partial counts, and repeats the current step. `fast_quorum` answers, and q confirmations, are of one epoch. So are all the inputs of one decision of a takeover: the q promises, those of them that reach the drop threshold, the holders of a lock, and the validators without a fragment (S16). The omission of an intent counts peers in the validator's own epoch. |
 
 Consequences:
 
 - Once an epoch has a certificate, no earlier epoch can muster q answers. So q answers of one epoch prove that no later certificate existed when the read began.
   A gateway answers 503 for a certificate of an unknown epoch until it has such answers, and only then calls it invalid.
+- H9 lets a completed quorum stand because a new seat restores what its predecessor answered: 2f + 1 peers have left the earlier epoch, and one of them is a correct member of that quorum.
+- H8 only removes comparisons from those of the `fragments` model, so k holders remain. Every surviving correct signer stores the certificate or certifies its subject again, so a true one gets confirmed.
 - H7 permits the replacement of a new seat that never becomes `ready`. "Wait until every new seat is `ready`" would not.
 - A head that fewer than f + 1 validators accepted before its certificate became too old is certified again by the holders of its locks (S15). They must not take that certificate
   for a resolution of their votes. If the head's ancestors lack certificates too, the completer goes on to the head without waiting for theirs, since the head's holders refuse to vote below it.
@@ -72,26 +82,30 @@ Consequences:
 
 - **Rotation.** A validator keeps its directory, with no recovery, only if it holds the seat's seed for both epochs. It erases the old seed once it has synced the amendment.
   A directory whose validator has ever lost its seat counts as a loss. After a compromise, use a new directory.
-- **Own votes.** S10's "certificate with a vote of its own" applies only to epochs in which this directory had the seat. Attestations name their epoch, and are signed again after a rotation.
+- **Own votes.** S10's "certificate with a vote of its own" applies only to the current and the previous epoch, and only if this directory had the seat in it. Attestations name their epoch, and are signed again after a rotation.
 - **Amendments verify themselves,** so a client fetches them from any validator without checking its identity key, which may have changed. It needs one address that still works, or a newer network file.
+  An address in the local network file overrides those of the amendments that the file contains, as a move does today.
+- **A forced recovery** may have fewer than f + 1 survivors, so it takes their old certificates without H5 and H8. It needs assumption 1 for all epochs.
 - **Offline verifiers** report a certificate's epoch, and know only the amendments that they were given. A contract accepts an earlier epoch for a period on its own clock, since old keys can sign any timestamp.
 
 ## Revocation, delegation and retention
 
-V1 and V2 are modelled, and V3 to V7 are not. A key is *ended* by a revocation (V3) or by a later delegation (V5).
+V1, V8 and the claims of V2 without their timestamps are modelled, and the rest is not. A key is *ended* by a revocation (V3), by a discarded grant (V4) or by a later delegation (V5).
 
 | | Rule |
 |---|---|
-| **V1** | Validators sync and forward the highest grant and delegation of each app, and a full pass restores them. A validator refuses every request of an ended key: stores, intents, rounds, marks and proposals. It keeps the app's head, locks and mark, and serves and repairs its data. |
-| **V2** | A validator completes an ended key's header only if f + 1 validators claim **their own vote for that header**. Holding its blob is no claim, and neither is an adopted lock. An ancestor of a certified header needs no claim, and a blob needs k holders, as today. Such completions cause no debt. So once every correct validator has the revocation, no header is certified that none of them had voted for. |
+| **V1** | Validators sync and forward the highest grant and delegation of each app, and a full pass restores them. A validator refuses every request of an ended key: stores, intents, rounds, marks and proposals. It decides that for each request, together with the vote, and not when the connection authenticates. It still accepts a revoked app's delegations, at most one a second. It keeps the app's head, locks and mark, and serves and repairs its data. |
+| **V2** | A validator votes in the completion of an ended key's header only if f + 1 validators, which it asks itself, claim **their own vote for that header, signed at the proposal's timestamp or later**. A validator also claims its head, if that certificate is old (H1). Holding the blob is no claim, and neither is an adopted lock. An ancestor of an accepted head needs no claim. A blob needs k promises from the proposal's timestamp or later. Such completions cause no debt. So once every correct validator has the revocation, no header is certified that none of them had voted for. The question carries the grant and the delegation, so a validator that lacked them has added at most 128 headers. |
 | **V3** | Grants are ordered by the first epoch of their admin key, then by serial number, then by hash. A revocation is a grant with a zero quota. The verifier finds the admin key by trying them, latest first, so the grant's format stays. |
-| **V4** | An amendment that changes the admin key lists the hashes of the grants that stay. Of earlier keys' grants, only those in the latest list count. A validator discards any other, even one that outranks a listed grant, which the app then presents again. The new admin repeats any revocation made after the draft. |
-| **V5** | The app's key may sign a delegation to a writer key. Delegations are ordered by serial number and then by key, and the app's key itself has serial number 0. Rounds and marks are ordered by their delegation first. Locks belong to the app, whichever key signed them. |
-| **V6** | Whatever a writer key signs travels, and is stored, with its delegation. Otherwise nobody can verify an old lock or intent after the next delegation. A restart adopts no lock of an ended key (S9). A full pass after a loss still does. |
-| **V7** | A certificate's promise lasts for the retention **of its own epoch**. Readers, repair and `ready` use that. The store deletes by one horizon: the longest retention of the current epoch and of each earlier one that this validator left less than that epoch's retention plus twice `clock_allowance` ago. A new or recovered directory counts as having left them at its start. A finite retention never follows an unlimited one. |
+| **V4** | An amendment that changes the admin key lists the hashes of the grants that stay. Of earlier keys' grants, only those in the latest list count. A validator discards any other, even one that outranks a listed grant, which the app then presents again. A revocation made after the draft thus ends with the epoch, and the new admin must repeat it. `app revoke` says so while such an amendment is pending. |
+| **V5** | The app's key may sign a delegation to a writer key. Delegations are ordered by serial number and then by key, and the app's key itself has serial number 0. Rounds and marks are ordered by their delegation first. **Every signature of a writer key covers its delegation's serial number.** Locks belong to the app, whichever key signed them. The first mark of a delegation inherits no `replacement_end`, and covers 128 sequences. An equivocation proof needs two signatures of one delegation, and is no finding against the app once a later one exists. |
+| **V6** | Whatever a writer key signs travels, and is stored, with its delegation. Otherwise nobody can verify an old lock or intent after the next delegation. A restart adopts no lock of an ended key (S9). A full pass after a loss still does, until V8 removes it. |
+| **V7** | A certificate's promise lasts for the retention **of its own epoch**. A validator keeps, compares, completes and repairs everything by one horizon: the longest retention of the current epoch, and of each earlier one that it left less than that epoch's retention plus twice `clock_allowance` ago. A new or recovered directory counts as having left them at its start. Past the stored certificate's own promise, a blob delays `ready` only while k validators claim it, and for at most 60 s if they do not deliver. A reader without a certificate of its own then reports expiry only if the fragments are gone too. |
+| **V8** | A validator removes an adopted binding lock of an ended key once, in a further full pass, 2f + 1 peers have no binding lock on that header and no head at or above it. Such a lock delays `ready` by at most 60 s. |
 
-A stolen writer key can still extend the chain, or block it for good by signing rivals, until the delegation arrives. The next writer must finish the thief's confirmed intents, which may be certified.
-With a lying validator, the thief can also plant a rival lock on each validator that recovers later, until the app certifies that sequence.
+A stolen writer key can still extend the chain, or block it for good by signing rivals, until the delegation arrives. With one lying validator it can do so **until the next writer's mark is on q validators**:
+the liar reports new confirmed intents of the old key, and that writer cannot tell them from signed headers, so it signs up to 128 of them. The new writer should therefore run `synchronize` at once, which must list the headers of an earlier key that it finished.
+`app revoke` and `app delegate` succeed at q answers, which a restart and a full pass both restore. A later grant revives the latest delegation, so after a theft the order is revoke, delegate, grant.
 
 ## Formats that the rules imply
 
@@ -106,8 +120,8 @@ Every signed message starts with its domain and the network id. Votes are BLS si
 | Commit, certified amendment | The amendment, `attempt`, `timestamp`, signer or bitmap, signature | The signing `epoch`, `attempt`, `amendment_hash`, `timestamp`, in another domain |
 | Vote, certificate | Gain `epoch`. A stored one without it is of epoch 0 | Today's message, whose constant 0 becomes the epoch |
 | Receipt, attestation | Gain `epoch` | Gain `epoch` |
-| An app's signatures | Gain an optional delegation | Unchanged, with the constant 0 |
-| Delegation | `app_id`, `serial_number`, `writer_key` | All three, by the app's key |
+| An app's signatures | A proposal and a round gain an optional delegation. An intent and a mark have their round's | In a proposal, the constant 0 becomes the delegation's serial number. The signed fields of a delegated round end with it, inside an intent and a mark too |
+| Delegation | `app_id`, `serial_number` (at least 1), `writer_key` | All three, by the app's key |
 
 | Request | From | Answer |
 |---|---|---|
@@ -116,10 +130,12 @@ Every signed message starts with its domain and the network id. Votes are BLS si
 | `Approve { draft }`, `Withdraw` | The validator's own operator | The approval, or a refusal with `current_attempt`, `lock` or the seats that H7 counts |
 | `GetApproval` | Anyone | The latest approval and `lock`, each with its amendment. Catch-up answers carry `lock` too (A6) |
 | `Commit { prepare certificate, amendment, timestamp }` | A validator | A commit (A3), or a refusal after A4 |
+| `GetClaims { proposal, grant, delegation }` | A validator | Whether the validator claims that header or blob (V2), once it has synced the other two |
+| `SubmitDelegation { delegation }` | Anyone | Done, once it is in force and synced |
 | Every other request and answer | | Names its epoch. A request of another epoch is refused with the validator's |
 
 Records: each certified amendment with the time at which it was synced (V7); `current_attempt`, `lock` and the latest approval, which the next amendment clears;
-each app's delegation; each suspended app (H6). Damage to the first two is a loss of locks. An answer to `GetPromises` says whether a lock is an own vote (V2).
+each app's delegation; each suspended app (H6); each removed lock (V8). Damage to any but the last is a loss of locks. A full disk must still take the first two.
 
 ## Counterexamples
 
@@ -150,7 +166,33 @@ Each of these mutations is refuted, so each rule is needed:
 | H5, H6 | Trust all epochs; count locks; f confirmations; count an unconfirmed answer | A fork |
 | H7 | Ignore seats that are not `ready`, or liars | Fewer than k holders; two new seats that wait for each other |
 | V1, V2 | Restore no revocation; count holders or adopted locks; f claims | A new header is certified |
-| V2 | No completion | A certified state stays hidden |
+| V2 | No completion; a head is no claim | A certified state stays hidden |
+| V8 | Keep the lock; remove it at 2f peers | A planted lock stays; a rival can get a quorum |
+| H9 | Add up answers, promises or absences of different epochs | A signed header is dropped |
+| H1, H3 | Clear the round; restore no round or no intent; count peers of an earlier epoch | A signed header is dropped |
+
+## An independent review
+
+It found no fork of a head within the assumptions, and no fault in the safety of A2 to A4. It found these, of which the first three have model scenarios.
+
+| The rule was | What happens | Now |
+|---|---|---|
+| Only a lock is a claim | V0, V1 and L certify A, and only V1 stores the certificate, which ends its lock. The app is revoked, and two epochs pass. Nobody accepts V1's head, and V0's claim is alone. A stays hidden for good | V2 |
+| A full pass adopts an ended key's lock for good | Every replacement is a recovery. L gives each new seat a header that the stolen key signed after its end. Once f + 1 have it, an idle app must sign the thief's header, or is blocked if the thief withholds the blob | V8 |
+| H2 restarts only a collector's step, and does not say which quorums stand | A takeover is no single step: it keeps one promise for each seat, and drops at f + 1 of them. A liar of the earlier epoch and one of the later both deny an intent, and a signed header is dropped. Its rival can block the chain | H9 |
+| Old certificates below the head are taken from any validator | With leaked keys, L gives everyone a certificate for a blob that does not exist. Nobody is `ready` again, so H7 refuses every amendment. Others forge a state for a read by sequence, an expiry, or an invalid encoding | H8 |
+| A certificate of any epoch in which the directory had the seat can show a lost vote | Leaked keys forge a state above the head. Every validator that kept its directory reports a loss, and with more than f none can recover. The network halts | Own votes |
+| Repair and `ready` follow the stored certificate's epoch | A certificate with 14 days is hidden, and the retention becomes one day. The completion yields a certificate with one day. After that day new seats do not fetch the blob, and it is lost within its promise | V7 |
+| Claims have no timestamp, and were read from `GetPromises` | A revoked app signs its blobs and its head again, and L has them completed, which renews their retention for ever at no charge. That request also names a blob, so it cannot tell two headers of one blob apart | V2 |
+| A writer key's signatures do not cover the delegation | The app delegates to W, to X, and to W again. L attaches the third delegation to W's first mark and intents, which then outrank X's. A signed header is dropped | V5 |
+| Marks inherit `replacement_end`, and any two signed rivals are a proof | The thief sets it to the maximum, for ever. An ended key can also produce a finding against the app at any time | V5 |
+| H7 applies to every amendment | A stolen admin key admits apps that keep more than f validators from `ready`, and so prevents its own replacement | H7 |
+| Nothing says whether a suspended validator is `ready` | If it never is, an app whose head cannot be confirmed blocks governance. If it is at once, further replacements can suspend more than f for an honest app | H6 |
+| A stored certificate makes a completion needless | Its holder answers `Done`, the completer may not accept the old certificate, and never gets q votes | H1 |
+| A withdrawal raises `current_attempt` to the clock | The model raised it above every earlier attempt, and the rule did not: a draft may be ahead of the clock. One withdrawal with a clock in the next year, which A6 makes unasked, also excluded that validator until then | A5 |
+
+The `fragments` model, and most scenarios of the others, checked only invariants, which a scenario that blocks early would pass. Every scenario must now reach a witness,
+such as a certificate in the last epoch after every recovery. All did so unchanged.
 
 ## Simpler rules tried
 
@@ -196,7 +238,9 @@ Symmetric validators are merged. Scenarios marked * are ignored by default, and 
 | | 4 | A liar leaves, and another joins | 7,609 |
 | | 4 | * All four seats in turn, the liar first | 527,750 |
 | | 7 | * Two new seats and a liar | 2,044,784 |
-| `revocation` | 7 | Two wipes, with 0, 1 and 2 liars | 5,120, 2,902 and 1,532 |
+| `intents`, `fast_quorum` 3 and 4 | 4 | A new seat and a liar | 48,097 and 51,399 |
+| | 4 | * A liar leaves, and another joins | 18,552,802 and 18,811,384 |
+| `revocation` | 7 | Two wipes, with 0, 1 and 2 liars | 11,418, 6,613 and 3,482 |
 
 None has a violation. Four larger scenarios were given up without a result, three of them at 5 GB of memory: four attempts with a wipe; two new seats with a chained vote, a wipe
 and leaked keys; an honest chain of two headers with two new seats and leaked keys; and two new seats in a row with leaked keys at n = 7.
@@ -205,9 +249,30 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 
 - They contain the rules, and run no product code. Steps are atomic, and a full pass is one step at its common instant; `model_check` covers its rounds, clocks and crashes.
 - Clocks: the vote window appears only as "a forgotten vote joins no certificate after the recovery". Amendments are chosen with n = 4 only, and the handover takes them as agreed.
-- Intents, marks and takeovers. A new seat restores them as a wiped validator does, but H2, H5 and H6 for writers are only reviewed.
+- `intents` has one header, two writers and no wipe, and checks no progress. Marks, lost blobs, and H5 and H6 for writers are only reviewed.
+- H7 appears as assumption 4, at the instant of the certificate. The real check sees no liars, and may be days older. A6's clock is assumed: `current_attempt` outlasts a wipe.
+- `handover` lets anyone vote for any signed header at any time. In the product only a lock has the app's signature, and a head has none.
+  If rival locks keep a header from a new quorum, and at most f validators stored its certificate before it became old, it is never accepted.
 - More than one app, so H6's suspension is modelled as a full pass that does not end. Progress means that correct validators can always reach the goal; it does not show that a completer takes those steps.
 - Expiry. A head that H5 does not accept, and whose blob has expired, needs its bytes again.
-- **History under leaked keys.** H5 protects heads. A lying validator with an old epoch's keys can still offer a forged state below the head, or a forged blob certificate.
-  A read by sequence would return the first, and the second would keep its recipient from `ready`. A replay, which follows the hashes to the head, detects the first.
-  To keep outsiders from doing this, validators take certificates older than the previous epoch only from validators, and store none above the head.
+- H8. A certificate that a client brings itself, as in an Alt-DA commitment, is verified offline, under assumption 3.
+
+## Implementation order
+
+Step 0 lands first, so that no two steps change one format. Then 1 and 2 can be built in parallel, 3a as soon as 2 has landed its first file, and 3b to 3e in parallel after 3a. Steps 4 and 5 follow as noted.
+Paths are in `crates/certda-*/src`, and * marks a new file. `AppState` and `Certificate` are in stored records and checkpoints, so each new field needs a new record tag, and a reader for the old one.
+
+| Step | Needs | Types | Records | Requests | Files |
+|---|---|---|---|---|---|
+| 0. Formats | | `Epoch` (`u32`, signed as `u64`), in `Vote`, `Certificate`, receipts and attestations. `Delegation`, optional in `WriterRound` and the proposals | One format version, with the tags of all steps. Artifact version 2 | The tags of all steps | core: `ids`, `vote`, `certificate`, `artifact`, `receipt`, `attestation`, `round`, `proposal`, `delegation`*, `record`, `message`, `refusal`; store: `migration`; the test vectors |
+| 1. Revocation: V1, V2, V6, V8, the order of V3 | 0 | `AppState::is_key_ended`, the only test of that. `Refusal::Revoked` | `LockOmission` | `GetClaims` | core: `grant`, `app_state`, `voting_rule`, `locks`; validator: `accounts`, `voting`, `intents`, `catch_up`, `completion/claims`, `completion/voter`, `lock_omission`*; client: `writer/error`; `app revoke`, with a serial number above the highest of q answers |
+| 2. The rules of agreement: A1 to A6, validity | 0 | `Amendment`, `Draft`, `Approval`, `PrepareCertificate`, `CertifiedAmendment`, `AgreementState` without I/O | `Agreement`, `Amendment` | | core: `amendment`*, `agreement`*. The `agreement` model then calls this code |
+| 3a. Committees | 0, and `amendment` of 2 | `Committee`, `Network::get_committee(epoch)`, a shared handle for the latest `Network`, answer counts that belong to one epoch, and `AcceptedCertificate` (H5, H8) | Network file version 2 | `GetAmendments` | core: `network`, `network_file`, `vote_keys`, `certificate_batch`, `acceptance`*; net: `header`, `link`, `pool`, `tls`, `server` |
+| 3b. Governance: H7, V3, V4 | 1, 2, 3a | The epoch and the pending amendment in `ValidatorStatus` | | `Approve`, `Withdraw`, `GetApproval`, `Commit`, `SubmitAmendment` | validator: `governance`*, `status`, `metrics`; `network amend`, `approve` and `update`; `localnet replace` and `rotate-key` |
+| 3c. Handover: H1 to H3, H5, H6, H8 | 2, 3a | `append_certificates` takes only an `AcceptedCertificate` | `Suspension`. The directory's seat and first epoch, in its mark | | core: `catch_up`; validator: `handover`*, `signing`, `session`, `certificates`, `catch_up`, `intent_omission`, `forced_recovery`, `repair/certificate_sync`, `completion/`; store: `mark` |
+| 3d. Clients: H4 to H6, H8, H9 | 3a | A new `Promises` for each epoch | The client's latest epoch | | core: `takeover`; client: `client`, `reader/head`, `reader/state`, `writer/collector`, `writer/chain`, `writer/takeover`, `audit/`; gateway: `routes/alt_da` |
+| 3e. Other verifiers | 2, 3a | The amendments and their vectors | | | `clients/typescript`, `contracts/`; `verify` |
+| 4. Retention: V7 | 3c | `Network::get_retention(epoch)`, and the horizon | The time in `Amendment` | | store: `retention`; validator: `expiry`, `repair/progress`, `completion/goals`; client: `reader/blob`, `reader/expired_locks` |
+| 5. Writer keys: V5, V6 | 1 | The order of `WriterRound`. The delegation in `Principal::App`, `AppState` and `RoundPromise` | `Delegation` | `SubmitDelegation` | core: `round`, `intent`, `takeover`, `equivocation`; validator: `session`, `grant_forwarding`; client: `writer/rounds`, `writer/context`; `app delegate` |
+
+No command may certify an amendment before 3b to 3d have all landed. Steps 1 and 3c both change `catch_up` and `completion/`, and steps 3d and 5 both change `takeover`.

@@ -256,6 +256,18 @@ impl Model for Scenario {
         }
         state
     }
+
+    /// Every correct member of the last epoch is `ready`, and holds the certified blob.
+    fn is_witness(&self, state: &State) -> bool {
+        let is_holder = |index: usize| {
+            let validator = state.validators[index];
+            self.committees.liars.contains(&index) || (validator.is_ready && validator.has_fragment)
+        };
+        usize::from(state.latest_epoch) == self.committees.amendments.len()
+            && state.wipe_count == self.wipe_count
+            && state.is_certified
+            && (self.committees.list_members(state.latest_epoch).iter()).all(is_holder)
+    }
 }
 
 fn create_scenario(

@@ -1,8 +1,9 @@
 //! Exhaustive model checks of the rules for changing the committee, which journal/epochs.md states.
 //!
-//! [`agreement`] chooses an amendment, [`handover`] carries an app's chain across epochs, and
-//! [`fragments`] a blob. [`revocation`] ends the writes of a key. Each rule has a mutation that its
-//! model must refute. The models contain the rules themselves, and call no product code.
+//! [`agreement`] chooses an amendment, [`handover`] carries an app's chain across epochs,
+//! [`fragments`] a blob, and [`intents`] a takeover. [`revocation`] ends the writes of a key. Each rule
+//! has a mutation that its model must refute. The models contain the rules themselves, and call no
+//! product code.
 
 mod agreement;
 mod bit_set;
@@ -10,6 +11,7 @@ mod checker;
 mod committee;
 mod fragments;
 mod handover;
+mod intents;
 mod revocation;
 #[path = "../model_check/search.rs"]
 mod search;

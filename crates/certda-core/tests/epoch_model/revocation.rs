@@ -1,7 +1,8 @@
-//! One header of a key that a revocation or a later delegation ends (V1, V2), with n = 7.
+//! One header of a key that a revocation or a later delegation ends (V1, V2, V8), with n = 7.
 //!
 //! The holder of the key signs the header at any time, for a blob that every validator stores.
-//! Liars vote for it, claim it, and offer it to restarting and recovering validators.
+//! Liars vote for it, claim it, and offer it to restarting and recovering validators. Its
+//! certificate may become too old to be accepted (H5), so no progress depends on its delivery.
 
 use crate::bit_set::BitSet;
 use crate::checker::{Model, PROGRESS, assert_violation, check_model};
@@ -14,6 +15,7 @@ const MAX_WIPE_COUNT: usize = 2;
 
 const NO_LATE_HEADER: &str =
     "a header without a correct vote before the revocation is never certified";
+const NO_RIVAL_QUORUM: &str = "binding locks keep every rival of a certified header from a quorum";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mutation {
@@ -23,6 +25,10 @@ enum Mutation {
     CompleteWithFaultLimit,
     NeverComplete,
     SkipRevocationRecovery,
+    /// A validator whose head has ended its lock claims nothing.
+    IgnoreHeads,
+    NeverOmitLock,
+    OmitWithFewerPeers,
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +42,8 @@ enum LockKind {
     Restart,
     Loss,
     Own,
+    /// The header is the head, which has ended the lock.
+    Head,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,11 +62,17 @@ struct State {
 }
 
 impl State {
-    fn count_votes(&self) -> usize {
-        self.validators
+    fn count_locks(&self, lowest_kind: LockKind) -> usize {
+        (self
+            .validators
             .iter()
-            .filter(|peer| peer.lock == Some(LockKind::Own))
-            .count()
+            .filter(|peer| peer.lock >= Some(lowest_kind)))
+        .count()
+    }
+
+    /// A validator votes again for its head (H1).
+    fn count_votes(&self) -> usize {
+        self.count_locks(LockKind::Own)
     }
 }
 
@@ -67,6 +81,8 @@ impl State {
 enum Action {
     SyncRevocation(usize),
     Vote { index: usize, needs_liar: bool },
+    StoreCertificate(usize),
+    OmitLock { index: usize, needs_liar: bool },
     Restart(usize),
     WipeAndRecover(usize),
 }
@@ -86,8 +102,21 @@ impl Scenario {
             .validators
             .iter()
             .filter(|peer| peer.lock >= lowest_kind)
+            .filter(|peer| {
+                peer.lock != Some(LockKind::Head) || self.mutation != Some(Mutation::IgnoreHeads)
+            })
             .count();
         !validator.has_revocation || claim_count + liar_count >= claim_threshold
+    }
+
+    /// V8: whether a validator removes its adopted lock, if `liar_count` liars report none.
+    fn can_omit_lock(&self, state: &State, liar_count: usize) -> bool {
+        let peer_count = match self.mutation {
+            Some(Mutation::NeverOmitLock) => usize::MAX,
+            Some(Mutation::OmitWithFewerPeers) => QUORUM - 1,
+            _ => QUORUM,
+        };
+        state.validators.len() - state.count_locks(LockKind::Loss) + liar_count >= peer_count
     }
 
     /// V1: the full pass restores the revocation if one of its correct peers has it.
@@ -136,9 +165,24 @@ impl System for Scenario {
             add_step(Action::Restart(index), Validator { lock, ..validator });
             if self.can_vote(state, validator, self.liar_count) {
                 let needs_liar = !self.can_vote(state, validator, 0);
-                let lock = Some(LockKind::Own);
+                let lock = validator.lock.max(Some(LockKind::Own));
                 add_step(
                     Action::Vote { index, needs_liar },
+                    Validator { lock, ..validator },
+                );
+            }
+            if state.is_certified {
+                let lock = Some(LockKind::Head);
+                add_step(
+                    Action::StoreCertificate(index),
+                    Validator { lock, ..validator },
+                );
+            }
+            if validator.lock == Some(LockKind::Loss) && self.can_omit_lock(state, self.liar_count)
+            {
+                let (needs_liar, lock) = (!self.can_omit_lock(state, 0), None);
+                add_step(
+                    Action::OmitLock { index, needs_liar },
                     Validator { lock, ..validator },
                 );
             }
@@ -152,6 +196,9 @@ impl System for Scenario {
     }
 
     fn find_violation(&mut self, state: &State) -> Option<&'static str> {
+        if state.is_certified && state.count_locks(LockKind::Loss) <= FAULT_LIMIT {
+            return Some(NO_RIVAL_QUORUM);
+        }
         (state.is_late && state.is_certified).then_some(NO_LATE_HEADER)
     }
 
@@ -159,6 +206,9 @@ impl System for Scenario {
         matches!(
             action,
             Action::Vote {
+                needs_liar: false,
+                ..
+            } | Action::OmitLock {
                 needs_liar: false,
                 ..
             }
@@ -179,12 +229,22 @@ impl Model for Scenario {
         }
     }
 
-    /// Correct validators alone can certify a hidden certificate's header again. A wiped
+    /// A certificate, and the revocation on every correct validator after every wipe.
+    fn is_witness(&self, state: &State) -> bool {
+        state.is_certified
+            && state.wipe_count == MAX_WIPE_COUNT
+            && state.validators.iter().all(|peer| peer.has_revocation)
+    }
+
+    /// Correct validators alone can certify a hidden certificate's header again, unless f + 1 have
+    /// it as their head (H5). They can also remove every binding lock on a late header. A wiped
     /// validator counts among the f for this, since it is not `ready` before the completion (S11).
     fn is_goal(&self, state: &State) -> bool {
-        !state.is_certified
-            || state.count_votes() >= QUORUM
-            || state.wipe_count + self.liar_count > FAULT_LIMIT
+        let is_hidden = state.is_certified
+            && state.count_votes() < QUORUM
+            && state.count_locks(LockKind::Head) <= FAULT_LIMIT;
+        let has_late_lock = state.is_late && state.count_locks(LockKind::Loss) > 0;
+        !(is_hidden || has_late_lock) || state.wipe_count + self.liar_count > FAULT_LIMIT
     }
 }
 
@@ -207,6 +267,9 @@ fn each_rule_is_necessary() {
         (Mutation::CompleteWithFaultLimit, 2, NO_LATE_HEADER),
         (Mutation::SkipRevocationRecovery, 1, NO_LATE_HEADER),
         (Mutation::NeverComplete, 2, PROGRESS),
+        (Mutation::IgnoreHeads, 2, PROGRESS),
+        (Mutation::NeverOmitLock, 1, PROGRESS),
+        (Mutation::OmitWithFewerPeers, 2, NO_RIVAL_QUORUM),
     ] {
         let mutation = Some(mutation);
         assert_violation(

@@ -310,6 +310,14 @@ impl Model for Scenario {
         State::default()
     }
 
+    /// A certificate in the last ordinary attempt, after every wipe and its recovery.
+    fn is_witness(&self, state: &State) -> bool {
+        let attempt = self.attempt_count;
+        state.wipe_count == self.wipe_count
+            && !state.validators.iter().any(|peer| peer.is_recovering)
+            && state.count_commits(Ballot { attempt, draft: 0 }) >= QUORUM
+    }
+
     /// A certificate without the liar's commit.
     fn is_goal(&self, state: &State) -> bool {
         let is_certified = |ballot| state.count_commits(ballot) >= QUORUM;

@@ -221,6 +221,15 @@ impl Model for Scenario {
         state
     }
 
+    /// The last epoch certifies the app's last header, after every wipe and every recovery.
+    fn is_witness(&self, state: &State) -> bool {
+        let (header, epoch) = (self.headers[self.headers.len() - 1], state.latest_epoch);
+        usize::from(epoch) == self.committees.amendments.len()
+            && state.wipe_count == self.wipe_count
+            && state.is_certified(Certificate { header, epoch })
+            && (state.validators.iter()).all(|peer| peer.status != Status::Recovering)
+    }
+
     /// Correct validators alone certify the app's last header in the latest epoch, and all vote.
     fn is_goal(&self, state: &State) -> bool {
         let (header, epoch) = (self.headers[self.headers.len() - 1], state.latest_epoch);
