@@ -9,7 +9,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
-/// A gateway syncs one write-ahead log for each of its apps, all at the same time.
+/// A thread waits for the disk during its job, so there are more than cores.
 const MAX_COMMIT_THREADS: usize = 512;
 const MAX_READ_THREADS: usize = 16;
 /// Enough that long maintenance jobs leave a thread for certificate batches.
