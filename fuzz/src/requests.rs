@@ -43,7 +43,7 @@ pub fn check_input(input: &[u8]) {
                 FIXTURE.check_intents(&state.intents);
             }
         }
-        Some(Request::SubmitCertificate { certificate, .. }) => {
+        Some(Request::SubmitCertificate { certificate, .. } | Request::RelayState(certificate)) => {
             FIXTURE.check_certificate(&certificate)
         }
         Some(Request::GetSummaries { parent }) => {

@@ -152,6 +152,8 @@ pub enum Request {
     /// `Certificates` with the certificate that the blob is an invalid encoding, or `Done` if the
     /// validator will check that. Needs no authentication.
     ReportInvalidEncoding { blob_id: BlobId },
+    /// `Done` once this state or a later one is the app's head, and synced. Needs no authentication.
+    RelayState(Certificate),
 }
 
 impl Request {

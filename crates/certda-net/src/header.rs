@@ -58,6 +58,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         }
         | Request::GetPromises { .. }
         | Request::ReportInvalidEncoding { .. }
+        | Request::RelayState(_)
         | Request::GetUsage { .. } => (Read, None),
         _ => (Peer, None),
     }

@@ -24,6 +24,8 @@ pub(crate) struct CertificateQueue {
     pub has_appended: Notify,
     /// Held by the round that runs on the background threads.
     background_round: Arc<Mutex<()>>,
+    /// Held while a relayed state is verified, so that forged ones occupy at most one thread.
+    relay_lock: Mutex<()>,
 }
 
 pub(crate) fn to_refusal(error: CertificateError) -> Refusal {
@@ -97,6 +99,25 @@ impl Validator {
         let result = self.log.write(&[]).await;
         drop(order);
         result
+    }
+
+    /// Stores a state that its app has shown only to others, such as a contract. As the new head it
+    /// ends rival locks, so that its ancestors get certificates, which a challenge needs.
+    pub(crate) async fn accept_relayed_state(
+        &self,
+        certificate: Certificate,
+    ) -> Result<(), Refusal> {
+        let Some(&header) = certificate.subject.state_header() else {
+            return Err(Refusal::MalformedRequest {
+                cause: "RelayState needs the certificate of a state".to_owned(),
+            });
+        };
+        let guard = self.certificates.relay_lock.lock().await;
+        if (self.log.lock_apps().get_state(header.app_id)).is_new_head(&certificate) {
+            (self.import_certificates(JobClass::Background, vec![certificate])).await?;
+        }
+        drop(guard);
+        self.log.write(&[]).await
     }
 
     /// Waits until a state that the app has already submitted is verified, so that a reader who

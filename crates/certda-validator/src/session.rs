@@ -333,6 +333,11 @@ impl ValidatorSession {
                 validator.admission.wait_for_penalty(&self.connection).await;
                 validator.accept_grant(grant).await
             }
+            Request::RelayState(certificate) => {
+                validator.admission.wait_for_penalty(&self.connection).await;
+                validator.accept_relayed_state(certificate).await?;
+                Ok(Response::Done)
+            }
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
                 let _order_guard = self.repair_order.lock().await;

@@ -31,6 +31,7 @@ mod ranking;
 mod renewals;
 mod retry;
 mod state;
+mod state_relay;
 mod state_wait;
 mod validator_clock;
 

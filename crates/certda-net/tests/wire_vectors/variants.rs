@@ -139,6 +139,7 @@ pub fn list_requests() -> Vec<Request> {
         }),
         Request::GetIntents { app_id: APP_ID },
         Request::ReportInvalidEncoding { blob_id: BLOB_ID },
+        Request::RelayState(create_certificate()),
     ]
 }
 

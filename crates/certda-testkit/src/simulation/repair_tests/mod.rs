@@ -36,6 +36,7 @@ mod saturation;
 mod scripted_responses;
 mod slow_links;
 mod slow_votes;
+mod state_relays;
 mod state_renewals;
 mod storage_faults;
 mod undecided_states;

@@ -10,6 +10,7 @@ mod expiry;
 mod export;
 mod manifest;
 mod part;
+mod relay_state;
 mod replay;
 mod replay_arguments;
 mod verify_export;
@@ -33,6 +34,8 @@ pub enum AuditCommand {
     Availability(availability::AvailabilityArguments),
     /// Have the validators certify that a block or blob is an invalid encoding
     CertifyInvalid(certify_invalid::CertifyInvalidArguments),
+    /// Give the validators a state certificate that its app has published elsewhere
+    RelayState(relay_state::RelayStateArguments),
 }
 
 pub async fn run_audit(options: &GlobalOptions, command: AuditCommand) -> Result<()> {
@@ -46,6 +49,9 @@ pub async fn run_audit(options: &GlobalOptions, command: AuditCommand) -> Result
         }
         AuditCommand::CertifyInvalid(arguments) => {
             certify_invalid::run_certify_invalid(options, arguments).await
+        }
+        AuditCommand::RelayState(arguments) => {
+            relay_state::run_relay_state(options, arguments).await
         }
     }
 }
