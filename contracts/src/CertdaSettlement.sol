@@ -21,6 +21,7 @@ contract CertdaSettlement {
     ICertdaVerifier public immutable verifier;
     bytes32 public immutable appId;
     uint32 public immutable challengePeriodSeconds;
+    uint64 private immutable retentionMs;
 
     mapping(uint64 sequence => SubmittedState state) public states;
     /// @notice One more than the highest finalized sequence. No lower sequence can be challenged.
@@ -28,11 +29,19 @@ contract CertdaSettlement {
     /// @notice No state from this sequence on is ever finalized. 2^64 - 1 before any challenge.
     uint64 public firstInvalidSequence = NO_SEQUENCE;
 
-    event StateSubmitted(uint64 indexed sequence, bytes32 stateRoot, uint64 challengeDeadline);
+    /// @notice The app may have hidden `certificate` from the validators, so auditors relay it.
+    event StateSubmitted(
+        uint64 indexed sequence,
+        bytes32 stateRoot,
+        uint64 challengeDeadline,
+        bytes certificate
+    );
     event StateChallenged(uint64 indexed sequence, bytes32 blobId);
     event StateFinalized(uint64 indexed sequence, bytes32 stateRoot);
 
     error ZeroChallengePeriod();
+    error ChallengePeriodExceedsRetention(uint64 retentionMs);
+    error BlockExpiresTooEarly(uint256 expiryMs);
     error WrongSubject(SubjectKind kind);
     error WrongApp(bytes32 appId);
     error WrongBlob(bytes32 expected, bytes32 actual);
@@ -46,25 +55,32 @@ contract CertdaSettlement {
 
     constructor(ICertdaVerifier verifier_, bytes32 appId_, uint32 challengePeriodSeconds_) {
         require(challengePeriodSeconds_ > 0, ZeroChallengePeriod());
+        retentionMs = verifier_.retentionMs();
+        require(
+            retentionMs == 0 || 1000 * uint64(challengePeriodSeconds_) < retentionMs,
+            ChallengePeriodExceedsRetention(retentionMs)
+        );
         verifier = verifier_;
         appId = appId_;
         challengePeriodSeconds = challengePeriodSeconds_;
     }
 
-    /// @notice Starts the challenge period of a state. Sequences may be skipped.
+    /// @notice Starts the challenge period of a state. Sequences may be skipped. Its block must be
+    /// stored until the period ends, since nobody can challenge an expired one.
     function submitState(bytes calldata certificate, bytes calldata signatureY) external {
         Certificate memory state = verifyCertificate(SubjectKind.State, certificate, signatureY);
         uint64 sequence = state.sequence;
         require(states[sequence].challengeDeadline == 0, AlreadySubmitted(sequence));
         checkUnchallenged(sequence);
         uint64 challengeDeadline = uint64(block.timestamp) + challengePeriodSeconds;
+        checkRetention(state.timestampMs, challengeDeadline);
         states[sequence] = SubmittedState({
             stateRoot: state.stateRoot,
             blobId: state.blobId,
             challengeDeadline: challengeDeadline,
             isFinalized: false
         });
-        emit StateSubmitted(sequence, state.stateRoot, challengeDeadline);
+        emit StateSubmitted(sequence, state.stateRoot, challengeDeadline, certificate);
     }
 
     /// @notice Shows that a state's block is an invalid encoding. The state need not have been
@@ -133,6 +149,14 @@ contract CertdaSettlement {
     ) private view returns (SubmittedState storage state) {
         state = states[sequence];
         require(state.challengeDeadline != 0, NotSubmitted(sequence));
+    }
+
+    function checkRetention(uint256 timestampMs, uint256 challengeDeadline) private view {
+        uint256 expiryMs = timestampMs + retentionMs;
+        require(
+            retentionMs == 0 || expiryMs >= 1000 * challengeDeadline,
+            BlockExpiresTooEarly(expiryMs)
+        );
     }
 
     function checkUnchallenged(uint64 sequence) private view {

@@ -9,25 +9,33 @@ import { Committee, Committees } from "./libraries/Committees.sol";
 import { RangeOpenings } from "./libraries/RangeOpenings.sol";
 
 /// @notice The verifier of one network, for all of its apps. It has no owner. The deployer chooses
-/// the keys, so compare `networkId` and `getVoteKeys` with the network file before relying on it.
+/// the keys, so compare `networkId`, `retentionMs` and `getVoteKeys` with the network file.
 contract CertdaVerifier is ICertdaVerifier {
     using Committees for Committee;
 
     bytes32 public immutable networkId;
     uint256 public immutable validatorCount;
+    /// @inheritdoc ICertdaVerifier
+    uint64 public immutable retentionMs;
 
     mapping(uint64 epoch => Committee committee) private committees;
 
     error InvalidValidatorCount(uint256 validatorCount);
 
     /// @param keyTables The vote keys of epoch 0, as `Committees` describes them.
-    constructor(bytes32 networkId_, uint256 validatorCount_, address[] memory keyTables) {
+    constructor(
+        bytes32 networkId_,
+        uint256 validatorCount_,
+        uint64 retentionMs_,
+        address[] memory keyTables
+    ) {
         require(
             validatorCount_ >= 4 && validatorCount_ <= 1024,
             InvalidValidatorCount(validatorCount_)
         );
         networkId = networkId_;
         validatorCount = validatorCount_;
+        retentionMs = retentionMs_;
         committees[0] = Committees.createCommittee(validatorCount_, keyTables);
     }
 

@@ -45,6 +45,9 @@ interface ICertdaVerifier {
     error WrongDataLength();
     error WrongRoot();
 
+    /// @notice How long after a certificate's `timestampMs` its blob is stored. Zero if unlimited.
+    function retentionMs() external view returns (uint64);
+
     /// @param file A certificate file in binary.
     /// @param signatureY The signature's y coordinate in 48 big-endian bytes, which saves gas. A
     /// wrong one makes the call revert. If it is empty, the contract computes it.

@@ -43,8 +43,8 @@ export class Chain {
   }
 
   /** Starts anvil on a free loopback port, and stops it after the current test or file. */
-  static async start(hardfork = "osaka"): Promise<Chain> {
-    const options = ["--host", "127.0.0.1", "--port", "0", "--hardfork", hardfork];
+  static async start(hardfork = "osaka", ...extraOptions: string[]): Promise<Chain> {
+    const options = ["--host", "127.0.0.1", "--port", "0", "--hardfork", hardfork, ...extraOptions];
     const child = spawn(ANVIL_PATH, options, { stdio: ["ignore", "pipe", "inherit"] });
     after(() => child.kill());
     for await (const line of createInterface(child.stdout)) {

@@ -17,7 +17,7 @@ type Summary = Record<"app_id" | "blob_id" | "header_hash", string>;
 const STATE_ROOT = "ab".repeat(32);
 
 const workspace = new Workspace();
-await workspace.runCertda("localnet up --dir net --validators 7");
+await workspace.runCertda("localnet up --dir net --validators 7 --retention 1h");
 const chain = await Chain.start();
 const committeeJson = await workspace.runCertda("calldata committee --json");
 writeFileSync(workspace.resolvePath("committee.json"), `\ufeff${committeeJson}\r\n`);
@@ -42,6 +42,10 @@ async function postBytes(bytes: Uint8Array, ...options: string[]): Promise<Summa
   const command = ["post blob --json --certificate certificate", ...options].join(" ");
   return JSON.parse(await workspace.runCertda(command)) as Summary;
 }
+
+test("the verifier has the network's retention", async () => {
+  assert.equal(await verifier.readValue("retentionMs"), 3_600_000n);
+});
 
 test("a blob certificate verifies, and is no state", async () => {
   const { blob_id: blobId } = await postBytes(randomBytes(1000));
@@ -92,12 +96,24 @@ test("an auditor's challenge keeps an invalid block from being finalized", async
   await workspace.runCertda(`head --app-id ${dishonestId} --certificate head`);
   await contract.sendTransaction(await workspace.printCalldata("submit-state head"));
 
+  const { address, abi } = contract;
+  const [event] = await chain.client.getContractEvents({ address, abi, fromBlock: 0n });
+  const { certificate } = event?.args as { certificate: Hex };
+  writeFileSync(workspace.resolvePath("submitted"), certificate);
+  const relayed = await workspace.runCertda("audit relay-state submitted --json");
+  assert.equal((JSON.parse(relayed) as Summary).app_id, dishonestId);
+
   const outputs = "--sequence 0 --certificate verdict --state-certificate state";
   await workspace.runCertda(`audit certify-invalid --app-id ${dishonestId} ${outputs}`);
   await chain.setTime((await chain.client.getBlock()).timestamp + 60n);
   await contract.assertVerdict("valid", "finalizeState", 0);
   await contract.sendTransaction(await workspace.printCalldata("challenge-state state verdict"));
   await contract.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 0);
+
+  await assert.rejects(workspace.runCertda("audit relay-state verdict"), {
+    code: 5,
+    stderr: /expected the certificate of a state/,
+  });
 
   const { blob_id: validId } = await postBytes(randomBytes(10));
   await assert.rejects(workspace.runCertda(`audit certify-invalid --blob-id ${validId}`), {
@@ -133,6 +149,7 @@ test("the deployment command names a wrong operand", async () => {
     [/expected the output of/, "verifier", "net/network.toml"],
     [/no contract exists/, "settlement", chain.client.account.address, appId, "60"],
     [/APP_ID must be/, "settlement", verifierAddress, "1234", "60"],
+    [/must be below the network's retention/, "settlement", verifierAddress, appId, "3600"],
     [/expected a positive integer/, "settlement", verifierAddress, appId, "1h"],
   ] as const) {
     await assert.rejects(runDeploy(...operands), { code: 1, stderr });

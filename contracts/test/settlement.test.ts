@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concat, type Hex } from "viem";
-import { Chain, type Contract } from "./chain.js";
+import { Chain, getErrorName, type Contract } from "./chain.js";
 import { computeOpenedRange, findOpening } from "./fixtures.js";
 import {
   SigningCommittee,
+  TIMESTAMP_MS,
   createHash,
   encodeInvalidEncoding,
   encodeState,
@@ -79,6 +80,27 @@ test("only a state of the app with a quorum is accepted", async () => {
   ] as const) {
     await settlement.assertVerdict(expected, "submitState", ...signed);
   }
+});
+
+test("a state is refused unless its block is stored until its challenge period ends", async () => {
+  const [certifiedAt, retentionSeconds] = [TIMESTAMP_MS / 1000n, 3 * PERIOD_SECONDS];
+  const otherChain = await Chain.start("osaka", "--timestamp", String(certifiedAt));
+  const otherVerifier = await otherChain.deployVerifier(
+    new SigningCommittee(4, 1000 * retentionSeconds),
+  );
+  const deploySettlement = (periodSeconds: number) =>
+    otherChain.deploySettlement(otherVerifier, appId, periodSeconds);
+  const settlement = await deploySettlement(PERIOD_SECONDS);
+  for (const [expected, ageSeconds] of [
+    ["valid", retentionSeconds - PERIOD_SECONDS],
+    ["BlockExpiresTooEarly", retentionSeconds - PERIOD_SECONDS + 1],
+    ["BlockExpiresTooEarly", retentionSeconds + 1],
+  ] as const) {
+    await otherChain.setTime(certifiedAt + BigInt(ageSeconds));
+    await settlement.assertVerdict(expected, "submitState", ...certifyState(0));
+  }
+  const errorName = await deploySettlement(retentionSeconds).catch(getErrorName);
+  assert.equal(errorName, "ChallengePeriodExceedsRetention");
 });
 
 test("a challenge stops its state and the later ones, and no earlier one", async () => {

@@ -6,7 +6,7 @@ import { bytesToHex, concat, hexToBytes, numberToHex, stringToHex, type Hex } fr
 import type { Committee } from "../tools/deployment.js";
 
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const TIMESTAMP_MS = 1_800_000_000_000n;
+export const TIMESTAMP_MS = 1_800_000_000_000n;
 /** Validator `i` has the secret key `FIRST_SECRET_KEY + i`. */
 const FIRST_SECRET_KEY = 1n << 200n;
 
@@ -35,7 +35,10 @@ export class SigningCommittee implements Committee {
   readonly network_id = createHash("network");
   readonly vote_keys: Hex;
 
-  constructor(readonly validator_count: number) {
+  constructor(
+    readonly validator_count: number,
+    readonly retention_ms = 0,
+  ) {
     const generator = bls12_381.G2.Point.BASE;
     let key = generator.multiply(FIRST_SECRET_KEY);
     const coordinates = listIndexes(0, validator_count).flatMap(() => {

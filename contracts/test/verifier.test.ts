@@ -110,7 +110,7 @@ test("an opening is refused with a flipped bit outside its offset and length", a
 
 /** The name of the error with which the verifier's constructor reverts. */
 async function getDeploymentError(target: Chain, count: number, tables: Hex[]): Promise<string> {
-  const args = [committee.network_id, count, tables];
+  const args = [committee.network_id, count, committee.retention_ms, tables];
   const data = encodeDeployData({ ...readArtifact("CertdaVerifier"), args });
   return target.client.call({ data }).then(() => "valid", getErrorName);
 }

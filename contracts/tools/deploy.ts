@@ -3,7 +3,13 @@
 import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { BaseError, getAddress, type Address, type Hex } from "viem";
-import { createChainClient, deployContract, deployVerifier, parseCommittee } from "./deployment.js";
+import {
+  createChainClient,
+  deployContract,
+  deployVerifier,
+  parseCommittee,
+  readArtifact,
+} from "./deployment.js";
 
 const USAGE = `usage: npm run deploy verifier COMMITTEE_FILE
        npm run deploy settlement VERIFIER_ADDRESS APP_ID CHALLENGE_PERIOD_SECONDS
@@ -31,6 +37,17 @@ async function runCommand([contract, ...operands]: string[]): Promise<Address> {
   }
   const address = getAddress(verifier);
   if (!(await client.getCode({ address }))) throw new Error(`no contract exists at ${address}`);
+  const { abi } = readArtifact("CertdaVerifier");
+  const retentionMs = (await client.readContract({
+    address,
+    abi,
+    functionName: "retentionMs",
+  })) as bigint;
+  if (retentionMs > 0n && 1000n * BigInt(period) >= retentionMs) {
+    throw new Error(
+      `CHALLENGE_PERIOD_SECONDS is ${period}, and must be below the network's retention of ${String(retentionMs)} ms`,
+    );
+  }
   const args = [address, parseHex32("APP_ID", appId), BigInt(period)];
   return deployContract(client, "CertdaSettlement", args);
 }

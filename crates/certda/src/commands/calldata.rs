@@ -13,7 +13,7 @@ const WORD_BYTES: usize = 32;
 
 #[derive(clap::Subcommand)]
 pub enum CalldataCommand {
-    /// Print the network id and the vote keys, for the deployment of a verifier
+    /// Print the network id, the retention and the vote keys, for the deployment of a verifier
     Committee,
     /// Call the verifier's verifyCertificate
     VerifyCertificate {
@@ -123,6 +123,7 @@ fn print_committee(options: &GlobalOptions, network: &Network) -> Result<()> {
     let committee = json!({
         "network_id": format_hex(&network.id().0),
         "validator_count": network.validators().len(),
+        "retention_ms": (network.parameters().retention).map_or(0, |retention| retention.as_millis()),
         "vote_keys": format_hex(&vote_keys),
     });
     print_result(options.json, &committee)
