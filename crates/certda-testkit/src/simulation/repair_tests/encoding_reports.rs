@@ -14,8 +14,12 @@ async fn certify_blob(app: &ScriptedApp, size: usize, is_valid: bool) -> Certifi
     let mut block = state_root.0.to_vec();
     block.resize(size, 0);
     let draft = app.encode_draft(None, state_root, block.into(), is_valid);
+    certify_draft(app, &draft).await
+}
+
+async fn certify_draft(app: &ScriptedApp, draft: &Draft) -> Certificate {
     let validators = Vec::from_iter((0..VALIDATOR_COUNT).map(ValidatorIndex));
-    let certificate = app.propose_blob(&draft, &validators).await.unwrap();
+    let certificate = app.propose_blob(draft, &validators).await.unwrap();
     app.submit_certificate(&certificate, &validators).await;
     certificate
 }
@@ -159,6 +163,45 @@ async fn false_reports_are_paced_and_delay_a_true_one_by_one_check_for_each_sour
     assert_eq!(read_counter(&world, TARGET, "invalid_encodings"), 1);
     floods.iter().for_each(|flood| flood.abort());
     finish_test(&world);
+}
+
+/// Each source keeps one false report waiting at every validator that takes the true one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: false reports delay a true one")]
+async fn known_issue_false_reports_from_many_addresses_delay_a_challenge() {
+    const SOURCE_COUNT: usize = 96;
+    let world = start_network(None).await;
+    let app = create_app(&world);
+    let list_holders = |blob_id| {
+        Vec::from_iter((0..=MAX_FAULTY).map(|index| locate_holder(&world, blob_id, index)))
+    };
+    let invalid_id = certify_blob(&app, 100, false).await.subject.blob_id();
+    let mut valid_ids = Vec::new();
+    while valid_ids.len() < SOURCE_COUNT {
+        let draft = app.create_draft(None, true);
+        if list_holders(draft.header.blob_id) == list_holders(invalid_id) {
+            valid_ids.push(certify_draft(&app, &draft).await.subject.blob_id());
+        }
+    }
+    let floods = valid_ids.into_iter().map(|blob_id| {
+        let (client, holders) = (create_client(&world), list_holders(blob_id));
+        tokio::spawn(async move {
+            loop {
+                join_all((holders.iter()).map(|holder| send_report(&client, *holder, blob_id)))
+                    .await;
+                sleep(Duration::from_secs(1)).await;
+            }
+        })
+    });
+    let floods: Vec<_> = floods.collect();
+    sleep(Duration::from_secs(2)).await;
+    let duration = measure_certification(&world, invalid_id).await;
+    floods.iter().for_each(|flood| flood.abort());
+    finish_test(&world);
+    assert!(
+        duration <= Duration::from_secs(5),
+        "known issue: false reports delay a true one: {duration:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
