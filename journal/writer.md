@@ -62,7 +62,8 @@ would fail once. Each call causes at most one successful round, so two writers c
   A writer now abandons a block or a takeover after half of the retention, and takes a new round.
 - **The first mark can replace a stored fence.** It cannot: the model certified a denied header at a sequence that had been reported as free. A fence stays for good, and costs nothing.
 - **A call that finds its writer preempted may always take over at once.** A writer that posted without a pause then starved every other one for over 30 s.
-  It now backs off if its own round was accepted within the last four round trips.
+  It now backs off if its own round was accepted within the last four round trips. That backoff first followed one latency sample without a cap, so one slow quorum
+  silenced a writer for up to 50 s. It is now at most an eighth of the timeout.
 - **Any verified head ends a request.** A liar could then restart a takeover with each of an app's old certificates. Only requests for a header accept one.
 
 ## Size

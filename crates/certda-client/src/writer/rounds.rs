@@ -86,7 +86,8 @@ impl RoundSchedule {
         let latency = context.observations.lock().quorum_latency;
         let unit = FIRST_BACKOFF.max(BACKOFF_ROUND_TRIP_COUNT * latency);
         let limit = unit.saturating_mul(2_u32.saturating_pow(self.failure_count));
-        let limit = limit.min(MAX_BACKOFF.max(unit));
+        // The latency is one sample, and nothing corrects it during the backoff.
+        let limit = (limit.min(MAX_BACKOFF.max(unit))).min(context.client.timeout / 8);
         self.earliest_time = Instant::now() + limit * self.random.u32(512..=1024) / 1024;
         self.failure_count = self.failure_count.saturating_add(1);
     }

@@ -97,3 +97,18 @@ async fn a_writer_that_was_cut_off_for_a_retention_takes_no_sequence_reported_as
     // The waiting call may post its block again, but only as a write of a later round.
     assert!(result.is_err() || cluster.get_validator(0).app_state.intents.mark != mark);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_quorum_before_a_preemption_delays_no_post_beyond_its_timeout() {
+    let cluster = Cluster::new();
+    let writer = cluster.open_writer();
+    cluster.set_round_trip(Duration::from_secs(2));
+    let take_over = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.set_round_trip(ROUND_TRIP);
+        cluster.open_writer().synchronize().await.unwrap();
+    };
+    let (result, ()) = join(writer.synchronize(), take_over).await;
+    assert!(matches!(result, Err(WriteError::Preempted)), "{result:?}");
+    assert_eq!(get_header(post_block(&writer, 0).await).sequence, 0);
+}
