@@ -108,6 +108,7 @@ at its own time. [docs/](../docs) describes the present.
 | [simulation-100000-seeds.md](simulation-100000-seeds.md) | What 100,000 seeds found |
 | [simulation-not-ready.md](simulation-not-ready.md) | A vote without its fragment, and `ready` |
 | [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |
+| [takeover-model.md](takeover-model.md) | Model checking writes and takeovers |
 | [fuzzing.md](fuzzing.md) | Fuzzing |
 | [fault-tests.md](fault-tests.md) | Fault tests at 100 validators |
 | [promise-check.md](promise-check.md) | An independent check of the promises |

@@ -7,6 +7,7 @@
 **Cause.** The recovered validator adopts the intent, and gets no fragment, since k is 3. Dropping or omitting the intent needs three validators that lack it, and only two do.
 Treating its blob as lost needs q = 4 validators without a fragment, and there are three. With n = 3f + 1, that second rule always applies once all answer.
 
-**Open.** The same bytes end the wait. A validator that has had a loss is one of the f, so it could omit the intent at one peer fewer. That changes a modelled rule, and needs care for an undecided blob.
+**Fix.** A blob is lost once 2f + 1 validators lack it, which is exactly when fewer than k have it. The model of takeovers [has the reasoning](../takeover-model.md#counterexamples).
+Omitting the intent at one peer fewer was not tried: beside a liar, the recovered validator could then omit a signed header's intent.
 
-**Test.** `known_issue_a_prepared_intent_on_two_of_five_validators_is_dropped_after_a_disk_replacement` is expected to fail.
+**Test.** `a_prepared_intent_on_two_of_five_validators_is_dropped_after_a_disk_replacement`.

@@ -145,6 +145,10 @@ impl Promises {
         self.count_promises(|promise| promise.locks.may_be_bound(header))
     }
 
+    fn may_be_certified(&self, header: &StateHeader) -> bool {
+        self.promise_count() - self.count_holders(header) < self.thresholds.quorum()
+    }
+
     /// The highest intent after `previous`, unless it is cancelled or was provably never signed.
     fn find_intent(&self, previous: Option<&StateHeader>) -> Option<&Intent> {
         let intent = self.intents.get_at_sequence(get_next_sequence(previous))?;
@@ -213,18 +217,19 @@ impl Promises {
         if let Some(candidate) = unblocked.or(candidates.first()) {
             return Successor::Candidate(*candidate);
         }
-        let may_be_certified = |own: &Candidate| {
-            self.promise_count() - self.count_holders(&own.header) < thresholds.quorum()
-        };
-        (dropped.into_iter().find(may_be_certified)).map_or(Successor::Free, Successor::Dropped)
+        let undecided = dropped
+            .iter()
+            .find(|own| self.may_be_certified(&own.header));
+        undecided
+            .copied()
+            .map_or(Successor::Free, Successor::Dropped)
     }
 
-    /// Whether `q` promising validators have no binding lock on `header`, and are among `absent`: those
-    /// without a usable fragment of its blob. It then has no certificate, and nobody can finish it.
+    /// Whether `q` promising validators have no binding lock on `header`, and `2f + 1` are among `absent`:
+    /// those without a usable fragment of its blob. It then has no certificate, and nobody can finish it.
     pub fn is_lost(&self, header: &StateHeader, absent: &BTreeSet<ValidatorIndex>) -> bool {
-        let promises = absent.iter().filter_map(|own| self.reports.get(own));
-        let unlocked = promises.filter(|promise| !promise.locks.may_be_bound(header));
-        unlocked.count() >= self.thresholds.quorum()
+        let promising = absent.iter().filter(|own| self.reports.contains_key(own));
+        promising.count() >= self.thresholds.loss_threshold() && !self.may_be_certified(header)
     }
 
     /// For the round's mark. `has_lost_header` is whether the writer drops one that [`Self::is_lost`].

@@ -59,6 +59,12 @@ impl Thresholds {
         self.validator_count() - fast_quorum + self.max_faulty() + 1
     }
 
+    /// If this many validators lack their fragments, no quorum stores the blob, even if `f` of them lie.
+    /// With one less, the others are the `k` that rebuild it.
+    pub fn loss_threshold(self) -> usize {
+        2 * self.max_faulty() + 1
+    }
+
     /// The peers that must answer a validator with no sign of loss before it votes.
     pub fn restart_peer_count(self) -> usize {
         2 * self.max_faulty()

@@ -158,7 +158,7 @@ pub(super) async fn store_candidate(
                     .collect(),
                 Err(interruption) => return Err(interruption),
             };
-        if validators.len() >= thresholds.quorum() && !validators.is_subset(&reported) {
+        if validators.len() >= thresholds.loss_threshold() && !validators.is_subset(&reported) {
             reported = validators.clone();
             let event = Event::BlobAbsent {
                 header,

@@ -263,36 +263,26 @@ impl HonestApp {
         let fast_quorum = self.world.proposals.lock().find_lowest_fast_quorum(header);
         let may_be_undecided = fast_quorum.is_some_and(|fast_quorum| {
             fast_quorum < scenario.thresholds.quorum() + scenario.byzantine.len()
-                || self.may_be_adopted(fast_quorum)
         });
         may_be_undecided
             || (self.world.has_expired_blob(header) && !self.is_droppable(header).await)
     }
 
-    /// A known issue: a validator that adopts an intent after a loss counts as silent, unless `n = 3f + 1`.
-    fn may_be_adopted(&self, fast_quorum: usize) -> bool {
-        let (scenario, cluster) = (&self.world.scenario, self.world.cluster.lock());
-        let (thresholds, mut validators) = (scenario.thresholds, scenario.list_honest());
-        validators.retain(|index| cluster.has_ever_lost_data(*index));
-        thresholds.validator_count() % 3 != 1
-            && fast_quorum < thresholds.validator_count()
-            && !validators.is_empty()
-    }
-
-    /// Whether a quorum of the honest validators has neither a fragment of the blob of `header`, nor a
-    /// binding lock at its sequence.
+    /// Whether a quorum of the honest validators has no binding lock at the sequence of `header`, and
+    /// `2f + 1` of them have no fragment of its blob.
     async fn is_droppable(&self, header: &StateHeader) -> bool {
         let holders = list_holders(&self.world, header.blob_id).await;
-        let mut absent_count = 0;
+        let (mut absent_count, mut unlocked_count) = (0, 0);
         for index in self.world.scenario.list_honest() {
             let is_unlocked = |state: AppState| {
                 (state.locks.get_at_sequence(header.sequence).iter()).all(|lock| !lock.is_binding())
             };
             let state = query_app_state(&self.world, index, header.app_id).await;
-            absent_count +=
-                usize::from(!holders.contains(&index) && state.is_some_and(is_unlocked));
+            absent_count += usize::from(!holders.contains(&index) && state.is_some());
+            unlocked_count += usize::from(state.is_some_and(is_unlocked));
         }
-        absent_count >= self.world.scenario.thresholds.quorum()
+        let thresholds = self.world.scenario.thresholds;
+        absent_count >= thresholds.loss_threshold() && unlocked_count >= thresholds.quorum()
     }
 
     /// The final states, by sequence.

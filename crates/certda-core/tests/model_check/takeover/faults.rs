@@ -164,15 +164,23 @@ impl Takeovers {
     /// One blob or all of them expire. A retention is longer than any message stays valid.
     fn list_expiries(&mut self, state: &State, steps: &mut Steps) {
         let blob_bits = self.list_blobs(state).into_iter().map(get_blob_bit);
-        for bits in blob_bits.chain([u16::MAX]) {
-            if state.nodes.iter().all(|node| node.fragments & bits == 0) {
+        let leftover_limit = match self.scenario.has_leftover_fragments {
+            true => self.thresholds.data_fragment_count(),
+            false => 1,
+        };
+        let list_keepers = |bits| {
+            let keepers = list_index_sets(state.nodes.len(), move |size| size < leftover_limit);
+            keepers.map(move |keepers| (bits, keepers))
+        };
+        for (bits, keepers) in blob_bits.chain([u16::MAX]).flat_map(list_keepers) {
+            let mut next = state.clone();
+            for index in list_indexes(!keepers).take_while(|index| *index < state.nodes.len()) {
+                next.nodes[index].fragments &= !bits;
+            }
+            if next == *state {
                 continue;
             }
-            let mut next = state.clone();
-            for node in &mut next.nodes {
-                node.fragments &= !bits;
-                node.answers.fill(0);
-            }
+            next.nodes.iter_mut().for_each(|node| node.answers.fill(0));
             next.expiry_count += 1;
             if !self.scenario.has_surviving_writers {
                 next.first_active_index =

@@ -1,7 +1,7 @@
-//! The known violations. Each needs a signed header that has no intent, or that outlasts its blob.
+//! The known violations. Each needs a header that has no intent, or that outlasts its blob.
 
 use super::scenarios::{FOUR, FOUR_WITH_A_LIAR, check_scenario, create_upgrade};
-use super::upgrade::{DENIED_LOCK, LOCK_OF_CERTIFIED_BLOB, REPLACEMENT};
+use super::upgrade::{LOCK_OF_CERTIFIED_BLOB, REPLACEMENT};
 use super::*;
 
 /// Its holder is not among the promises, and completes it after the mark.
@@ -9,12 +9,6 @@ use super::*;
 #[should_panic(expected = "violated: no earlier block takes a sequence")]
 fn known_issue_an_unseen_lock_of_an_earlier_release_takes_a_free_sequence() {
     check_scenario(create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR));
-}
-
-/// The app has synchronized before the upgrade.
-#[test]
-fn the_fence_of_a_denied_header_outlasts_the_first_mark() {
-    check_scenario(create_upgrade(DENIED_LOCK, FOUR));
 }
 
 /// No round refuses a signed header. The model has no time, so its writers lack the rule that ends their
@@ -49,5 +43,17 @@ fn known_issue_a_hidden_replacement_and_a_wipe_split_the_locks() {
         wipe_count: 1,
         unchecked_properties: &[Property::FreeSequence],
         ..create_upgrade(REPLACEMENT, FOUR)
+    });
+}
+
+/// A fragment outlasts its expired blob, and a silent validator may have the second.
+#[test]
+#[should_panic(expected = "violated: a new writer needs neither")]
+fn known_issue_the_last_fragments_of_a_blob_block_a_takeover_beside_a_silent_validator() {
+    check_scenario(Scenario {
+        expiry_count: 1,
+        has_leftover_fragments: true,
+        posts_states: true,
+        ..FOUR
     });
 }

@@ -105,6 +105,8 @@ struct Scenario {
     expiry_count: u8,
     /// Whether the earlier writers outlast an expiry, with their blocks.
     has_surviving_writers: bool,
+    /// Whether fewer than `k` validators can keep an expired blob.
+    has_leftover_fragments: bool,
     /// Whether promises arrive after the first quorum.
     has_late_promises: bool,
     /// Whether `Prepare` is repeated with a later timestamp.

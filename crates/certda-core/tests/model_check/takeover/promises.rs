@@ -74,10 +74,10 @@ impl PromiseTable {
                 self.scenario.tracks_fragments()
                     && promises.is_lost(header, &list_indexes(*absent).map(to_validator).collect())
             };
-            let quorums = list_index_sets(thresholds.validator_count(), |size| {
-                size == thresholds.quorum()
+            let absent_sets = list_index_sets(thresholds.validator_count(), |size| {
+                size >= thresholds.loss_threshold()
             });
-            let lost_sets = quorums.filter(is_lost).collect();
+            let lost_sets = absent_sets.filter(is_lost).collect();
             (previous, *round) = (Some(*header), None);
             successors.push((successor, lost_sets));
         }

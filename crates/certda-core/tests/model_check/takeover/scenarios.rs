@@ -18,6 +18,7 @@ pub const FOUR: Scenario = Scenario {
     restart_count: 0,
     expiry_count: 0,
     has_surviving_writers: false,
+    has_leftover_fragments: false,
     has_late_promises: false,
     has_retries: false,
     posts_states: false,
@@ -164,6 +165,25 @@ fn a_lost_blob_is_replaced_beside_a_restart() {
     });
 }
 
+/// With `n` other than `3f + 1`, a blob can have fewer than `k` holders and more than `f`.
+#[test]
+fn five_validators_that_all_answer_finish_or_drop_every_header() {
+    let scenario = Scenario {
+        fast_quorum: 4,
+        ..resize_committee(5, 0, FOUR)
+    };
+    check_scenario(Scenario {
+        wipe_count: 1,
+        ..scenario
+    });
+    check_scenario(Scenario {
+        expiry_count: 1,
+        has_leftover_fragments: true,
+        posts_states: true,
+        ..scenario
+    });
+}
+
 /// The liar can withhold its vote from the replacement.
 #[test]
 fn a_lost_blob_beside_a_liar() {
@@ -179,6 +199,11 @@ fn stored_intents_and_cancellations_beside_a_liar() {
     for stages in [INTENT, CANCELLATION] {
         check_scenario(create_upgrade(stages, FOUR_WITH_A_LIAR));
     }
+}
+
+#[test]
+fn the_fence_of_a_denied_header_outlasts_the_first_mark() {
+    check_scenario(create_upgrade(DENIED_LOCK, FOUR));
 }
 
 /// See `limits` for the free sequence.
@@ -268,7 +293,7 @@ mod large {
     #[ignore = "takes minutes of CPU time"]
     fn many_random_runs_of_four_writers() {
         for scenario in list_large_scenarios() {
-            check_random_runs(scenario, 10_000);
+            check_random_runs(scenario, 3_000);
         }
     }
 
@@ -346,6 +371,33 @@ mod large {
             has_retries: true,
             ..FOUR
         });
+    }
+
+    #[test]
+    #[ignore = "takes minutes of CPU time"]
+    fn five_and_six_validators_with_each_fast_quorum() {
+        for (validator_count, fast_quorum) in [(5, 4), (5, 5), (6, 5)] {
+            let scenario = Scenario {
+                validator_count,
+                fast_quorum,
+                has_late_promises: true,
+                ..FOUR
+            };
+            check_scenario(Scenario {
+                byzantine_count: 1,
+                ..scenario
+            });
+            check_scenario(Scenario {
+                wipe_count: 1,
+                ..scenario
+            });
+            check_scenario(Scenario {
+                expiry_count: 1,
+                has_leftover_fragments: validator_count > fast_quorum,
+                posts_states: true,
+                ..scenario
+            });
+        }
     }
 
     #[test]

@@ -147,7 +147,7 @@ impl Takeovers {
                 .sum();
             if self.scenario.tracks_fragments()
                 && !upload.needs_offer
-                && absent.count_ones() as usize >= self.thresholds.quorum()
+                && absent.count_ones() as usize >= self.thresholds.loss_threshold()
                 && absent & !upload.absent != 0
             {
                 let input = WriterInput::BlobAbsent(path, absent);
