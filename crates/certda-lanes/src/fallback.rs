@@ -22,6 +22,10 @@ const BETA_WORDS: [u64; 6] = [
 pub struct Blst;
 
 impl Backend for Blst {
+    fn get_name(&self) -> &'static str {
+        "blst"
+    }
+
     fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {
         self.map_to_group(&expand_messages(messages, domain))
     }
@@ -36,16 +40,9 @@ impl Backend for Blst {
         domain: &[u8],
         key: &SecretKey,
     ) -> Vec<SignedMessage> {
-        let scalar: &blst_scalar = key.into();
-        let sign_input = |input| {
-            let (hash, mut signature) = (map_input(input), blst_p1::default());
-            // SAFETY: the scalar has `SCALAR_BITS` bits. blst's signing uses the same constant-time
-            // multiplication, followed by a slower inversion.
-            unsafe { blst::blst_p1_mult(&mut signature, &hash, scalar.b.as_ptr(), SCALAR_BITS) };
-            [hash, signature]
-        };
+        let inputs = expand_messages(messages, domain);
         convert_signed_messages(
-            (expand_messages(messages, domain).iter().map(sign_input)).collect(),
+            (inputs.iter().map(|input| sign_input(input, key.into()))).collect(),
         )
     }
 
@@ -105,7 +102,16 @@ pub fn expand_messages(messages: &[&[u8]], domain: &[u8]) -> Vec<[u8; 128]> {
     messages.iter().map(expand_message).collect()
 }
 
-fn map_input(input: &[u8; 128]) -> blst_p1 {
+/// Returns the hash and its signature.
+pub fn sign_input(input: &[u8; 128], key: &blst_scalar) -> [blst_p1; 2] {
+    let (hash, mut signature) = (map_input(input), blst_p1::default());
+    // SAFETY: the scalar has `SCALAR_BITS` bits. blst's signing uses the same constant-time
+    // multiplication, followed by a slower inversion.
+    unsafe { blst::blst_p1_mult(&mut signature, &hash, key.b.as_ptr(), SCALAR_BITS) };
+    [hash, signature]
+}
+
+pub fn map_input(input: &[u8; 128]) -> blst_p1 {
     let [first, second] = [&input[..64], &input[64..]].map(reduce_integer);
     let mut point = blst_p1::default();
     // SAFETY: all pointers are references.

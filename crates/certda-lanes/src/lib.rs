@@ -1,9 +1,11 @@
-//! Batched operations on G1 of BLS12-381, and pairings, in eight AVX-512 IFMA lanes if the CPU has them.
+//! Batched operations on G1 of BLS12-381, and pairings, in the lanes of AVX-512 IFMA or AVX2.
 //!
-//! blst is the fallback and the reference: both backends return the same bytes for every input.
+//! blst is the fallback and the reference: all backends return the same bytes for every input.
 //! The secret key is used only by [`Backend::sign_messages`], with no branch or memory address
 //! that depends on it. Messages, and the number of inputs, are public.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod fallback;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
@@ -16,8 +18,10 @@ use blst::min_sig::SecretKey;
 use blst::{BLST_ERROR, blst_fp12, blst_p1_affine};
 use std::sync::LazyLock;
 
-/// If this environment variable is `1`, [`get_backend`] returns the fallback.
-pub const DISABLE_VARIABLE: &str = "CERTDA_DISABLE_IFMA";
+/// If this environment variable is `1`, [`get_backend`] does not return the IFMA lanes.
+pub const DISABLE_IFMA_VARIABLE: &str = "CERTDA_DISABLE_IFMA";
+/// The same for the AVX2 lanes.
+pub const DISABLE_AVX2_VARIABLE: &str = "CERTDA_DISABLE_AVX2";
 
 /// A point on the curve of G1. The default is the point at infinity.
 pub type Point = blst_p1_affine;
@@ -36,18 +40,21 @@ pub struct SignedMessage {
     pub signature: Point,
 }
 
-/// Why a process uses blst alone.
+/// Why a process does not use the IFMA lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FallbackReason {
     UnsupportedCpu,
-    /// See [`DISABLE_VARIABLE`].
+    /// See [`DISABLE_IFMA_VARIABLE`].
     Disabled,
-    /// The lanes gave a wrong result, which points to a fault of the CPU or the compiler.
+    /// Lanes of either kind gave a wrong result, which points to a fault of the CPU or the compiler.
+    /// The process uses blst alone.
     SelfTestFailed,
 }
 
 /// An implementation of the operations. A batch's results are in the order of its inputs.
 pub trait Backend: Sync {
+    fn get_name(&self) -> &'static str;
+
     /// Hashes to G1 as RFC 9380 does for the suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
     fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point>;
 
@@ -78,7 +85,7 @@ pub trait Backend: Sync {
 
 pub const BLST_BACKEND: &dyn Backend = &fallback::Blst;
 
-/// The lanes if the CPU has them, whatever the environment says and without the self-test.
+/// The IFMA lanes if the CPU has them, whatever the environment says and without the self-test.
 pub fn detect_ifma_backend() -> Option<&'static dyn Backend> {
     #[cfg(target_arch = "x86_64")]
     return ifma::Ifma::detect().map(|backend| backend as _);
@@ -86,20 +93,36 @@ pub fn detect_ifma_backend() -> Option<&'static dyn Backend> {
     None
 }
 
-static SELECTION: LazyLock<Result<&dyn Backend, FallbackReason>> = LazyLock::new(|| {
-    if std::env::var_os(DISABLE_VARIABLE).is_some_and(|value| value == "1") {
-        return Err(FallbackReason::Disabled);
+/// Like [`detect_ifma_backend`], for the AVX2 lanes.
+pub fn detect_avx2_backend() -> Option<&'static dyn Backend> {
+    #[cfg(target_arch = "x86_64")]
+    return avx2::Avx2::detect().map(|backend| backend as _);
+    #[cfg(not(target_arch = "x86_64"))]
+    None
+}
+
+static SELECTION: LazyLock<(&dyn Backend, Option<FallbackReason>)> = LazyLock::new(|| {
+    let is_disabled = |variable| std::env::var_os(variable).is_some_and(|value| value == "1");
+    let avx2 = detect_avx2_backend().filter(|_| !is_disabled(DISABLE_AVX2_VARIABLE));
+    let (lanes, reason) = match detect_ifma_backend() {
+        _ if is_disabled(DISABLE_IFMA_VARIABLE) => (avx2, Some(FallbackReason::Disabled)),
+        None => (avx2, Some(FallbackReason::UnsupportedCpu)),
+        ifma => (ifma, None),
+    };
+    match lanes {
+        Some(backend) if !self_test::run_self_test(backend) => {
+            (BLST_BACKEND, Some(FallbackReason::SelfTestFailed))
+        }
+        _ => (lanes.unwrap_or(BLST_BACKEND), reason),
     }
-    let backend = detect_ifma_backend().ok_or(FallbackReason::UnsupportedCpu)?;
-    (self_test::run_self_test(backend).then_some(backend)).ok_or(FallbackReason::SelfTestFailed)
 });
 
 /// The backend of this process. The first call selects it and runs the self-test.
 pub fn get_backend() -> &'static dyn Backend {
-    SELECTION.unwrap_or(BLST_BACKEND)
+    SELECTION.0
 }
 
-/// `None` if [`get_backend`] returns the lanes.
+/// `None` if [`get_backend`] returns the IFMA lanes.
 pub fn get_fallback_reason() -> Option<FallbackReason> {
-    SELECTION.err()
+    SELECTION.1
 }

@@ -17,7 +17,7 @@ use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
     BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal, Refusal,
-    ValidatorIndex, ValidatorKeys, get_fallback_reason,
+    ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -126,13 +126,10 @@ impl Validator {
             recover,
         } = setup;
         let index = find_own_index(&network, &keys)?;
-        match get_fallback_reason() {
-            None => tracing::info!("signing with AVX-512 IFMA"),
-            Some(FallbackReason::SelfTestFailed) => {
-                tracing::error!("AVX-512 IFMA failed its self-test; signing without it");
-            }
-            Some(reason) => tracing::info!(?reason, "signing without AVX-512 IFMA"),
+        if get_fallback_reason() == Some(FallbackReason::SelfTestFailed) {
+            tracing::error!("the vector instructions failed their self-test");
         }
+        tracing::info!("signing with {}", get_backend().get_name());
         let opened = Store::open(disk, network.clone(), index)?;
         let store = Arc::new(opened.store);
         let mut lock_loss = opened.lock_loss;

@@ -4,7 +4,7 @@
 mod signers;
 
 use blst::min_sig::{SecretKey, Signature};
-use certda_lanes::{BLST_BACKEND, Backend, Lines, detect_ifma_backend};
+use certda_lanes::{BLST_BACKEND, Backend, Lines, detect_avx2_backend, detect_ifma_backend};
 use rustix::time::{ClockId, clock_gettime};
 use std::hint::black_box;
 
@@ -75,7 +75,9 @@ fn main() {
         }),
         create_case("sign, key inside blst".into(), sign_in_blst),
     ];
-    let backends: [(_, &dyn Backend); 2] = [("blst", BLST_BACKEND), ("lanes", lanes)];
+    let avx2 = detect_avx2_backend().expect("the CPU lacks AVX2");
+    let backends: [(_, &dyn Backend); 3] =
+        [("blst", BLST_BACKEND), ("avx2", avx2), ("lanes", lanes)];
     for (name, backend) in backends {
         cases.extend([
             create_case(format!("product of pairings, {name}"), move |n| {

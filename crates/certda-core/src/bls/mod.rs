@@ -7,7 +7,7 @@ mod pairing;
 
 pub(crate) use batch::{find_points_outside_subgroup, generate_weights};
 pub(crate) use bisection::{Bisection, find_invalid_items};
-pub use certda_lanes::{FallbackReason, get_fallback_reason};
+pub use certda_lanes::{FallbackReason, get_backend, get_fallback_reason};
 pub use curve::PointError;
 pub(crate) use curve::{G1Point, G2Point};
 pub(crate) use pairing::{Pair, PreparedG2Point, Residual};

@@ -79,6 +79,20 @@ pub fn load_lanes([a, b, c, d, e, f, g, h]: [i64; LANE_COUNT]) -> __m512i {
     _mm512_setr_epi64(a, b, c, d, e, f, g, h)
 }
 
+/// The lanes whose digit is `magnitude` or its negation. The digits stay in a vector register.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn get_magnitude_mask(digits: &[i8; LANE_COUNT], magnitude: i64) -> LaneMask {
+    let magnitudes = _mm512_abs_epi64(load_lanes(digits.map(i64::from)));
+    _mm512_cmpeq_epi64_mask(magnitudes, _mm512_set1_epi64(magnitude))
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn get_negative_mask(digits: &[i8; LANE_COUNT]) -> LaneMask {
+    _mm512_movepi64_mask(load_lanes(digits.map(i64::from)))
+}
+
 impl Sum {
     /// The value must not be negative, except in [`Fp::reduce_fully`].
     #[inline]
@@ -255,6 +269,12 @@ impl Fp {
         Fp(self.times(1).gather(indexes, [1; LANE_COUNT]).0)
     }
 
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn swap_halves(&self) -> Fp {
+        self.permute([4, 5, 6, 7, 0, 1, 2, 3])
+    }
+
     /// Like [`Self::permute`], where the indexes 8 to 15 stand for the lanes of `other`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -339,13 +359,4 @@ impl Fp {
             element
         })
     }
-}
-
-/// Reads a big-endian integer of at most 48 bytes, whose length is a multiple of 8.
-pub fn parse_words(bytes: &[u8]) -> [u64; 6] {
-    let mut words = [0; 6];
-    for (word, bytes) in words.iter_mut().zip(bytes.as_chunks().0.iter().rev()) {
-        *word = u64::from_be_bytes(*bytes);
-    }
-    words
 }

@@ -1,24 +1,41 @@
 //! The operations in AVX-512 IFMA lanes: splits each batch into vectors and chooses their layout.
 
+/// Gives the functions in `../vector/` the target features of this backend.
+macro_rules! enable_features {
+    ($function:item) => {
+        #[target_feature(enable = "avx512ifma,avx512dq")]
+        $function
+    };
+}
+
+#[path = "../vector/chunks.rs"]
+mod chunks;
 #[rustfmt::skip]
 mod constants;
+mod decompression;
+#[path = "../vector/digits.rs"]
 mod digits;
 mod extension;
 mod field;
+#[path = "../vector/hash.rs"]
 mod hash;
+#[path = "../vector/multiplication.rs"]
 mod multiplication;
 mod narrow;
 mod pairing;
+#[path = "../vector/roots.rs"]
 mod roots;
+#[path = "../vector/wide.rs"]
 mod wide;
 
 use crate::fallback::{convert_signed_messages, convert_to_affine, expand_messages};
 use crate::{BLST_BACKEND, Backend, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::SecretKey;
 use blst::{BLST_ERROR, blst_fp12, blst_p1, blst_scalar};
-use digits::{Digits, KEY_DIGIT_COUNT};
+use chunks::{check_chunk, map_chunk, set_constant_time_mxcsr, sign_chunk};
+use digits::{DIGIT_BITS, Digits, recode_integer};
 use field::LANE_COUNT;
-use multiplication::{Points, Table, clear_cofactor, get_subgroup_mask, sum_multiples};
+use multiplication::{Table, sum_multiples};
 use narrow::NarrowPoints;
 use wide::WidePoints;
 
@@ -26,6 +43,8 @@ use wide::WidePoints;
 const MAX_NARROW_COUNT: usize = 4;
 /// The terms of a weighted sum that share a lane and its doublings. Each takes a table of 26 KiB.
 const MAX_TERMS_PER_LANE: usize = 8;
+/// Leaves a spare bit for the carry into the highest digit of half a weight.
+const WEIGHT_DIGIT_COUNT: usize = 64 / DIGIT_BITS + 1;
 /// Exceeds the 88 KiB of stack that [`sign_inputs`] uses. A test fails if it does not.
 const SIGNING_STACK_BYTES: usize = 128 << 10;
 
@@ -40,6 +59,10 @@ impl Ifma {
 }
 
 impl Backend for Ifma {
+    fn get_name(&self) -> &'static str {
+        "AVX-512 IFMA"
+    }
+
     fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {
         self.map_to_group(&expand_messages(messages, domain))
     }
@@ -75,7 +98,7 @@ impl Backend for Ifma {
         let decompress_chunk = |chunk: &[[u8; 48]]| match chunk.len() {
             1 => BLST_BACKEND.decompress_points(chunk),
             // SAFETY: `self` proves the target features.
-            _ => unsafe { roots::decompress_points(chunk) },
+            _ => unsafe { decompression::decompress_points(chunk) },
         };
         (encodings.chunks(LANE_COUNT).flat_map(decompress_chunk)).collect()
     }
@@ -125,37 +148,6 @@ impl Backend for Ifma {
     }
 }
 
-/// Calls `visit` with the first `count` of `points` in the layout `P`, and the number in each call.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn visit_vectors<P: Points>(points: &WidePoints, count: usize, mut visit: impl FnMut(P, usize)) {
-    for first_lane in (0..count).step_by(P::COUNT) {
-        // SAFETY: this function has the target features.
-        let vector = unsafe { P::from_wide(points, first_lane) };
-        visit(vector, P::COUNT.min(count - first_lane));
-    }
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn export_points(points: &impl Points) -> [blst_p1; LANE_COUNT] {
-    // SAFETY: this function has the target features.
-    unsafe { points.to_wide() }.export()
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn map_chunk<P: Points>(inputs: &[[u8; 128]], output: &mut Vec<blst_p1>) {
-    let points = hash::map_to_curve(inputs);
-    visit_vectors(&points, inputs.len(), |points: P, count| {
-        output.extend(&export_points(&clear_cofactor(&points))[..count]);
-    });
-}
-
-/// On Intel CPUs without the flag `MCDT_NO`, a vector multiplication may take a cycle longer for
-/// some operands unless MXCSR is `0x1fbf`: its default, with all exception flags set.
-fn set_constant_time_mxcsr() {
-    // SAFETY: the control bits keep the default that Rust requires, and the flags may change.
-    unsafe { std::arch::asm!("ldmxcsr [{}]", "lfence", in(reg) &0x1fbf_u32, options(nostack)) };
-}
-
 /// Never inlined, so that its frame lies in the stack that the caller zeroizes.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -173,28 +165,22 @@ fn sign_inputs(inputs: &[[u8; 128]], key: &blst_scalar) -> Vec<SignedMessage> {
     convert_signed_messages(pairs)
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn sign_chunk<P: Points>(
-    inputs: &[[u8; 128]],
-    key: &Digits<KEY_DIGIT_COUNT>,
-    output: &mut Vec<[blst_p1; 2]>,
-) {
-    let points = hash::map_to_curve(inputs);
-    visit_vectors(&points, inputs.len(), |points: P, count| {
-        let hashes = clear_cofactor(&points);
-        let signatures = sum_multiples(&[(Table::new(&hashes), key)]);
-        let (hashes, signatures) = (export_points(&hashes), export_points(&signatures));
-        output.extend((0..count).map(|index| [hashes[index], signatures[index]]));
-    });
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn check_chunk<P: Points>(points: &[Point], output: &mut Vec<bool>) {
-    let imported = WidePoints::import(points.iter().copied());
-    visit_vectors(&imported, points.len(), |points: P, count| {
-        let mask = get_subgroup_mask(&points);
-        output.extend((0..count).map(|index| mask >> index & 1 == 1));
-    });
+impl Digits<WEIGHT_DIGIT_COUNT> {
+    /// Lanes beyond `weights` hold zero.
+    fn from_weights(weights: impl IntoIterator<Item = u128>) -> Self {
+        let mut digits = Self {
+            low: [[0; LANE_COUNT]; WEIGHT_DIGIT_COUNT],
+            high: [[0; LANE_COUNT]; WEIGHT_DIGIT_COUNT],
+        };
+        for (lane, weight) in weights.into_iter().enumerate() {
+            let low: [i8; WEIGHT_DIGIT_COUNT] = recode_integer(weight & u128::from(u64::MAX));
+            let high: [i8; WEIGHT_DIGIT_COUNT] = recode_integer(weight >> 64);
+            for index in 0..WEIGHT_DIGIT_COUNT {
+                (digits.low[index][lane], digits.high[index][lane]) = (low[index], high[index]);
+            }
+        }
+        digits
+    }
 }
 
 /// Sums up to eight `runs`, which are ordered by descending length.

@@ -41,10 +41,11 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
             take_unused_stack(&mut stack);
             stack
         });
-        // Addresses and lengths may differ too, and are below 2^47. Limbs and digits seldom are.
+        // Lengths and addresses may differ too. Limbs and digits are seldom in their ranges.
+        let is_secret = |word: u64| word >> 16 != 0 && !(1 << 32..1 << 47).contains(&word);
         let differing_indexes: Vec<_> = (0..INSPECTED_STACK_WORDS)
             .filter(|index| stacks[0][*index] != stacks[1][*index])
-            .filter(|index| stacks.iter().any(|stack| stack[*index] >> 47 != 0))
+            .filter(|index| stacks.iter().any(|stack| is_secret(stack[*index])))
             .collect();
         assert_eq!(differing_indexes, [], "batch of {length}");
     }

@@ -1,10 +1,10 @@
-//! Tests of both backends. Those of the lanes are reported as ignored on a CPU without them.
+//! Tests of all backends. Those of the lanes are reported as ignored on a CPU without them.
 
 mod differential;
 mod inputs;
 mod key_secrecy;
 
-use certda_lanes::{BLST_BACKEND, Backend, DISABLE_VARIABLE, FallbackReason};
+use certda_lanes::{BLST_BACKEND, Backend, DISABLE_AVX2_VARIABLE, DISABLE_IFMA_VARIABLE};
 use libtest_mimic::{Arguments, Trial};
 
 type BackendTest = (&'static str, fn(&'static dyn Backend));
@@ -34,24 +34,33 @@ const LONG_TESTS: &[BackendTest] = list_tests![
 ];
 
 fn lanes_pass_the_self_test_and_are_selected_unless_disabled(_: &dyn Backend) {
-    let is_disabled = std::env::var(DISABLE_VARIABLE).as_deref() == Ok("1");
-    let expected = is_disabled.then_some(FallbackReason::Disabled);
-    assert_eq!(certda_lanes::get_fallback_reason(), expected);
+    let is_enabled = |variable| std::env::var(variable).as_deref() != Ok("1");
+    let expected = (certda_lanes::detect_ifma_backend())
+        .filter(|_| is_enabled(DISABLE_IFMA_VARIABLE))
+        .or(certda_lanes::detect_avx2_backend().filter(|_| is_enabled(DISABLE_AVX2_VARIABLE)));
+    let expected_name = expected.unwrap_or(BLST_BACKEND).get_name();
+    assert_eq!(certda_lanes::get_backend().get_name(), expected_name);
+    let has_reason = certda_lanes::get_fallback_reason().is_some();
+    assert_eq!(has_reason, expected_name != "AVX-512 IFMA");
 }
 
 fn main() {
     let ifma = certda_lanes::detect_ifma_backend();
+    let avx2 = certda_lanes::detect_avx2_backend();
     let suites = [
         ("blst", Some(BLST_BACKEND), COMMON_TESTS, false),
         ("ifma", ifma, COMMON_TESTS, false),
         ("ifma", ifma, LANE_TESTS, false),
         ("ifma", ifma, LONG_TESTS, true),
+        ("avx2", avx2, COMMON_TESTS, false),
+        ("avx2", avx2, LANE_TESTS, false),
+        ("avx2", avx2, LONG_TESTS, true),
     ];
     let mut trials = Vec::new();
     for (backend_name, backend, tests, is_long) in suites {
         trials.extend(tests.iter().map(|&(name, run_test)| {
             let trial = Trial::test(format!("{backend_name}::{name}"), move || {
-                run_test(backend.ok_or("the CPU lacks AVX-512 IFMA")?);
+                run_test(backend.ok_or("the CPU lacks the backend's instructions")?);
                 Ok(())
             });
             trial.with_ignored_flag(is_long || backend.is_none())

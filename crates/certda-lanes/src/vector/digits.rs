@@ -6,24 +6,14 @@ use std::hint::black_box;
 use zeroize::Zeroize;
 
 pub const DIGIT_BITS: usize = 5;
-/// Each count leaves a spare bit for the carry into the highest digit.
+/// Leaves a spare bit for the carry into the highest digit.
 pub const KEY_DIGIT_COUNT: usize = 128 / DIGIT_BITS + 1;
-pub const WEIGHT_DIGIT_COUNT: usize = 64 / DIGIT_BITS + 1;
 
 /// For each lane, a scalar `low + high * lambda` as `COUNT` little-endian digits from -16 to 16.
 /// Zeroized when dropped.
 pub struct Digits<const COUNT: usize> {
     pub low: [[i8; LANE_COUNT]; COUNT],
     pub high: [[i8; LANE_COUNT]; COUNT],
-}
-
-impl<const COUNT: usize> Digits<COUNT> {
-    fn zero() -> Self {
-        Self {
-            low: [[0; LANE_COUNT]; COUNT],
-            high: [[0; LANE_COUNT]; COUNT],
-        }
-    }
 }
 
 impl<const COUNT: usize> Drop for Digits<COUNT> {
@@ -45,21 +35,6 @@ impl Digits<KEY_DIGIT_COUNT> {
     }
 }
 
-impl Digits<WEIGHT_DIGIT_COUNT> {
-    /// Lanes beyond `weights` hold zero.
-    pub fn from_weights(weights: impl IntoIterator<Item = u128>) -> Self {
-        let mut digits = Self::zero();
-        for (lane, weight) in weights.into_iter().enumerate() {
-            let low: [i8; WEIGHT_DIGIT_COUNT] = recode_integer(weight & u128::from(u64::MAX));
-            let high: [i8; WEIGHT_DIGIT_COUNT] = recode_integer(weight >> 64);
-            for index in 0..WEIGHT_DIGIT_COUNT {
-                (digits.low[index][lane], digits.high[index][lane]) = (low[index], high[index]);
-            }
-        }
-        digits
-    }
-}
-
 /// Returns the quotient and the remainder of `key / z^2`, by binary long division.
 fn divide_key(key: &[u8; 32]) -> (u128, u128) {
     let divisor = u128::from(CURVE_PARAMETER).pow(2);
@@ -76,7 +51,7 @@ fn divide_key(key: &[u8; 32]) -> (u128, u128) {
 }
 
 /// The digits range from -15 to 16. The arithmetic wraps, because an overflow check is a branch.
-fn recode_integer<const COUNT: usize>(integer: u128) -> [i8; COUNT] {
+pub fn recode_integer<const COUNT: usize>(integer: u128) -> [i8; COUNT] {
     let mut carry = 0_i8;
     std::array::from_fn(|index| {
         let digit = ((integer >> (DIGIT_BITS * index) & 31) as i8).wrapping_add(carry);

@@ -1,14 +1,15 @@
 //! The map to the curve of RFC 9380: simplified SWU (appendix F.2) and the isogeny (appendix E.2).
 
 use super::constants::*;
-use super::field::{Fp, LANE_COUNT, Limbs, parse_words};
+use super::field::{Fp, LANE_COUNT, Limbs};
 use super::roots::raise_to_root_exponent;
 use super::wide::WidePoints;
+use macro_rules_attribute::apply;
 
 const HALF_LANE_COUNT: usize = LANE_COUNT / 2;
 
-/// Maps up to eight outputs of `expand_message` to the curve. The cofactor is not cleared.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+/// Maps up to `LANE_COUNT` outputs of `expand_message` to the curve. The cofactor is not cleared.
+#[apply(enable_features)]
 pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
     let mut integers = [[[0; 64]; LANE_COUNT]; 2];
     for (lane, input) in inputs.iter().enumerate() {
@@ -20,7 +21,7 @@ pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
         // Both integers of every input fit into one vector, which halves the square roots.
         first[HALF_LANE_COUNT..].copy_from_slice(&second[..HALF_LANE_COUNT]);
         let [both] = map_to_isogenous_curve([reduce_integers(&first)]);
-        let [x, y, z] = [both.x, both.y, both.z].map(|both| both.permute([4, 5, 6, 7, 0, 1, 2, 3]));
+        let [x, y, z] = [both.x, both.y, both.z].map(|both| both.swap_halves());
         [both, WidePoints { x, y, z }]
     } else {
         map_to_isogenous_curve([reduce_integers(&first), reduce_integers(&second)])
@@ -29,7 +30,7 @@ pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
 }
 
 /// Reduces big-endian `integers` modulo `p`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn reduce_integers(integers: &[[u8; 64]; LANE_COUNT]) -> Fp {
     let high = integers.each_ref().map(|bytes| parse_words(&bytes[..32]));
     let low = integers.each_ref().map(|bytes| parse_words(&bytes[32..]));
@@ -49,7 +50,7 @@ struct Candidate {
 }
 
 impl Candidate {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn new(u: Fp) -> Self {
         let [a, b, z] = [ISOGENOUS_A, ISOGENOUS_B, SSWU_Z].map(|limbs| Fp::splat(&limbs));
         let ratio = z.mul(&u.square());
@@ -70,7 +71,7 @@ impl Candidate {
     }
 
     /// `root` is the square root of the fraction `y^2`, or else of its negation.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn select_point(&self, root: &Fp) -> WidePoints {
         let difference = root.square().mul(&self.denominator).sub(&self.numerator);
         let is_square = difference.get_zero_mask();
@@ -86,7 +87,7 @@ impl Candidate {
     }
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn map_to_isogenous_curve<const COUNT: usize>(inputs: [Fp; COUNT]) -> [WidePoints; COUNT] {
     let candidates = inputs.map(|u| Candidate::new(u));
     let products = (candidates.each_ref()).map(|square| square.numerator.mul(&square.denominator));
@@ -99,7 +100,7 @@ fn map_to_isogenous_curve<const COUNT: usize>(inputs: [Fp; COUNT]) -> [WidePoint
 }
 
 /// A point of the kernel gives `(0, 0, 0)`. So do its multiples, and it is exported as infinity.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn apply_isogeny(points: &WidePoints) -> WidePoints {
     let mut z_powers = [Fp::splat(&ONE); Y_NUMERATOR.len()];
     for index in 1..z_powers.len() {
@@ -119,4 +120,13 @@ fn apply_isogeny(points: &WidePoints) -> WidePoints {
         y: (evaluate_polynomial(&Y_NUMERATOR).mul(&points.y)).mul(&x_denominator),
         z: x_denominator.mul(&y_denominator).mul(&points.z),
     }
+}
+
+/// Reads a big-endian integer of at most 48 bytes, whose length is a multiple of 8.
+pub fn parse_words(bytes: &[u8]) -> [u64; 6] {
+    let mut words = [0; 6];
+    for (word, bytes) in words.iter_mut().zip(bytes.as_chunks().0.iter().rev()) {
+        *word = u64::from_be_bytes(*bytes);
+    }
+    words
 }

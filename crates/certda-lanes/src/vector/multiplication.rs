@@ -1,9 +1,9 @@
-//! Scalar multiplication and the subgroup check, in either layout of the points.
+//! Scalar multiplication and the subgroup check, in any layout of the points.
 
 use super::digits::{DIGIT_BITS, Digits};
-use super::field::{LANE_COUNT, LaneMask, load_lanes};
+use super::field::{LANE_COUNT, LaneMask, get_magnitude_mask, get_negative_mask};
 use super::wide::WidePoints;
-use std::arch::x86_64::*;
+use macro_rules_attribute::apply;
 
 /// The absolute value of the curve parameter `z`.
 pub const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
@@ -12,8 +12,8 @@ const TABLE_LENGTH: usize = (1 << (DIGIT_BITS - 1)) + 1;
 /// `COUNT` points on the curve. Every method runs in constant time. A mask has the same bit in all
 /// lanes of one point.
 ///
-/// The methods are `unsafe` only because they need AVX-512 IFMA and DQ: Rust allows no target
-/// features on a safe method of a trait.
+/// The methods are `unsafe` only because they need the backend's target features: Rust allows
+/// none on a safe method of a trait.
 pub trait Points: Copy {
     const COUNT: usize;
 
@@ -35,7 +35,7 @@ pub trait Points: Copy {
 pub struct Table<P>([P; TABLE_LENGTH]);
 
 impl<P: Points> Table<P> {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub fn new(points: &P) -> Self {
         let mut table = Self([*points; TABLE_LENGTH]);
         // SAFETY: this function has the target features.
@@ -51,26 +51,23 @@ impl<P: Points> Table<P> {
         table
     }
 
-    /// Reads every entry. The digits stay in a vector register, and only form masks.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    /// Reads every entry. The digits only form masks.
+    #[apply(enable_features)]
     fn select_multiples(&self, digits: &[i8; LANE_COUNT]) -> P {
-        let digits = load_lanes(digits.map(i64::from));
-        let magnitudes = _mm512_abs_epi64(digits);
         let mut result = self.0[0];
         // SAFETY: this function has the target features.
         unsafe {
             for (magnitude, entry) in (1..).zip(&self.0[1..]) {
-                let mask = _mm512_cmpeq_epi64_mask(magnitudes, _mm512_set1_epi64(magnitude));
-                result = result.blend(mask, entry);
+                result = result.blend(get_magnitude_mask(digits, magnitude), entry);
             }
-            result.negate_lanes(_mm512_movepi64_mask(digits))
+            result.negate_lanes(get_negative_mask(digits))
         }
     }
 }
 
 /// Returns the sum of each term's points of G1 times its scalars. The terms share the doublings.
 /// The instructions and addresses depend only on `COUNT` and the number of terms.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub fn sum_multiples<P: Points, const COUNT: usize>(terms: &[(Table<P>, &Digits<COUNT>)]) -> P {
     // SAFETY: this function has the target features.
     unsafe {
@@ -92,7 +89,7 @@ pub fn sum_multiples<P: Points, const COUNT: usize>(terms: &[(Table<P>, &Digits<
 }
 
 /// Branches on the bits of `scalar`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn multiply_by_constant<P: Points>(points: &P, scalar: u64) -> P {
     let mut product = *points;
     for index in (0..scalar.ilog2()).rev() {
@@ -107,13 +104,13 @@ fn multiply_by_constant<P: Points>(points: &P, scalar: u64) -> P {
     product
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub fn clear_cofactor<P: Points>(points: &P) -> P {
     multiply_by_constant(points, CURVE_PARAMETER + 1)
 }
 
 /// Bit `i` is set if point `i` is in G1, by Scott's test (eprint 2021/1130).
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub fn get_subgroup_mask<P: Points>(points: &P) -> LaneMask {
     let product = multiply_by_constant(points, CURVE_PARAMETER);
     let product = multiply_by_constant(&product, CURVE_PARAMETER);

@@ -1,4 +1,4 @@
-//! Eight points, one in each lane: the layout with the least work for each point.
+//! One point in each lane: the layout with the least work for each point.
 //!
 //! Coordinates are homogeneous projective. The formulas are those of Renes, Costello and Batina
 //! (eprint 2015/1060), which have no exceptional case on a curve of odd order.
@@ -8,6 +8,7 @@ use super::field::{Fp, LANE_COUNT, LaneMask};
 use super::multiplication::Points;
 use crate::Point;
 use blst::blst_p1;
+use macro_rules_attribute::apply;
 
 #[derive(Clone, Copy)]
 pub struct WidePoints {
@@ -18,7 +19,7 @@ pub struct WidePoints {
 
 impl WidePoints {
     /// Lanes beyond `points` hold infinity.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub fn import(points: impl IntoIterator<Item = Point>) -> Self {
         let (mut x, mut y, mut finite_mask) = ([[0; 6]; LANE_COUNT], [[0; 6]; LANE_COUNT], 0);
         for (lane, point) in points.into_iter().enumerate() {
@@ -34,7 +35,7 @@ impl WidePoints {
     }
 
     /// Converts to blst's Jacobian coordinates.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub fn export(&self) -> [blst_p1; LANE_COUNT] {
         let x = self.x.mul(&self.z).export();
         let y = self.y.mul(&self.z.square()).export();
@@ -48,7 +49,7 @@ impl WidePoints {
 
     /// Returns `x1 x2, y1 y2, z1 z2, x1 y2 + x2 y1, y1 z2 + y2 z1, x1 z2 + x2 z1`.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn compute_cross_terms(&self, other: &Self) -> [Fp; 6] {
         let xx = self.x.mul(&other.x);
         let yy = self.y.mul(&other.y);
@@ -63,7 +64,7 @@ impl WidePoints {
     }
 
     /// Addition on the curve that RFC 9380 maps to first.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub fn add_on_isogenous_curve(&self, other: &Self) -> Self {
         let [xx, yy, zz, xy, yz, xz] = self.compute_cross_terms(other);
         let (a, b3) = (Fp::splat(&ISOGENOUS_A), Fp::splat(&ISOGENOUS_3B));
@@ -90,7 +91,7 @@ impl Points for WidePoints {
         *self
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn identity() -> Self {
         Self {
             x: Fp::zero(),
@@ -99,7 +100,7 @@ impl Points for WidePoints {
         }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn double(&self) -> Self {
         let (yy, zz) = (self.y.square(), self.z.square());
         let (xy, yz) = (self.x.mul(&self.y), self.y.mul(&self.z));
@@ -113,7 +114,7 @@ impl Points for WidePoints {
         }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn add(&self, other: &Self) -> Self {
         let [xx, yy, zz, xy, yz, xz] = self.compute_cross_terms(other);
         let difference = yy.times(1).add(zz.times(-12)).add_offset().carry();
@@ -128,21 +129,21 @@ impl Points for WidePoints {
         }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn multiply_by_lambda(&self) -> Self {
         let x = self.x.mul(&Fp::splat(&BETA));
         Self { x, ..*self }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn negate_lanes(&self, mask: LaneMask) -> Self {
         let y = self.y.blend(mask, &self.y.negate());
         Self { y, ..*self }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     unsafe fn blend(&self, mask: LaneMask, other: &Self) -> Self {
         Self {
             x: self.x.blend(mask, &other.x),
