@@ -4,7 +4,7 @@ use super::G1Point;
 
 /// A round misses a point outside the subgroup with probability at most 1/3, and 3^81 > 2^128.
 const SUBGROUP_ROUND_COUNT: usize = 81;
-/// For fewer points, the rounds take longer than blst's subgroup check for each point. The lanes
+/// For fewer points, the rounds take longer than a subgroup check for each point. The IFMA lanes
 /// check each point faster than the rounds, whatever the number of points.
 const MIN_SUBGROUP_BATCH_LENGTH: usize = 144;
 
@@ -44,12 +44,13 @@ fn are_all_in_subgroup(points: &[G1Point], seed: &[u8; 32]) -> bool {
     });
     // The 255 other values are uniform modulo 3.
     let mut bytes = blocks.flatten().filter(|byte| *byte != u8::MAX);
-    (0..SUBGROUP_ROUND_COUNT).all(|_| {
+    let sums = (0..SUBGROUP_ROUND_COUNT).map(|_| {
         let terms = (points.iter().zip(&mut bytes)).filter_map(|(point, byte)| match byte % 3 {
             0 => None,
             1 => Some(*point),
             _ => Some(point.negate()),
         });
-        G1Point::sum(terms).is_in_subgroup()
-    })
+        G1Point::sum(terms)
+    });
+    !G1Point::check_subgroup(sums).contains(&false)
 }
