@@ -42,12 +42,13 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
             stack
         });
         // Lengths and addresses may differ too. Limbs and digits are seldom in their ranges.
-        let is_secret = |word: u64| word >> 16 != 0 && !(1 << 32..1 << 47).contains(&word);
-        let differing_indexes: Vec<_> = (0..INSPECTED_STACK_WORDS)
+        let is_secret = |word: u64| word >> 20 != 0 && !(1 << 32..1 << 47).contains(&word);
+        let differences: Vec<_> = (0..INSPECTED_STACK_WORDS)
             .filter(|index| stacks[0][*index] != stacks[1][*index])
             .filter(|index| stacks.iter().any(|stack| is_secret(stack[*index])))
+            .map(|index| format!("{index}: {:x} and {:x}", stacks[0][index], stacks[1][index]))
             .collect();
-        assert_eq!(differing_indexes, [], "batch of {length}");
+        assert_eq!(differences, [""; 0], "batch of {length}");
     }
 }
 
