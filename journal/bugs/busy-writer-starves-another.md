@@ -6,6 +6,6 @@
 
 **Cause.** The busy writer meets the other's round in a call that has not held a round yet, so it takes a new one without a backoff, about two round trips later. The other needs up to seven for its takeover and one block.
 
-**Open.** The chain continues, and no answer is wrong. A writer whose round was accepted within the last few round trips could wait for the length of a takeover.
+**Fix.** A writer whose round was accepted within the last four round trips backs off, for the length of a takeover and a block.
 
-**Test.** `known_issue_a_writer_posts_beside_one_that_never_pauses` is expected to fail.
+**Test.** `a_writer_posts_beside_one_that_never_pauses` failed before the fix.

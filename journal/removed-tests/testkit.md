@@ -11,7 +11,7 @@
 | `p3_allows_a_second_header_only_as_a_valid_replacement_after_a_lost_log` | The history checker now allows no second signed header at all | `p3_allows_a_second_intent_and_no_second_signature` |
 | `lost_directories_without_intents_*` | That mode is gone | `lost_directories_with_a_fast_quorum_*`. It asserts the `fast_quorum` of the intents, instead of a replacement |
 | The crash modes `stale_log` and `missing_log`, and the simulation's torn, stale and lost logs | There is no log | `stale_writer` and `read_only_files`. Every simulated writer starts from nothing, and some run beside their successors |
-| The lock-out in the crash mode `two_processes` | A directory has no lock | The second process must post. The first one is killed after at most 500 ms, because it can [starve the second](../bugs/busy-writer-starves-another.md) |
+| The lock-out in the crash mode `two_processes` | A directory has no lock | The second process must post while the first one does |
 | The checks `P3_false_denial` and `vote_despite_fence` | Denials and fences are gone | `P3_false_promise`, `answer_to_stale_round` and `forgotten_intent` |
 | The chain attacks `DeniedChain` and `ReplayedDenials` | Likewise | `DroppedChain` and `ReplayedMark` |
 

@@ -147,6 +147,10 @@ impl Context {
         requests.push((sequence, Arc::downgrade(collector)));
     }
 
+    pub fn unregister_request(&self, collector: &Arc<Mutex<QuorumCollector>>) {
+        (self.requests.lock()).retain(|(_, own)| own.as_ptr() != Arc::as_ptr(collector));
+    }
+
     /// The request without a quorum that has the lowest sequence. Every call waits for it.
     pub fn find_stalled_request(&self) -> Option<Arc<Mutex<QuorumCollector>>> {
         let requests = self.requests.lock();

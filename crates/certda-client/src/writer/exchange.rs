@@ -152,6 +152,11 @@ impl Exchange {
         self
     }
 
+    /// For a request that goes on although no call waits for it, so that no call's error describes it.
+    pub fn unregister_request(&self) {
+        self.context.unregister_request(&self.collector);
+    }
+
     pub fn collector(&self) -> MutexGuard<'_, QuorumCollector> {
         self.collector.lock()
     }

@@ -85,6 +85,7 @@ pub(super) async fn collect_promises(
                 _logged_blocks = LoggedBlocks::offer_blocks(context).await;
             }
             has_reported = true;
+            exchange.unregister_request();
             let promises = Box::new(promises.clone());
             let _ = events.send(Event::Promised(promises)).await;
         }

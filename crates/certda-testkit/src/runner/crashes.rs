@@ -14,10 +14,6 @@ use std::process::Stdio;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-use tokio::time::Instant;
-
-/// The longest time for which two processes of an app post together.
-const MAX_OVERLAP: Duration = Duration::from_millis(500);
 
 pub(super) struct PostingProcess {
     pub child: Child,
@@ -69,18 +65,15 @@ impl Run {
         self.record_random_event_count(&mut process).await?;
         match mode {
             CrashMode::TwoProcesses => {
-                // A writer that posts without a pause can keep preempting the second one.
-                let kill_first_process = async {
-                    let deadline = Instant::now() + MAX_OVERLAP;
-                    while Instant::now() < deadline {
+                // A full pipe would stop the first process.
+                let record_events = async {
+                    loop {
                         self.record_random_event_count(&mut process).await?;
                     }
-                    process.child.start_kill()?;
-                    std::future::pending().await
                 };
                 tokio::select! {
                     result = self.post_in_second_process(directory, size) => result?,
-                    result = kill_first_process => return result,
+                    result = record_events => return result,
                 }
             }
             CrashMode::StaleWriter => {

@@ -339,6 +339,31 @@ async fn with_a_fast_quorum_a_takeover_beside_a_silent_validator_needs_the_bytes
     finish_test(&world);
 }
 
+/// The writer asks for the promises again every 2.97 s, so their answers are in flight at its timeout of 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_timeout_names_the_missing_block_while_promises_are_requested_again() {
+    let parameters = Parameters {
+        vote_window: Duration::from_millis(3960),
+        ..PARAMETERS
+    };
+    let liars = [(3, ValidatorBehavior::Silent)];
+    let world = start_network_with_parameters(4, &liars, parameters).await;
+    let app = FailoverApp::start_chain(&world).await;
+    app.interrupt_prepare(app.primary, FastQuorum, &[0]).await;
+    let validators = world.scenario.list_honest();
+    world.set_added_latency(app.primary, validators, Duration::from_millis(100));
+    let result = app
+        .start_writer(app.primary, |_, _| true)
+        .1
+        .synchronize()
+        .await;
+    assert!(
+        matches!(result, Err(WriteError::PendingUnrecoverable { .. })),
+        "{result:?}"
+    );
+    finish_test(&world);
+}
+
 /// The header is signed on the strength of the liar's answer, and reaches one validator.
 #[tokio::test(start_paused = true)]
 async fn a_signed_header_is_finished_beside_each_liar() {
