@@ -107,6 +107,7 @@ at its own time. [docs/](../docs) describes the present.
 | [simulation-rare-failures.md](simulation-rare-failures.md) | Rare failures of the simulation |
 | [simulation-100000-seeds.md](simulation-100000-seeds.md) | What 100,000 seeds found |
 | [simulation-not-ready.md](simulation-not-ready.md) | A vote without its fragment, and `ready` |
+| [simulation-takeovers.md](simulation-takeovers.md) | Simulating writers without a log |
 | [model-check-reduction.md](model-check-reduction.md) | Finishing the model check with three wipes |
 | [takeover-model.md](takeover-model.md) | Model checking writes and takeovers |
 | [fuzzing.md](fuzzing.md) | Fuzzing |

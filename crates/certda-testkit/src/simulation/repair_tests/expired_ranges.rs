@@ -126,3 +126,27 @@ async fn an_expired_blob_with_one_holder_is_unavailable_until_a_recovery_ends() 
     assert!(matches!(error, ReadError::NotFound), "{error}");
     finish_test(&world);
 }
+
+/// Comparisons carry only unexpired certificates, and a running validator repeats no catch-up.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a validator keeps an outdated head")]
+async fn known_issue_a_validator_learns_a_head_that_expired_while_its_disk_was_full() {
+    let world = start_custom_network(4, &[], RETENTION).await;
+    let disk = world.cluster.lock().get_node(TARGET).disk.clone();
+    disk.set_capacity(Some(super::super::faults::count_used_bytes(&disk)));
+    let (_process, writer) = create_writer(&world);
+    let post = writer.post_block(vec![1].into(), StateRoot::ZERO, Some(0));
+    post.await.unwrap();
+    sleep(Duration::from_secs(700)).await;
+    disk.set_capacity(None);
+    sleep(Duration::from_secs(300)).await;
+    let result = check_convergence(&world).await;
+    // A restart ends it.
+    restart_target(&world);
+    wait_for_success(60, async || check_convergence(&world).await).await;
+    finish_test(&world);
+    assert!(
+        result.is_ok(),
+        "known issue: a validator keeps an outdated head: {result:?}"
+    );
+}
