@@ -100,7 +100,7 @@ pub enum WriteError {
     },
     /// A call without a sequence may be either a retry or a new state. Nothing was sent for it.
     #[error(
-        "this post needs a sequence: {}; for a new state, pass sequence {next_sequence}",
+        "this post needs a sequence: {}, pass sequence {next_sequence}",
         describe_possible_retry(*equal_sequence)
     )]
     SequenceRequired {
@@ -202,11 +202,11 @@ impl WriteError {
 fn describe_possible_retry(equal_sequence: Option<u64>) -> String {
     match equal_sequence {
         Some(sequence) => format!(
-            "an earlier post had the same blob and state root, and the app may have received its \
-             certificate; for a retry, pass sequence {sequence}"
+            "state {sequence} has the same blob and state root; pass sequence {sequence}, unless the \
+             app has received that certificate for an earlier block; in that case"
         ),
         None => "its blob may be stored, and it may repeat one of over 1,024 states of earlier \
-                 writers; synchronize the app if none of them awaits a retry"
+                 writers; if no earlier post of this block can have succeeded"
             .to_owned(),
     }
 }

@@ -131,17 +131,18 @@ fn explain_write_error(error: WriteError) -> anyhow::Error {
             next_sequence,
         } => anyhow!(
             "this post needs a sequence, since state {sequence} has the same blob and state root. \
-             To get that state's certificate, repeat the command with --sequence {sequence}. \
-             To add a new state, repeat it with --sequence {next_sequence}"
+             If you have received that state's certificate for an earlier block, this block is new, \
+             even after a failed post of it: pass --sequence {next_sequence}. Otherwise that state \
+             is this block: repeat the command with --sequence {sequence}."
         ),
         WriteError::SequenceRequired {
             equal_sequence: None,
             next_sequence,
         } => anyhow!(
             "this post needs a sequence, since its blob may be stored already and the app has too \
-             many states to search for an equal one. To add a new state, repeat the command with \
-             --sequence {next_sequence}. To retry an earlier post, repeat it with --sequence and \
-             that post's sequence; `certda head` prints the latest state"
+             many states to search for an equal one. If no earlier post of this block can have \
+             succeeded, pass --sequence {next_sequence}. Otherwise pass the sequence after that of \
+             the previous block's certificate, and the following one after each conflict"
         ),
         error => error.into(),
     }

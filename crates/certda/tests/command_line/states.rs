@@ -107,8 +107,9 @@ fn equal_content_without_a_sequence_names_the_options_for_a_retry_and_a_new_stat
         [1, 2].map(|root| format!("post block --state-root {}", format_root(root)));
     let first = workspace.run_json(&first_post);
     workspace.run_json(&second_post);
-    let advice = "To get that state's certificate, repeat the command with --sequence 0. \
-                  To add a new state, repeat it with --sequence 2";
+    let advice = "If you have received that state's certificate for an earlier block, this block is \
+                  new, even after a failed post of it: pass --sequence 2. Otherwise that state is \
+                  this block: repeat the command with --sequence 0.";
     workspace.assert_failure(&first_post, 1, advice);
     // Another process's `synchronize` does not show that the post is no retry.
     assert_eq!(workspace.run_json("synchronize")["next_sequence"], 2);
