@@ -120,7 +120,7 @@ export class GatewayClient {
 
   /**
    * Finishes or drops the app's pending writes, and returns its next sequence. Call it after the app
-   * has restarted: it preempts the writes in progress on every other gateway.
+   * has restarted: it preempts the earlier block and state writes that have started on any gateway.
    */
   async synchronizeApp(appId: string): Promise<bigint> {
     const { body } = await this.#sendRequest(`${buildAppPath(appId)}/synchronize`, {

@@ -41,7 +41,7 @@ impl WriteAccess {
         }
         if (tokens.iter()).any(|token| matches!(token, Token::Unreadable(_))) {
             return Err(Reason::Unavailable.with_message(
-                "the gateway cannot read a token file, and has logged the cause; retry later",
+                "the gateway cannot read a token or key file, and has logged the cause; retry later",
             ));
         }
         if matches!(

@@ -6,6 +6,7 @@ use crate::app_directories::{
 };
 use crate::context::GatewayContext;
 use crate::held_apps::HeldApp;
+use crate::preemption::Preemption;
 use crate::retrieval_budget::AppRetrievalBudget;
 use crate::token_file::{Token, read_gateway_token};
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
@@ -124,7 +125,11 @@ impl AppScanner {
                 });
             let app_id = held.app_id;
             if let (Some(directory), Some(app)) = (directory, context.apps.get_app(app_id)) {
-                *app.token.lock() = directory.token.clone();
+                *app.token.lock() = match &directory.identity {
+                    Ok(_) => directory.token.clone(),
+                    // The directory may be another app's by now, and its token too.
+                    Err(error) => Token::Unreadable(error.clone()),
+                };
                 return true;
             }
             tracing::info!(%app_id, directory = %path.display(), "removed the app");
@@ -179,6 +184,11 @@ impl AppScanner {
             warnings.insert(format!("{error}; the gateway's token is not accepted"));
         }
         for (path, directory) in listing {
+            if let Err(error) = &directory.identity
+                && self.held_directories.contains_key(path)
+            {
+                warnings.insert(format!("{error}; the app's token is not accepted"));
+            }
             let path = path.join(APP_TOKEN_FILE);
             warnings.extend(match &directory.token {
                 Token::Invalid(error) | Token::Unreadable(error) => {
@@ -246,6 +256,7 @@ async fn open_app(
         writer: writer.with_retrieval_budget(retrieval_budget),
         token: Mutex::new(directory.token.clone()),
         share,
+        preemption: Preemption::default(),
     };
     Ok((identity, app))
 }

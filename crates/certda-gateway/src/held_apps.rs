@@ -1,5 +1,6 @@
 //! The apps whose keys the gateway holds at present.
 
+use crate::preemption::Preemption;
 use crate::token_file::Token;
 use crate::write_budget::AppShare;
 use certda_client::Writer;
@@ -14,6 +15,7 @@ pub struct HeldApp {
     pub token: Mutex<Token>,
     /// `share` protects the other apps, so it does not limit the only app.
     pub share: AppShare,
+    pub preemption: Preemption,
 }
 
 #[derive(Default)]

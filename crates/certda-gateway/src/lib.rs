@@ -23,6 +23,7 @@ mod held_apps;
 mod lookup_shares;
 mod memory;
 mod metrics;
+mod preemption;
 mod read_budget;
 mod read_overload;
 mod readiness;

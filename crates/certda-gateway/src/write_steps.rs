@@ -6,6 +6,7 @@
 use crate::context::GatewayContext;
 use crate::error::{ApiError, Reason};
 use crate::held_apps::HeldApp;
+use crate::preemption::PreemptionSignal;
 use crate::request_body::RequestBody;
 use crate::token_file::Token;
 use crate::write_budget::WriteKind;
@@ -61,7 +62,7 @@ impl GatewayContext {
     pub async fn spawn_write(
         &self,
         body_size: u64,
-        write: impl Future<Output = Result<Verified<Certificate>, WriteError>> + Send + 'static,
+        write: impl Future<Output = Result<Verified<Certificate>, ApiError>> + Send + 'static,
     ) -> Result<Verified<Certificate>, ApiError> {
         let start = Instant::now();
         let certificate = self.write_tasks.spawn(write).await??;
@@ -72,13 +73,16 @@ impl GatewayContext {
 }
 
 /// Runs `write`, which the writer then expects during its upload and after a retryable error.
-pub async fn run_announced_write(
+/// `write` gets the signal that ends it, for the task that it spawns.
+pub async fn run_announced_write<F: Future<Output = Result<Verified<Certificate>, ApiError>>>(
     app: &HeldApp,
     sequence: u64,
-    write: impl Future<Output = Result<Verified<Certificate>, ApiError>>,
+    write: impl FnOnce(PreemptionSignal) -> F,
 ) -> Result<Verified<Certificate>, ApiError> {
     let announced_post = app.writer.announce_post(sequence);
-    let result = write.await;
+    let signal = app.preemption.create_signal();
+    let write = write(signal.clone());
+    let result = signal.run_write(write).await;
     announced_post.finish_post(result.as_ref().is_err_and(|error| error.is_retryable));
     result
 }

@@ -8,6 +8,7 @@ use super::{ApiPath, ApiQuery, SharedContext};
 use crate::context::GatewayContext;
 use crate::error::{ApiError, ErrorBody, Reason};
 use crate::held_apps::HeldApp;
+use crate::preemption::PreemptionSignal;
 use crate::request_body::RequestBody;
 use crate::write_budget::WriteKind;
 use crate::write_steps::run_announced_write;
@@ -64,7 +65,7 @@ pub async fn post_blob(
     let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
     let bytes = context.receive_body(&app, body, WriteKind::Blob).await?;
     let size = bytes.len() as u64;
-    let write = async move { app.writer.post_blob(bytes).await };
+    let write = async move { Ok(app.writer.post_blob(bytes).await?) };
     context.spawn_write(size, write).await
 }
 
@@ -96,7 +97,7 @@ pub async fn put_block(
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
-    let write = write_block(&context, app.clone(), sequence, state_root, request);
+    let write = |signal| write_block(&context, app.clone(), sequence, state_root, request, signal);
     let certificate = run_announced_write(&app, sequence, write).await?;
     describe_state_certificate(&context, &certificate)
 }
@@ -107,13 +108,14 @@ async fn write_block(
     sequence: u64,
     state_root: StateRoot,
     request: Request,
+    signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
     let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
     context.wait_for_turn(&app, sequence).await?;
     let bytes = context.receive_body(&app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;
     let write = async move { (app.writer.post_block(bytes, state_root, Some(sequence))).await };
-    context.spawn_write(size, write).await
+    context.spawn_write(size, signal.run_write(write)).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -144,7 +146,7 @@ pub async fn put_state(
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
-    let write = write_state(&context, app.clone(), sequence, request);
+    let write = |signal| write_state(&context, app.clone(), sequence, request, signal);
     let certificate = run_announced_write(&app, sequence, write).await?;
     describe_state_certificate(&context, &certificate)
 }
@@ -154,6 +156,7 @@ async fn write_state(
     app: Arc<HeldApp>,
     sequence: u64,
     request: Request,
+    signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
     let network = context.client.network.clone();
     let body = RequestBody::from_request(request, MAX_STATE_BODY_BYTES)?;
@@ -164,7 +167,7 @@ async fn write_state(
     let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
     context.wait_for_turn(&app, sequence).await?;
     let write = async move { (app.writer.post_state(&blob, state_root, Some(sequence))).await };
-    context.spawn_write(size, write).await
+    context.spawn_write(size, signal.run_write(write)).await
 }
 
 fn parse_state_body(
@@ -198,11 +201,11 @@ pub struct Synchronization {
 
 /// Finishes or drops an app's pending writes, and returns its next sequence
 ///
-/// For an app that has restarted. It preempts the writes in progress on every other gateway.
+/// For an app that has restarted. It preempts this gateway's earlier block and state requests, and those that another gateway has started to write.
 #[utoipa::path(
     post, path = "/v1/apps/{app_id}/synchronize", tag = "writes", params(AppPath),
     responses(
-        (status = 200, body = Synchronization, description = "No earlier write is pending."),
+        (status = 200, body = Synchronization, description = "The writes that had started are finished or dropped."),
         (status = 409, body = ErrorBody, description = "`sequence_blocked`."),
         WriteFailures
     ),
@@ -214,6 +217,7 @@ pub async fn synchronize_app(
     headers: HeaderMap,
 ) -> Result<Json<Synchronization>, ApiError> {
     let app = context.authorize_write(app_id, &headers)?;
+    app.preemption.preempt_writes().await;
     let next_sequence = app.writer.synchronize().await?;
     Ok(Json(Synchronization { next_sequence }))
 }

@@ -368,3 +368,20 @@ async fn named_pipes_in_other_app_directories_delay_no_token_change() {
     wait_for_status(|| put_blob(&gateway, &first).bearer_auth(TOKENS[1]), 200).await;
     expect_status(put_blob(&gateway, &first).bearer_auth(TOKENS[0]), 401).await;
 }
+
+#[tokio::test]
+async fn the_token_of_a_directory_with_an_unreadable_key_does_not_open_the_previous_app() {
+    let network = TestNetwork::start();
+    let [first, _] = read_app_ids(&network);
+    let get_path = |path| network.get_path(path);
+    write(get_path("apps/app-0/gateway.token"), TOKENS[0]).unwrap();
+    let gateway = network.start_gateway("--apps-dir apps").await;
+    // A copy of another app's directory has stopped inside its key file.
+    write(get_path("apps/app-0/app.key"), "version = ").unwrap();
+    write(get_path("apps/app-0/gateway.token"), "none").unwrap();
+    wait_until("a changed token", async || {
+        put_blob(&gateway, &first).send().await.unwrap().status() != 401
+    })
+    .await;
+    expect_error(put_blob(&gateway, &first), 503, "unavailable").await;
+}

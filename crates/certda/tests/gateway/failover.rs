@@ -4,6 +4,7 @@ use crate::support::*;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const OPTIONS: &str = "--app-dir apps/app-0";
 
@@ -131,4 +132,51 @@ async fn with_a_fast_quorum_of_three_a_block_needs_no_confirmed_intent() {
     config.fast_quorum = Some(3);
     gateway.url = format!("http://{}", spawn_gateway(client, config).await);
     expect_json(gateway.put_block(0, "block")).await;
+}
+
+/// An app stops while it uploads block 0 to `old_gateway`, where its block 1 waits. After its restart
+/// it uses `new_gateway`. Returns the next sequence once the old requests have ended.
+async fn restart_app_during_upload(old_gateway: &TestGateway, new_gateway: &TestGateway) -> Value {
+    // The old gateway holds a round, so its waiting request takes none.
+    expect_json(old_gateway.synchronize_app()).await;
+    let headers = "Content-Length: 1\r\nExpect: 100-continue\r\nConnection: close";
+    let mut upload = (old_gateway.begin_request("PUT", &build_block_path(0), headers)).await;
+    upload.read_u8().await.unwrap();
+    // The gateway reads the body of a state before its turn, which shows that the request has arrived.
+    let blob = expect_json(old_gateway.put("/v1/apps/{app}/blobs", "old 1")).await;
+    let body = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    let body = body.to_string();
+    let headers = headers.replace(": 1\r", &format!(": {}\r", body.len()));
+    let mut state = (old_gateway.begin_request("PUT", "/v1/apps/{app}/states/1", &headers)).await;
+    state.read_u8().await.unwrap();
+    state.write_all(body.as_bytes()).await.unwrap();
+
+    let synchronization = expect_json(new_gateway.synchronize_app()).await;
+    assert_eq!(synchronization["next_sequence"], 0);
+    expect_json(new_gateway.put_block(0, "new 0")).await;
+    drop(upload);
+    read_until_closed(state).await;
+    expect_json(new_gateway.synchronize_app()).await["next_sequence"].take()
+}
+
+const LONG_TIMEOUTS: &str = "--app-dir apps/app-0 --timeout 10m --client-timeout 10m";
+
+#[tokio::test]
+async fn synchronize_drops_the_writes_that_wait_on_its_gateway() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(LONG_TIMEOUTS).await;
+    assert_eq!(restart_app_during_upload(&gateway, &gateway).await, 1);
+    expect_json(gateway.put_block(1, "new 1")).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a write from before synchronize is certified after it")]
+async fn known_issue_synchronize_drops_the_writes_that_wait_on_another_gateway() {
+    let network = TestNetwork::start();
+    let old_gateway = network.start_gateway(LONG_TIMEOUTS).await;
+    let new_gateway = network.start_gateway(LONG_TIMEOUTS).await;
+    assert!(
+        restart_app_during_upload(&old_gateway, &new_gateway).await == 1,
+        "known issue: a write from before synchronize is certified after it"
+    );
 }
