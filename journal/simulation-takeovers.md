@@ -41,5 +41,6 @@ In 600 seeds that caught only the unverified promises, once. So the two fixed sc
 | `dc8fc6b`, with aimed failures | 2,000 | Two by [renewed fragments](bugs/takeover-renews-last-fragments.md). The app now supplies the bytes in that documented wait |
 | `c976ff2` | 3,000 | None |
 | `c976ff2` | About 500 with long outages | An [outdated head](bugs/expired-head-is-never-learned.md), and a [misleading timeout](bugs/repeated-promises-hide-missing-block.md) |
+| `3418186` | 3,000, and 300 with long outages | None |
 
 No seed dropped or doubled a block, accused an honest app, or forked a chain. The fixed scenarios found a [livelock](bugs/takeover-wait-refuses-next-block.md), and the runs on processes a [starved writer](bugs/busy-writer-starves-another.md).
