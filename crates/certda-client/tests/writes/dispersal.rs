@@ -64,6 +64,36 @@ async fn f_faulty_validators_add_no_delay_and_cause_few_uploads() {
     }
 }
 
+/// Its states are replacements, which wait for the submission of their certificates after `Locked`.
+#[tokio::test(start_paused = true)]
+async fn a_new_app_is_as_fast_as_others_unless_a_validator_reports_a_lock() {
+    for fault in list_faults(&Cluster::new())
+        .into_iter()
+        .map(Some)
+        .chain([None])
+    {
+        let cluster = Cluster::new();
+        cluster.clear_intents();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(0..2, |validator| validator.fault = fault.clone());
+        post_block(&writer, 0).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let started_at = Instant::now();
+        post_block(&writer, 1).await.unwrap();
+        let max_round_trips = match fault {
+            None => BLOCK_ROUND_TRIPS,
+            Some(Fault::Refuses(Refusal::Locked { .. })) => SLOW_BLOCK_ROUND_TRIPS + 1,
+            Some(_) => SLOW_BLOCK_ROUND_TRIPS,
+        };
+        assert!(
+            started_at.elapsed() <= max_round_trips * ROUND_TRIP,
+            "{fault:?}"
+        );
+        let proposals = cluster.get_validator(2).list_state_proposals();
+        assert!(proposals.iter().all(StateProposal::is_replacement));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn f_faulty_validators_and_one_outage_only_delay_a_post() {
     for fault in list_faults(&Cluster::new()) {

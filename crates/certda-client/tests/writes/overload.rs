@@ -1,6 +1,7 @@
 //! Apps that offer more than their quota, or than the validators certify.
 
 use crate::cluster::*;
+use crate::sequences::list_retrieved_blobs;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::{DEFAULT_TIMEOUT, WriteError, Writer};
@@ -165,25 +166,29 @@ async fn refused_state_posts_do_not_use_the_quota() {
     );
 }
 
-/// One check at a time would let new blobs take the quota of states that fell behind.
+/// One blob at a time would let new blobs take the quota of states that fell behind.
 #[tokio::test(start_paused = true)]
-async fn waiting_states_check_their_blobs_concurrently() {
-    let cluster = Cluster::new();
-    let writer = start_writer_with_one_state(&cluster).await;
-    let mut blobs = Vec::new();
-    for block_number in 1..=32 {
-        blobs.push(writer.post_blob(create_block(block_number)).await.unwrap());
+async fn waiting_states_check_and_retrieve_their_blobs_concurrently() {
+    for (holder_count, retrieval_count, max_round_trips) in [(7, 0, 4), (3, 32, 8)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        let mut blobs = Vec::new();
+        for block_number in 1..=32 {
+            blobs.push(writer.post_blob(create_block(block_number)).await.unwrap());
+        }
+        sleep(TIMEOUT).await;
+        cluster.map_validators(holder_count..7, |validator| validator.fragments.clear());
+        let round_trip = Duration::from_millis(100);
+        cluster.set_round_trip(round_trip);
+        let started_at = Instant::now();
+        let posts = blobs.iter().map(|blob| writer.post_state(blob, ROOT, None));
+        for result in join_all(posts).await {
+            result.unwrap();
+        }
+        let elapsed = started_at.elapsed();
+        assert!(elapsed <= max_round_trips * round_trip, "{elapsed:?}");
+        assert_eq!(list_retrieved_blobs(&cluster).len(), retrieval_count);
     }
-    sleep(TIMEOUT).await;
-    let round_trip = Duration::from_millis(100);
-    cluster.set_round_trip(round_trip);
-    let started_at = Instant::now();
-    let posts = blobs.iter().map(|blob| writer.post_state(blob, ROOT, None));
-    for result in join_all(posts).await {
-        result.unwrap();
-    }
-    let elapsed = started_at.elapsed();
-    assert!(elapsed <= 4 * round_trip, "{elapsed:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -32,19 +32,23 @@ async fn the_fullest_certificate_goes_to_each_validator_once() {
 
 #[tokio::test(start_paused = true)]
 async fn consecutive_proposals_do_not_wait_for_a_submission() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    cluster.map_validators(0..2, |validator| validator.round_trip = 5 * ROUND_TRIP);
-    let writer = writer.with_fast_quorum(5).unwrap();
-    let started_at = Instant::now();
-    for block_number in 0..4 {
-        post_block(&writer, block_number).await.unwrap();
-    }
-    assert_eq!(started_at.elapsed(), 4 * BLOCK_ROUND_TRIPS * ROUND_TRIP);
-    sleep(BLOCK_INTERVAL).await;
-    for index in ALL {
-        assert_eq!(list_signer_counts(&cluster, index).len(), 4);
-        assert_eq!(cluster.get_validator(index).states.len(), 4);
+    let slow_round_trip = 5 * ROUND_TRIP;
+    // With a fast quorum of `n`, a prepared intent waits for validators within `FAST_QUORUM_WAIT`.
+    for (fast_quorum, prepare_duration) in [(5, ROUND_TRIP), (7, slow_round_trip)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_writer().await;
+        cluster.map_validators(0..2, |validator| validator.round_trip = slow_round_trip);
+        let writer = writer.with_fast_quorum(fast_quorum).unwrap();
+        let started_at = Instant::now();
+        for block_number in 0..4 {
+            post_block(&writer, block_number).await.unwrap();
+        }
+        assert_eq!(started_at.elapsed(), 4 * (prepare_duration + ROUND_TRIP));
+        sleep(BLOCK_INTERVAL).await;
+        for index in ALL {
+            assert_eq!(list_signer_counts(&cluster, index).len(), 4);
+            assert_eq!(cluster.get_validator(index).states.len(), 4);
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! What writers of earlier releases left behind: headers without intents, fences and cancellations.
 
 use crate::cluster::*;
+use crate::sequences::list_retrieved_blobs;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
 use certda_client::*;
@@ -283,8 +284,10 @@ async fn a_call_beyond_a_lost_header_is_a_gap_only_once_that_header_is_dropped()
     assert_eq!(get_header(post(1).await).sequence, 1);
 }
 
-fn set_slow_downloads(cluster: &Cluster) {
-    cluster.map_validators(ALL, |validator| {
+/// Leaves fragments on only `k` validators, so that a takeover must retrieve the blob.
+fn require_slow_retrieval(cluster: &Cluster) {
+    cluster.map_validators(3..7, |validator| validator.fragments.clear());
+    cluster.map_validators(0..3, |validator| {
         validator.download_duration = Duration::from_secs(3)
     });
 }
@@ -298,9 +301,10 @@ async fn synchronize_includes_an_acknowledged_state_whose_retrieval_is_slow() {
     post_block(&writer, 1).await.unwrap();
     cluster.kill_writers();
     assert_eq!(cluster.get_validator(1).app_state.next_sequence(), 1);
-    set_slow_downloads(&cluster);
+    require_slow_retrieval(&cluster);
     let writer = cluster.open_writer();
     assert_eq!(writer.synchronize().await.unwrap(), 2);
+    assert!(list_retrieved_blobs(&cluster).contains(&cluster.compute_blob_id(1)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -310,9 +314,10 @@ async fn a_slow_retrieval_finishes_a_header_that_too_few_validators_lack() {
     writer.post_blob(create_block(1)).await.unwrap();
     sign_without_intents(&cluster, 1..2, 0..1);
     cluster.set_fault(5..7, Fault::Unreachable);
-    set_slow_downloads(&cluster);
+    require_slow_retrieval(&cluster);
     let writer = cluster.open_writer();
     assert_eq!(get_header(post_block(&writer, 2).await).sequence, 2);
+    assert!(list_retrieved_blobs(&cluster).contains(&cluster.compute_blob_id(1)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,23 @@ use tokio::time::{Instant, sleep};
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 #[tokio::test(start_paused = true)]
+async fn a_newly_silent_validator_delays_only_the_first_blocks() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    cluster.set_round_trip(LONG_ROUND_TRIP);
+    cluster.set_fault(0..1, Fault::Silent);
+    let results = offer_blocks(&writer, false, 200, Duration::from_millis(10)).await;
+    for (sequence, (result, latency)) in (0..).zip(results) {
+        assert_eq!(get_header(result).sequence, sequence);
+        let max_wait = FAST_QUORUM_WAIT * u32::from(sequence < 5);
+        assert!(
+            latency <= SLOW_BLOCK_ROUND_TRIPS * LONG_ROUND_TRIP + max_wait,
+            "{sequence}: {latency:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hundred_blocks_a_second_take_no_longer_than_a_single_one() {
     for (is_two_call, round_trips) in [
         (false, SLOW_BLOCK_ROUND_TRIPS),
