@@ -101,7 +101,9 @@ async fn after_a_restart_during_an_outage_a_retry_finishes_the_pending_write_onc
     expect_status(gateway.put_block(1, "block number 1"), 503).await;
     network.run_localnet("resume 2-3");
     wait_for_status(|| gateway.put_block(1, "block number 1"), 200).await;
-    wait_for_status(|| gateway.get("/v1/apps/{app}/blocks/1"), 200).await;
+    let read_block = || gateway.get("/v1/apps/{app}/blocks/1");
+    wait_for_status(read_block, 200).await;
+    assert_eq!(expect_bytes(read_block()).await, b"block number 1");
 }
 
 #[tokio::test]

@@ -201,12 +201,8 @@ async fn the_wait_for_peers_adds_little_traffic() {
         poll_count <= 30 * u64::from(VALIDATOR_COUNT - 1),
         "{poll_count} polls"
     );
-    let poll_answer = Response::UnresolvedAge {
-        age_ms: 0,
-        undecided_prefixes: Vec::new(),
-    };
-    // The three silent peers of twelve answer no poll.
-    let other_bytes = waiting_bytes - 30 * 9 * certda_core::encode(&poll_answer).len() as u64;
+    // An answer has 13 bytes, and the three silent peers of twelve send none.
+    let other_bytes = waiting_bytes - 30 * 9 * 13;
     assert!(
         4 * other_bytes < 5 * usual_bytes,
         "received {other_bytes} bytes besides the polls during the wait, and {usual_bytes} before it"
