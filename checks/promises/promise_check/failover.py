@@ -10,10 +10,13 @@ from dataclasses import dataclass, replace
 
 from .gateway import Gateway
 from .network import Network
-from .records import Call, CallLog, get_time_ms
+from .records import Call, CallLog, get_time_ms, sleep_until
 from .relay import Relay
 from .writer import DRAIN_TIMEOUT_MS, RETRY_DELAY_SECONDS, Writer
 
+# An app signs its first states as replacements, which could cause no equivocation finding.
+INITIAL_REPLACEMENT_COUNT = 128
+INITIAL_CONCURRENCY = 8
 BLOCKS_BETWEEN_KILLS = 5
 LOST_WINDOW_SIZES = (1, 4)
 # The round trips that reach every validator. The next one is cut off: the prepared intent, the
@@ -37,6 +40,8 @@ class FailoverApp:
     log: CallLog
 
     def post_blocks(self) -> None:
+        if not self._post_initial_replacements():
+            return
         count, bound = self.network.validator_count, self.network.fault_bound
         data_count = count - 2 * bound
         holder_counts = itertools.cycle([1, data_count - 1, data_count, count - bound, count])
@@ -53,6 +58,15 @@ class FailoverApp:
             self.writer = replace(
                 self.writer, first_sequence=sequences.stop, start_ms=get_time_ms()
             )
+
+    def _post_initial_replacements(self) -> bool:
+        """Returns whether all of them were certified."""
+        writer, sequences = self.writer, range(INITIAL_REPLACEMENT_COUNT)
+        sleep_until(writer.start_ms)
+        with ThreadPoolExecutor(INITIAL_CONCURRENCY) as pool:
+            results = list(pool.map(lambda item: writer.post_block(item, get_time_ms()), sequences))
+        self.writer = replace(writer, first_sequence=sequences.stop, start_ms=get_time_ms())
+        return all(results)
 
     def _kill_writer(self, sequences: range, holder_count: int, is_failover: bool) -> bool:
         """Logs a `writer_kill` until a gateway is available, and a `takeover` from then on.
