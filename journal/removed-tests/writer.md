@@ -25,7 +25,7 @@ All are in `crates/certda-client/tests/writes`. `recovery.rs` became `failover.r
 | Every exact latency | Two round trips if all validators answer, and otherwise the earlier three |
 | `f_faulty_validators_add_no_delay_*`; `a_clock_that_only_one_member_*`; `one_late_validator_*` | The first block after a validator goes silent may wait 25 ms for it |
 | `a_hundred_blocks_a_second_*` | A blob first shows the writer its silent validator |
-| `consecutive_proposals_do_not_wait_*` | Uses `fast_quorum` = q, since it tests the submission and has two slow validators |
+| `consecutive_proposals_do_not_wait_*` | With the default `fast_quorum`, each block waits for the two slow validators |
 | `a_slow_first_window_*` | Used one round trip. It now counts uploads, and has the limit of its neighbor |
 | `known_issue_large_blocks_*` | One validator is down, since two round trips no longer show the issue |
 | `a_call_with_an_unknown_outcome_*`; `no_header_is_signed_while_*`; `post_state_retrieves_nothing_when_*`; `a_pending_state_*_after_its_blob_has_expired` | A block without a quorum may be dropped |
