@@ -113,6 +113,7 @@ at its own time. [docs/](../docs) describes the present.
 | [takeover-model.md](takeover-model.md) | Model checking writes and takeovers |
 | [fuzzing.md](fuzzing.md) | Fuzzing |
 | [fault-tests.md](fault-tests.md) | Fault tests at 100 validators |
+| [writer-kills.md](writer-kills.md) | Killing the writer at every step |
 | [promise-check.md](promise-check.md) | An independent check of the promises |
 | [promise-check-results.md](promise-check-results.md) | Results of the promise check on wire version 1 |
 | [promise-check-completion.md](promise-check-completion.md) | The promise check for chained votes and completion |

@@ -14,3 +14,4 @@ pub mod scenarios;
 pub mod simulation;
 pub mod trace;
 pub mod validators;
+pub mod writer_kills;

@@ -7,6 +7,7 @@ mod post_loop;
 mod run;
 mod simulate;
 mod validator;
+mod writer_kills;
 
 use anyhow::Result;
 use certda::commands::{block_on, run_main};
@@ -35,6 +36,14 @@ enum Command {
     DishonestApp(dishonest_app::DishonestAppArguments),
     /// Flood the validators for a bounded time
     Flood(flood::FloodArguments),
+    /// Start a local network, kill writer processes at chosen requests, and check their chains
+    WriterKills(writer_kills::WriterKillsArguments),
+    /// Take a writer's calls and breakpoints from standard input
+    #[command(hide = true)]
+    BreakpointWriter {
+        #[arg(long)]
+        fast_quorum: usize,
+    },
     /// Post blocks, and print each history event at once
     #[command(hide = true)]
     PostLoop(post_loop::PostLoopArguments),
@@ -58,6 +67,10 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
         Command::Validator(arguments) => validator::run_validator(arguments),
         Command::DishonestApp(arguments) => block_on(dishonest_app::run_attack(options, arguments)),
         Command::Flood(arguments) => block_on(flood::flood_network(options, arguments)),
+        Command::WriterKills(arguments) => block_on(writer_kills::kill_writers(options, arguments)),
+        Command::BreakpointWriter { fast_quorum } => {
+            block_on(writer_kills::run_writer(options, fast_quorum))
+        }
         Command::PostLoop(arguments) => block_on(post_loop::post_blocks(options, arguments)),
         Command::Gateway { fast_quorum } => block_on(gateway::run_gateway(options, fast_quorum)),
     }

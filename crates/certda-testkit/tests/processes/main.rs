@@ -8,6 +8,7 @@ mod resource_limits;
 mod scenarios;
 mod slow_clients;
 mod traces;
+mod writer_kills;
 
 use serde_json::Value;
 use std::path::Path;
