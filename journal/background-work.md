@@ -39,6 +39,42 @@ Full answers are now 200 ms apart and the empty ones 20 ms, so the pass is as lo
 down it cannot complete, and it used to repeat every 4 s for ever; the pause now grows to 30 s.
 A validator with lost locks does none of this, because it is not voting and has no reason to wait.
 
+## The collapse 40 s after a start
+
+With the two-round-trip writer, 100 validators on an idle machine (32 EPYC cores, no IFMA) held nominal load for 33 s on
+23 cores. Then they took all 32, and the backlog outlasted the run. Two things begin one vote window after a start, on all
+validators in the same second: the full pass, and the third round of the comparison. Each asks about 67 peers.
+
+A profile of 25 validators, on the shared machine, had about 300 ms of extra CPU for each validator in 12 s, with a quarter of the peers.
+It was allocation, copies and index lookups, and no pairings.
+
+| Cause | Change |
+|---|---|
+| Each exchange of a comparison looked for a gap before every app's first state: 300 jobs with three index reads each, for each peer | One pass looks an app up once, if a stored state closes its gap, and 64 apps share a job |
+| An answer of the full pass had grown with rounds, marks and intents, to 1.2 KB an app and more in a backlog | A validator that votes gets a summary of about 115 bytes. Once its own head passes the summary's last sequence, the peer's locks and intents could add nothing. It downloads only the other apps |
+| The third round ran six exchanges at once, and one more every 50 ms | While apps write, one every 200 ms, plus up to 500 ms when votes are slow |
+| It downloaded and verified certificates that were in its own queue | It gives recent ones their grace period first. That period, and the full pass's, grow in a backlog, so a backlog adds no downloads |
+
+The first two changes together cut the bytes from peers, with 25 validators, from 14.6 MB to 1.2 MB, and the extra CPU to below the noise of that
+machine. The changes were not measured one by one. `TMPDIR=/dev/shm scripts/bench-local --duration 60s --timeout 10s`, on the idle machine, alternately:
+
+| | Failed, of 18,000 | p99, ms | Worst second's p99, ms | Validator CPU, us a block |
+|---|---|---|---|---|
+| Before, without AVX2 lanes | 5,899; 2,068; 438 | Timeout in all | Timeout in all | 1,339; 1,079; 923 |
+| First attempt: 100 to 200 ms between exchanges, and a fixed grace period | 4,753; 0; 0 | Timeout; 2,789; 2,556 | Timeout; 2,998; 2,769 | 1,023; 807; 782 |
+| Before, with AVX2 lanes | 411; 5; 33 | Timeout; 5,190; 7,074 | Timeout; 7,274; timeout | 857; 760; 780 |
+| Final, with AVX2 lanes | 0; 0; 0 | 103; 95; 129 | 150; 146; 176 | 617; 601; 651 |
+
+All runs of the first row, and the first of the second, had a backlog before the passes began; the host was contended during three of those. The first attempt still
+tipped over in its two clean runs. The final version also had the cores that the AVX2 lanes free, so the share of the slower pace is unknown.
+
+The passes still take about 3 of the machine's cores for 16 s, and end within the run. The price is that `ready` follows a restart under load about 13 s
+later at 100 validators, and at most about 46 s, by calculation. No run had IFMA.
+
+- **Wrong guesses.** Expiry, the scrubber, checkpoints and the reachability checks. After the passes, with expiry running, the machine is within one core of its earlier load.
+- **Not built.** Skipping both passes at a network's first start would help only the benchmark. A digest of each app's state fails under load, because
+  most busy apps differ between any two validators. Leaving the latest seconds out of the third round could miss the certificate that resolved a vote.
+
 ## Checkpoints
 
 `store_benchmark load` with one store for 100 s under `strace`, and its profile with two stores:

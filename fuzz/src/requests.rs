@@ -177,6 +177,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetCertificates { keys },
         Request::CatchUp { after: None },
+        Request::ListAppSummaries { after: None },
+        Request::CatchUpApps {
+            app_ids: List(vec![AppId::ZERO]),
+        },
         Request::GetUnresolvedAge {
             includes_windows: true,
             max_age_ms: Some(1),

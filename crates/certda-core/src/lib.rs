@@ -4,6 +4,7 @@
 //! and the model checker run the same rules.
 
 mod app_state;
+mod app_summary;
 mod artifact;
 mod attestation;
 mod bls;
@@ -48,6 +49,7 @@ mod vote_keys;
 mod voting_rule;
 
 pub use app_state::*;
+pub use app_summary::*;
 pub use artifact::*;
 pub use attestation::*;
 pub use bls::*;

@@ -2,10 +2,10 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppGrant, AppId, AppState, AppUsage, AttestedHeader, Authentication, BlobHeader, BlobId,
-    BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey, Codec, Completion,
-    Fragment, Intent, Intents, Mark, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
-    Timestamp, ValidatorStatus, Vote, WriterRound,
+    AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
+    BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
+    Codec, Completion, Fragment, Intent, Intents, Mark, Proposal, Refusal, RoundPromise,
+    SignatureHint, StateHeader, Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -154,6 +154,11 @@ pub enum Request {
     ReportInvalidEncoding { blob_id: BlobId },
     /// `Done` once this state or a later one is the app's head, and synced. Needs no authentication.
     RelayState(Certificate),
+    /// `AppSummaries`, for the apps that `CatchUp` would list. This and the next request need a
+    /// validator's authentication, and are refused like `CatchUp`.
+    ListAppSummaries { after: Option<AppId> },
+    /// `AppsWithIntents`, for a non-empty prefix of `app_ids`, which `ListAppSummaries` has listed.
+    CatchUpApps { app_ids: List<AppId> },
 }
 
 impl Request {
@@ -211,6 +216,7 @@ pub enum Response {
         page: AppsPage,
         intents: List<Intents>,
     },
+    AppSummaries(AppSummariesPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,7 +3,6 @@
 use crate::index::keys;
 use crate::{Store, StoreError};
 use certda_core::{AppId, Certificate, Verified};
-use std::ops::Range;
 
 impl Store {
     /// The lowest sequence from `from` at which `app_id` has a stored certificate.
@@ -11,21 +10,14 @@ impl Store {
         Ok(self.read_index(|index| index.find_next_state(app_id, from))?)
     }
 
-    /// The sequences between [`Self::read_last_expired`] and the next stored state or the head.
-    pub fn find_unexplained_range(
-        &self,
-        app_id: AppId,
-        head_sequence: u64,
-    ) -> Result<Range<u64>, StoreError> {
+    /// The sequence after [`Self::read_last_expired`], and the lowest stored state from there on.
+    pub fn find_gap_bounds(&self, app_id: AppId) -> Result<(u64, Option<u64>), StoreError> {
         let last_expired = self.read_last_expired(app_id)?;
         let header = last_expired
             .as_ref()
             .and_then(|state| state.subject.state_header());
         let start = header.map_or(0, |header| header.sequence.saturating_add(1));
-        Ok(start
-            ..self
-                .find_next_state(app_id, start)?
-                .unwrap_or(head_sequence))
+        Ok((start, self.find_next_state(app_id, start)?))
     }
 
     /// Raises [`Self::read_last_expired`] to `state`, which has expired. The next checkpoint saves it.

@@ -142,7 +142,6 @@ impl Validator {
             true => LockKind::Loss,
             false => LockKind::Restart,
         };
-        // Peers mostly report the same heads. Merging one answer at a time verifies each once.
         let merge_lock = Mutex::new(());
         let mut queries = FuturesUnordered::new();
         let mut queried_peers = BTreeSet::new();
@@ -177,7 +176,11 @@ impl Validator {
                             let merge_lock = &merge_lock;
                             queries.push(async move {
                                 sleep_until(send_at).await;
-                                (round, peer, self.merge_peer_state(peer, after, kind, merge_lock).await)
+                                let result = match can_vote {
+                                    true => self.merge_uncovered_apps(peer, after, merge_lock).await,
+                                    false => self.merge_peer_state(peer, kind, merge_lock).await,
+                                };
+                                (round, peer, result)
                             });
                             send_at += if is_probe { PROBE_SPACING } else { spacing };
                         }

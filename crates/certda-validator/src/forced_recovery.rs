@@ -130,8 +130,8 @@ impl Validator {
     ) -> Result<Survivors, ForcedRecoveryError> {
         let merge_lock = Mutex::new(());
         let peers = BTreeSet::from_iter(self.shuffle_peers());
-        let queries = (peers.iter())
-            .map(|peer| self.merge_peer_state(*peer, None, LockKind::Loss, &merge_lock));
+        let queries =
+            (peers.iter()).map(|peer| self.merge_peer_state(*peer, LockKind::Loss, &merge_lock));
         let (mut survivors, mut causes) = (Survivors::new(), Vec::new());
         for (peer, result) in peers.iter().zip(join_all(queries).await) {
             match result {

@@ -6,6 +6,7 @@
 
 mod accounts;
 mod admission;
+mod app_summaries;
 mod app_usage;
 mod attestations;
 mod catch_up;

@@ -7,6 +7,7 @@ use certda_net::SharedEnvironment;
 use certda_store::{LogPosition, Store};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,15 @@ impl Apps {
     pub fn get_state(&self, app_id: AppId) -> &AppState {
         static EMPTY: AppState = AppState::EMPTY;
         self.states.get(&app_id).unwrap_or(&EMPTY)
+    }
+
+    /// The apps after `after` that have a grant or a head, ascending. A torn write can keep a lock and
+    /// lose the grant before it. No vote left with that lock, and a peer rejects a whole answer that
+    /// has an app with no proof of admission.
+    pub fn list_admitted(&self, after: Option<AppId>) -> impl Iterator<Item = (&AppId, &AppState)> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        (self.states.range((start, Bound::Unbounded)))
+            .filter(|(_, state)| state.grant.is_some() || state.head.is_some())
     }
 }
 

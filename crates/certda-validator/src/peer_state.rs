@@ -7,68 +7,85 @@ use certda_core::{
     ValidatorIndex, WriterRound,
 };
 use certda_net::JobClass;
-use std::time::Duration;
 use tokio::sync::Mutex;
-use tokio::time::sleep;
 
-/// Under load a peer is always a few heads ahead, which their apps have sent to this validator too.
-/// A validator that votes gives those this long to be verified, instead of verifying them twice.
-const MERGE_DELAY_STEP: Duration = Duration::from_millis(500);
-const MAX_MERGE_DELAY_STEP_COUNT: usize = 6;
+/// The position in an answer of several pages, which must ascend and come from one process.
+pub(crate) struct PageCursor {
+    pub after: Option<AppId>,
+    boot_id: Option<BootId>,
+}
+
+impl PageCursor {
+    pub fn new(after: Option<AppId>) -> Self {
+        let boot_id = None;
+        Self { after, boot_id }
+    }
+
+    pub fn advance_past_page<T>(
+        &mut self,
+        boot_id: BootId,
+        apps: &[(AppId, T)],
+        has_more: bool,
+    ) -> Result<(), PeerError> {
+        let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
+        let is_ascending = [self.after]
+            .into_iter()
+            .chain(app_ids())
+            .is_sorted_by(|left, right| left < right);
+        let is_stalled = has_more && apps.is_empty();
+        if !is_ascending || is_stalled || *self.boot_id.get_or_insert(boot_id) != boot_id {
+            return Err(PeerError::UnexpectedResponse);
+        }
+        self.after = app_ids().next_back().flatten();
+        Ok(())
+    }
+}
 
 impl Validator {
-    /// Merges the peer's apps after `after` durably, with locks of `kind`, and returns the boot id that they came from.
+    /// Merges the peer's apps durably, with locks of `kind`, and returns the boot id that they came from.
     pub(crate) async fn merge_peer_state(
         &self,
         peer: ValidatorIndex,
-        mut after: Option<AppId>,
         kind: LockKind,
         merge_lock: &Mutex<()>,
     ) -> Result<BootId, PeerError> {
-        let mut first_boot_id = None;
+        let mut cursor = PageCursor::new(None);
         loop {
-            let page = self.fetch_apps_page(peer, after).await?;
-            let mut apps = page.apps.0;
-            let app_ids = || apps.iter().map(|(app_id, _)| Some(*app_id));
-            let is_ascending = [after]
-                .into_iter()
-                .chain(app_ids())
-                .is_sorted_by(|left, right| left < right);
-            let is_stalled = page.has_more && apps.is_empty();
-            if !is_ascending
-                || is_stalled
-                || *first_boot_id.get_or_insert(page.boot_id) != page.boot_id
-            {
-                return Err(PeerError::UnexpectedResponse);
-            }
-            after = app_ids().next_back().flatten();
-            let is_last_page = !page.has_more;
-            self.remove_known_apps(&mut apps, kind);
-            for _ in 0..MAX_MERGE_DELAY_STEP_COUNT {
-                if apps.is_empty() || !self.can_vote() {
-                    break;
-                }
-                sleep(MERGE_DELAY_STEP).await;
-                self.remove_known_apps(&mut apps, kind);
-            }
-            if !apps.is_empty() {
-                let _guard = merge_lock.lock().await;
-                self.merge_apps(&apps, kind).await?;
-            }
-            if is_last_page {
+            let request = Request::CatchUp {
+                after: cursor.after,
+            };
+            let page = self.fetch_apps_page(peer, &request).await?;
+            cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
+            self.merge_page(page.apps.0, kind, merge_lock).await?;
+            if !page.has_more {
                 self.log.write(&[]).await?;
                 return Ok(page.boot_id);
             }
         }
     }
 
+    /// Peers mostly report the same heads. Under `merge_lock` each is verified once.
+    pub(crate) async fn merge_page(
+        &self,
+        mut apps: Vec<(AppId, AppState)>,
+        kind: LockKind,
+        merge_lock: &Mutex<()>,
+    ) -> Result<(), PeerError> {
+        self.remove_known_apps(&mut apps, kind);
+        if apps.is_empty() {
+            return Ok(());
+        }
+        let _guard = merge_lock.lock().await;
+        self.merge_apps(&apps, kind).await
+    }
+
     /// The states have the peer's rounds, marks and intents too (S18).
-    async fn fetch_apps_page(
+    pub(crate) async fn fetch_apps_page(
         &self,
         peer: ValidatorIndex,
-        after: Option<AppId>,
+        request: &Request,
     ) -> Result<AppsPage, PeerError> {
-        match self.call_peer(peer, &Request::CatchUp { after }).await? {
+        match self.call_peer(peer, request).await? {
             Response::AppsWithIntents { mut page, intents } => {
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;

@@ -3,12 +3,11 @@
 use crate::admission::{ReadLimits, ReadOutput};
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
-    Refusal, Response, StatesAnswer, Timestamp,
+    AppId, AppState, AppsPage, BlobId, Bucket, CertificateKey, FragmentAnswer, List,
+    MAX_LIST_LENGTH, Refusal, Response, StatesAnswer, Timestamp,
 };
 use certda_net::JobClass;
 use certda_store::{Store, StoreError};
-use std::ops::Bound;
 use std::sync::Arc;
 
 /// A page of apps ends with the app that takes it past this size.
@@ -138,11 +137,15 @@ impl Validator {
     pub(crate) fn list_apps(&self, after: Option<AppId>, has_intents: bool) -> Response {
         let is_current = self.can_vote();
         let apps = self.log.lock_apps();
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        // A torn write can keep a lock and lose the grant before it. No vote left with that lock,
-        // and a peer rejects a whole answer that has an app with no proof of admission.
-        let mut remaining = (apps.range((start, Bound::Unbounded)))
-            .filter(|(_, state)| state.grant.is_some() || state.head.is_some());
+        self.create_apps_page(apps.list_admitted(after), is_current, has_intents)
+    }
+
+    fn create_apps_page<'a>(
+        &self,
+        mut remaining: impl Iterator<Item = (&'a AppId, &'a AppState)>,
+        is_current: bool,
+        has_intents: bool,
+    ) -> Response {
         let (mut page, mut intents, mut byte_count) = (Vec::new(), Vec::new(), 0);
         while page.len() < MAX_LIST_LENGTH
             && byte_count < APPS_PAGE_BYTES
@@ -173,6 +176,14 @@ impl Validator {
     pub(crate) fn answer_catch_up(&self, after: Option<AppId>) -> Result<Response, Refusal> {
         self.check_has_locks()?;
         Ok(self.list_apps(after, true))
+    }
+
+    pub(crate) fn read_selected_apps(&self, app_ids: &[AppId]) -> Result<Response, Refusal> {
+        self.check_has_locks()?;
+        let is_current = self.can_vote();
+        let apps = self.log.lock_apps();
+        let selected = (app_ids.iter()).filter_map(|app_id| apps.get_key_value(app_id));
+        Ok(self.create_apps_page(selected, is_current, true))
     }
 
     /// A peer's comparison starts at the root, and must find every committed certificate: that is

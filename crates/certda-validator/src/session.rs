@@ -401,6 +401,8 @@ impl ValidatorSession {
                     | Request::ListApps { .. }
                     | Request::GetStatus
                     | Request::CatchUp { .. }
+                    | Request::ListAppSummaries { .. }
+                    | Request::CatchUpApps { .. }
                     | Request::GetIntents { .. }
                     | Request::GetAttestedHeaders { .. } => ReadKind::Head,
                     _ => ReadKind::Metadata,
@@ -486,6 +488,10 @@ impl ValidatorSession {
                 self.get_peer().await?;
                 match *request {
                     Request::CatchUp { after } => validator.answer_catch_up(after),
+                    Request::ListAppSummaries { after } => validator.list_app_summaries(after),
+                    Request::CatchUpApps { ref app_ids } => {
+                        validator.read_selected_apps(&app_ids.0)
+                    }
                     Request::GetIntents { app_id } => validator.read_intents(app_id),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)

@@ -4,6 +4,7 @@
 //! holders no longer rule out a certificate. See journal/bugs/denials-after-forced-recovery.md.
 
 use crate::peers::PeerError;
+use crate::repair::FullComparison;
 use crate::validator::Validator;
 use certda_core::{
     BlobId, Bucket, Record, Refusal, Request, Response, UncertifiedPage, ValidatorIndex,
@@ -63,7 +64,10 @@ impl Validator {
         let (mut progressed_at, mut is_liar) = (Instant::now(), true);
         loop {
             let imported_count = self.metrics.repaired_certificates.get();
-            let error = match self.run_full_exchange(peer).await {
+            let error = match self
+                .run_full_exchange(peer, &FullComparison::default())
+                .await
+            {
                 Ok(true) => return Ok(true),
                 Ok(false) => PeerError::Timeout(STALL_TIMEOUT),
                 Err(error) => error,

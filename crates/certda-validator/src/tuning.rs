@@ -24,6 +24,8 @@ pub const MAX_BATCH_LENGTH: usize = 512;
 pub const MAX_QUEUED_CERTIFICATE_COUNT: usize = 49_152;
 /// How long a reader waits for a submitted certificate.
 pub const READER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often background work checks whether apps have submitted the certificates that a peer has.
+pub const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Of a longer list from a peer, one certificate is verified first, so that forgeries are cheap to refuse.
 pub const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
 

@@ -140,6 +140,12 @@ pub fn list_requests() -> Vec<Request> {
         Request::GetIntents { app_id: APP_ID },
         Request::ReportInvalidEncoding { blob_id: BLOB_ID },
         Request::RelayState(create_certificate()),
+        Request::ListAppSummaries {
+            after: Some(APP_ID),
+        },
+        Request::CatchUpApps {
+            app_ids: List(vec![APP_ID]),
+        },
     ]
 }
 
@@ -215,6 +221,17 @@ pub fn list_responses() -> Vec<Response> {
             },
             intents: List(vec![create_intents()]),
         },
+        Response::AppSummaries(AppSummariesPage {
+            boot_id: BOOT_ID,
+            apps: List(vec![(
+                APP_ID,
+                AppSummary::from_state(&AppState {
+                    intents: create_intents(),
+                    ..create_app_state()
+                }),
+            )]),
+            has_more: false,
+        }),
     ]
 }
 

@@ -52,6 +52,9 @@ impl World {
                 None => self.count_event("completion/round"),
                 Some(_) => self.count_event("completion/votes_after_receipts"),
             },
+            Request::GetCertificates { .. } => self.count_event("comparison/download"),
+            Request::CatchUpApps { .. } => self.count_event("catch_up/download"),
+            Request::ListAppSummaries { after: None } => self.count_event("catch_up/summaries"),
             Request::GetUnresolvedAge { .. } => self.count_event("recovery/poll"),
             Request::GetPromises { .. } if is_own_request => self.count_event("completion/poll"),
             _ => {}
@@ -73,7 +76,12 @@ impl World {
                 .iter()
                 .all(|behavior| behavior.falsifies_app_states())
         });
-        let is_catch_up = matches!(request, Request::CatchUp { .. });
+        let is_catch_up = matches!(
+            request,
+            Request::CatchUp { .. }
+                | Request::ListAppSummaries { .. }
+                | Request::CatchUpApps { .. }
+        );
         let create_vote = |body: &ProposalBody, timestamp| ObservedVote {
             validator,
             subject: body.subject(),

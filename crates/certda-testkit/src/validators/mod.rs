@@ -27,9 +27,9 @@ pub use behavior::ValidatorBehavior;
 
 use certda_client::Client;
 use certda_core::{
-    AppId, AppState, AppsPage, BlobId, Certificate, ChannelBinding, Credential, Intents, List,
-    Principal, ProposalBody, Refusal, Request, Response, Statement, Subject, Timestamp,
-    ValidatorIndex, ValidatorKeys, VoteMessage, WriterRound,
+    AppId, AppState, AppSummariesPage, AppSummary, AppsPage, BlobId, Certificate, ChannelBinding,
+    Credential, Intents, List, Principal, ProposalBody, Refusal, Request, Response, Statement,
+    Subject, Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage, WriterRound,
 };
 use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
@@ -202,6 +202,27 @@ impl Exchange {
     }
 }
 
+/// The answer to `request` of a validator whose apps are those of `page`, with no round, mark or intent.
+fn convert_apps_page(request: &Request, mut page: AppsPage) -> Response {
+    match request {
+        Request::CatchUp { .. } => omit_intents(page),
+        Request::CatchUpApps { app_ids } => {
+            (page.apps.0).retain(|(app_id, _)| app_ids.0.contains(app_id));
+            omit_intents(page)
+        }
+        Request::ListAppSummaries { .. } => {
+            let apps = page.apps.0.iter();
+            let summaries = apps.map(|(app_id, state)| (*app_id, AppSummary::from_state(state)));
+            Response::AppSummaries(AppSummariesPage {
+                boot_id: page.boot_id,
+                apps: List(summaries.collect()),
+                has_more: page.has_more,
+            })
+        }
+        _ => Response::Apps(page),
+    }
+}
+
 /// The answer to a catch-up query that reports no round, mark or intent.
 pub(crate) fn omit_intents(page: AppsPage) -> Response {
     let intents = List(vec![Intents::EMPTY; page.apps.0.len()]);
@@ -261,19 +282,24 @@ impl Session for ByzantineSession {
         // The real validator refuses `CatchUp` once a certificate holds a vote that the adversary
         // signed without it. `ListApps` returns the same page, and is not refused.
         let forwarded_request = match request {
-            Request::CatchUp { after } if behavior.falsifies_app_states() => {
+            Request::CatchUp { after } | Request::ListAppSummaries { after }
+                if behavior.falsifies_app_states() =>
+            {
                 Request::ListApps { after }
+            }
+            Request::CatchUpApps { .. } if behavior.falsifies_app_states() => {
+                Request::ListApps { after: None }
             }
             _ => request.clone(),
         };
-        let expects_intents = matches!(request, Request::CatchUp { .. });
+        let original_request = request.clone();
         let exchange = Exchange {
             honest_response: session.handle_request(forwarded_request, is_one_way),
             request,
         };
         Box::pin(async move {
             match behavior.answer_request(&adversary, exchange).await {
-                Response::Apps(page) if expects_intents => omit_intents(page),
+                Response::Apps(page) => convert_apps_page(&original_request, page),
                 response => response,
             }
         })

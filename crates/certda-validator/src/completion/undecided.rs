@@ -4,6 +4,7 @@
 //! deny the blob, and its loss stays on record, until the peers that listed it have resolved it.
 
 use super::CompletionState;
+use crate::repair::FullComparison;
 use crate::tuning::{SCAN_INTERVAL, UNDECIDED_REFRESH_INTERVAL};
 use crate::validator::Validator;
 use certda_core::{
@@ -141,7 +142,9 @@ impl Validator {
             .partition(|prefix| current.binary_search(prefix).is_ok());
         // A certificate may be what resolved them.
         if !resolved.is_empty()
-            && self.compare_with_peer(peer, true).await
+            && self
+                .compare_with_peer(peer, Some(&FullComparison::default()))
+                .await
             && self.log.write(&[]).await.is_ok()
         {
             self.completion.set_peer_undecided_blobs(peer, remaining);

@@ -8,6 +8,7 @@
 //! no sign. So it compares a second time, with peers that have resolved all their earlier votes (S11).
 //! Peers can add votes to a forgotten one for one vote window, so `ready` needs a comparison after that.
 
+use super::expired_states::GaplessApps;
 use super::progress::{Comparison, Stage};
 use crate::completion::AwaitedVotes;
 use crate::maintenance::CHECKPOINT_INTERVAL;
@@ -18,6 +19,7 @@ use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -34,9 +36,21 @@ const FULL_EXCHANGE_DURATION: Duration = Duration::from_secs(160);
 const CONCURRENT_EXCHANGE_COUNT: usize = 6;
 /// One more exchange starts this often while the imports have capacity, so slow peers occupy no slot.
 const EXTRA_EXCHANGE_INTERVAL: Duration = Duration::from_millis(50);
+/// While apps write, the exchanges of a background pass start this far apart, plus half
+/// of the background pause. See journal/background-work.md.
+const BACKGROUND_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
 /// Periodic exchanges that may be waiting for slow peers.
 const CONCURRENT_PERIODIC_EXCHANGE_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const NO_TIMESTAMPS: Range<Timestamp> = Timestamp(u64::MAX)..Timestamp(u64::MAX);
+
+/// What the full exchanges of one pass over the peers share.
+#[derive(Default)]
+pub(crate) struct FullComparison {
+    gapless_apps: GaplessApps,
+    /// An earlier pass has fetched the history, so this one expects to find nothing, and yields to writes.
+    is_background: bool,
+}
 
 impl Validator {
     /// Whether this validator has the certificates of a full comparison.
@@ -97,7 +111,7 @@ impl Validator {
                 lost_until: lock_loss
                     .and_then(|(covered, at)| (covered == comparison).then_some(at)),
             };
-            self.compare_with_enough_peers(comparison, is_final, None)
+            self.compare_with_enough_peers(comparison, is_final, None, false)
                 .await;
             let finish_comparison = async {
                 while is_final
@@ -135,7 +149,7 @@ impl Validator {
         // The checkpoint brings the count of missing blobs up to date.
         let flush = || self.run_on_store(JobClass::Background, Store::flush);
         flush().await?;
-        (self.compare_with_enough_peers(comparison, true, Some(awaited))).await;
+        (self.compare_with_enough_peers(comparison, true, Some(awaited), false)).await;
         flush().await?;
         progress.record_stage(comparison, Stage::Scanned);
         if is_first_start {
@@ -153,7 +167,7 @@ impl Validator {
                 cast_until: closed_at,
                 lost_until: Some(denials.started_at),
             };
-            (self.compare_with_enough_peers(comparison, true, Some(awaited))).await;
+            (self.compare_with_enough_peers(comparison, true, Some(awaited), true)).await;
             flush().await?;
         }
         progress.record_stage(comparison, Stage::VoteWindowClosed);
@@ -169,6 +183,7 @@ impl Validator {
         comparison: Comparison,
         is_final: bool,
         awaited: Option<AwaitedVotes>,
+        is_background: bool,
     ) {
         let thresholds = self.network.thresholds();
         let mut remaining_count = match self.repair.progress.has_unrestored_lock_loss(comparison) {
@@ -182,13 +197,28 @@ impl Validator {
             .collect();
         let peers = waiting.iter().map(|(peer, _)| *peer).collect();
         (self.repair.progress).start_pass(peers, remaining_count, awaited.is_some());
+        let pass = &FullComparison {
+            is_background,
+            ..FullComparison::default()
+        };
         let mut exchanges = FuturesUnordered::new();
         let mut next_extra_at = Instant::now() + EXTRA_EXCHANGE_INTERVAL;
         while remaining_count > 0 && (is_final || !self.can_vote()) {
             let now = Instant::now();
-            let mut free_count = CONCURRENT_EXCHANGE_COUNT.saturating_sub(exchanges.len());
+            let load = &self.admission.load;
+            let (mut free_count, interval) = match is_background && load.get_write_rate().is_some()
+            {
+                true => (
+                    0,
+                    BACKGROUND_EXCHANGE_INTERVAL + load.compute_background_pause() / 2,
+                ),
+                false => (
+                    CONCURRENT_EXCHANGE_COUNT.saturating_sub(exchanges.len()),
+                    EXTRA_EXCHANGE_INTERVAL,
+                ),
+            };
             if next_extra_at <= now {
-                next_extra_at = now + EXTRA_EXCHANGE_INTERVAL;
+                next_extra_at = now + interval;
                 free_count += usize::from(self.repair.imports.available_permits() > 0);
             }
             let due = waiting.iter().take_while(|(_, start_at)| *start_at <= now);
@@ -197,7 +227,7 @@ impl Validator {
                     let is_resolved = self.has_resolved_votes(peer, awaited).await;
                     (
                         peer,
-                        is_resolved && self.compare_with_peer(peer, is_final).await,
+                        is_resolved && self.compare_with_peer(peer, is_final.then_some(pass)).await,
                     )
                 });
             }
@@ -238,43 +268,71 @@ impl Validator {
                         peers = self.shuffle_peers();
                     }
                     if let Some(peer) = peers.pop_if(|_| exchanges.len() < CONCURRENT_PERIODIC_EXCHANGE_COUNT) {
-                        exchanges.push(self.compare_with_peer(peer, false));
+                        exchanges.push(self.compare_with_peer(peer, None));
                     }
                 }
             }
         }
     }
 
-    /// Returns whether this validator has all of `peer`'s certificates. A periodic exchange leaves out the latest writes.
-    pub(crate) async fn compare_with_peer(&self, peer: ValidatorIndex, is_full: bool) -> bool {
-        let result = match is_full {
-            true => self.run_full_exchange(peer).await,
-            false => self.run_periodic_exchange(peer).await,
+    /// Returns whether this validator has all of `peer`'s certificates. An exchange without a `pass`
+    /// is periodic, and leaves out the latest writes.
+    pub(crate) async fn compare_with_peer(
+        &self,
+        peer: ValidatorIndex,
+        pass: Option<&FullComparison>,
+    ) -> bool {
+        let result = match pass {
+            Some(pass) => self.run_full_exchange(peer, pass).await,
+            None => self.run_periodic_exchange(peer).await,
         };
         result
             .inspect_err(|error| tracing::debug!(%peer, %error, "inventory comparison failed"))
             .unwrap_or_default()
     }
 
-    pub(crate) async fn run_full_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
-        let (skipped, mut stack) = (Timestamp(u64::MAX)..Timestamp(u64::MAX), Vec::new());
+    pub(crate) async fn run_full_exchange(
+        &self,
+        peer: ValidatorIndex,
+        pass: &FullComparison,
+    ) -> Result<bool, PeerError> {
+        let mut stack = Vec::new();
+        let delayed = match pass.is_background {
+            true => self.get_submission_range(),
+            false => NO_TIMESTAMPS,
+        };
         let is_complete = self
-            .fetch_missing_certificates(peer, skipped, &mut stack, FULL_EXCHANGE_DURATION)
+            .fetch_missing_certificates(
+                peer,
+                NO_TIMESTAMPS,
+                delayed,
+                &mut stack,
+                FULL_EXCHANGE_DURATION,
+            )
             .await?;
         if is_complete {
-            self.fetch_expired_states(peer).await?;
+            self.fetch_expired_states(peer, &pass.gapless_apps).await?;
         }
         Ok(is_complete)
     }
 
+    /// The timestamps of the certificates that their apps are probably about to submit.
+    fn get_submission_range(&self) -> Range<Timestamp> {
+        self.get_recent_range(self.compute_submission_grace_period(), EXCHANGE_DURATION)
+    }
+
+    /// How long an app may take to submit a certificate that a peer already has. It grows in a backlog.
+    pub(crate) fn compute_submission_grace_period(&self) -> Duration {
+        SUBMISSION_GRACE_PERIOD + self.admission.write_lag.compute_grace_extension()
+    }
+
     /// Resumes a paused exchange: on a slow link, the descent from the root takes longer than one run.
     async fn run_periodic_exchange(&self, peer: ValidatorIndex) -> Result<bool, PeerError> {
-        let extension = self.admission.write_lag.compute_grace_extension();
-        let skipped = self.get_recent_range(SUBMISSION_GRACE_PERIOD + extension, EXCHANGE_DURATION);
+        let skipped = self.get_submission_range();
         let paused = &self.repair.paused_exchanges;
         let mut stack = paused.lock().remove(&peer).unwrap_or_default();
         let is_complete = self
-            .fetch_missing_certificates(peer, skipped, &mut stack, EXCHANGE_DURATION)
+            .fetch_missing_certificates(peer, skipped, NO_TIMESTAMPS, &mut stack, EXCHANGE_DURATION)
             .await?;
         paused.lock().insert(peer, stack);
         Ok(is_complete)

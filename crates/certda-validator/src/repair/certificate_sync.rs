@@ -6,6 +6,7 @@
 
 use super::leases::Lease;
 use crate::peers::PeerError;
+use crate::tuning::SUBMISSION_POLL_INTERVAL;
 use crate::validator::Validator;
 use certda_core::{
     Bucket, BucketSummary, CertificateKey, List, MAX_LIST_LENGTH, Request, Response, SubjectHash,
@@ -16,7 +17,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// An exchange skips this many keys that other exchanges have leased before it waits for them.
+/// An exchange skips this many pending keys before it waits for them.
 const MAX_DEFERRED_COUNT: usize = 16 * MAX_LIST_LENGTH;
 /// After this wait an exchange fetches the keys regardless of leases.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,6 +25,15 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An import this long is part of a history, and the next one follows within the interval.
 const MIN_HISTORY_IMPORT_LENGTH: usize = MAX_LIST_LENGTH / 2;
 const MAX_HISTORY_IMPORT_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// The missing keys that an exchange fetches at its end.
+struct PendingKeys {
+    /// Other exchanges have leased these.
+    deferred: Vec<CertificateKey>,
+    /// Those in `delayed_range`. Their apps probably submit them, and a fetch would verify them twice.
+    delayed: Vec<CertificateKey>,
+    delayed_range: Range<Timestamp>,
+}
 
 impl Validator {
     pub(super) fn is_importing_history(&self) -> bool {
@@ -33,17 +43,22 @@ impl Validator {
 
     /// Covers every unexpired timestamp outside `skipped`, however far ahead of the clock.
     /// Returns whether it reached the end, rather than leaving buckets in `stack` after `max_duration`.
-    /// It starts with those buckets, or else at the root.
+    /// It starts with those buckets, or else at the root. Apps get time to submit those in `delayed_range`.
     pub(super) async fn fetch_missing_certificates(
         &self,
         peer: ValidatorIndex,
         skipped: Range<Timestamp>,
+        delayed_range: Range<Timestamp>,
         stack: &mut Vec<BucketSummary>,
         max_duration: Duration,
     ) -> Result<bool, PeerError> {
         let deadline = Instant::now() + max_duration;
         let oldest = self.get_expiry_cutoff().timestamp;
-        let mut deferred = Vec::new();
+        let mut pending = PendingKeys {
+            deferred: Vec::new(),
+            delayed: Vec::new(),
+            delayed_range,
+        };
         if stack.is_empty() {
             *stack = self.find_differing_children(peer, Bucket::ROOT).await?;
         }
@@ -67,7 +82,7 @@ impl Validator {
                 let end = merge_adjacent_buckets(stack, range.end, until, certificate_count);
                 let range = range.start.max(oldest)..end.min(until);
                 if !range.is_empty() {
-                    self.fetch_range(peer, range, &mut deferred).await?;
+                    self.fetch_range(peer, range, &mut pending).await?;
                 }
             } else {
                 stack.extend(self.find_differing_children(peer, bucket).await?);
@@ -76,8 +91,24 @@ impl Validator {
                 return Ok(false);
             }
         }
-        self.fetch_deferred(peer, &mut deferred).await?;
+        self.fetch_pending(peer, &mut pending).await?;
         Ok(true)
+    }
+
+    /// Empties `pending`.
+    async fn fetch_pending(
+        &self,
+        peer: ValidatorIndex,
+        pending: &mut PendingKeys,
+    ) -> Result<(), PeerError> {
+        let mut delayed = std::mem::take(&mut pending.delayed);
+        let started_at = Instant::now();
+        while !delayed.is_empty() && started_at.elapsed() < self.compute_submission_grace_period() {
+            sleep(SUBMISSION_POLL_INTERVAL).await;
+            delayed = self.select_missing_keys(delayed).await?;
+        }
+        pending.deferred.extend(delayed);
+        self.fetch_deferred(peer, &mut pending.deferred).await
     }
 
     /// The peer's children of `parent` that differ from this validator's, the oldest last.
@@ -106,12 +137,12 @@ impl Validator {
         Ok(children)
     }
 
-    /// Adds the missing keys that other exchanges have leased to `deferred`.
+    /// Adds the missing keys that it does not fetch at once to `pending`.
     async fn fetch_range(
         &self,
         peer: ValidatorIndex,
         range: Range<Timestamp>,
-        deferred: &mut Vec<CertificateKey>,
+        pending: &mut PendingKeys,
     ) -> Result<(), PeerError> {
         let mut after = CertificateKey {
             timestamp: range.start,
@@ -136,11 +167,16 @@ impl Validator {
                 return Err(PeerError::UnexpectedResponse);
             }
             let mut missing_keys = self.select_missing_keys(keys).await?;
+            let is_delayed =
+                |key: &mut CertificateKey| pending.delayed_range.contains(&key.timestamp);
+            pending
+                .delayed
+                .extend(missing_keys.extract_if(.., is_delayed));
             let lease = self.repair.leases.acquire_lease(&mut missing_keys, false);
             self.fetch_certificates(peer, lease).await?;
-            deferred.extend(missing_keys);
-            if deferred.len() > MAX_DEFERRED_COUNT {
-                self.fetch_deferred(peer, deferred).await?;
+            pending.deferred.extend(missing_keys);
+            if pending.deferred.len() + pending.delayed.len() > MAX_DEFERRED_COUNT {
+                self.fetch_pending(peer, pending).await?;
             }
             if is_last_page {
                 return Ok(());

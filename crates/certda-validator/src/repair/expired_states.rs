@@ -5,41 +5,71 @@ use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{AppId, Request, Response, ValidatorIndex};
 use certda_net::JobClass;
+use certda_store::Store;
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use tokio::sync::Mutex;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Bounds one job on the store.
+const APPS_PER_JOB: usize = 64;
+
+/// The apps with a stored state right after their last expired one. No peer can add to that, so the
+/// exchanges of one pass look each of them up once.
+#[derive(Default)]
+pub(super) struct GaplessApps(Mutex<BTreeSet<AppId>>);
 
 impl Validator {
     /// Asks `peer` only about the apps whose stored states begin after an unexplained gap.
-    pub(super) async fn fetch_expired_states(&self, peer: ValidatorIndex) -> Result<(), PeerError> {
+    pub(super) async fn fetch_expired_states(
+        &self,
+        peer: ValidatorIndex,
+        gapless_apps: &GaplessApps,
+    ) -> Result<(), PeerError> {
         if self.network.parameters().retention.is_none() {
             return Ok(());
         }
-        let heads: Vec<_> = (self.log.lock_apps().iter())
-            .filter_map(|(app_id, state)| Some((*app_id, state.head_header()?.sequence)))
-            .collect();
-        stream::iter(heads)
-            .map(|(app_id, head_sequence)| self.fetch_expired_state(peer, app_id, head_sequence))
+        stream::iter(self.list_gaps(gapless_apps).await?)
+            .map(|(app_id, gap)| self.fetch_expired_state(peer, app_id, gap))
             .buffer_unordered(CONCURRENT_REQUEST_COUNT)
             .try_collect()
             .await
+    }
+
+    /// The sequences between each app's last expired state and its next stored one, or else its head.
+    async fn list_gaps(
+        &self,
+        gapless_apps: &GaplessApps,
+    ) -> Result<Vec<(AppId, Range<u64>)>, PeerError> {
+        let mut gapless_apps = gapless_apps.0.lock().await;
+        let heads: Vec<_> = (self.log.lock_apps().iter())
+            .filter(|(app_id, _)| !gapless_apps.contains(app_id))
+            .filter_map(|(app_id, state)| Some((*app_id, state.head_header()?.sequence)))
+            .collect();
+        let mut gaps = Vec::new();
+        for chunk in heads.chunks(APPS_PER_JOB) {
+            let app_ids = Vec::from_iter(chunk.iter().map(|(app_id, _)| *app_id));
+            let find_bounds = move |store: &Store| {
+                let bounds = app_ids.iter().map(|app_id| store.find_gap_bounds(*app_id));
+                bounds.collect::<Result<Vec<_>, _>>()
+            };
+            let bounds = self.run_on_store(JobClass::Read, find_bounds).await?;
+            for ((app_id, head_sequence), (start, next_stored)) in chunk.iter().zip(bounds) {
+                let gap = start..next_stored.unwrap_or(*head_sequence);
+                gapless_apps.extend((next_stored == Some(start)).then_some(*app_id));
+                gaps.extend((!gap.is_empty()).then_some((*app_id, gap)));
+            }
+        }
+        Ok(gaps)
     }
 
     async fn fetch_expired_state(
         &self,
         peer: ValidatorIndex,
         app_id: AppId,
-        head_sequence: u64,
+        Range { start, end }: Range<u64>,
     ) -> Result<(), PeerError> {
-        let Range { start, end } = self
-            .run_on_store(JobClass::Read, move |store| {
-                store.find_unexplained_range(app_id, head_sequence)
-            })
-            .await?;
-        if start >= end {
-            return Ok(());
-        }
         let request = Request::GetStates {
             app_id,
             from: end - 1,

@@ -44,6 +44,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+pub(crate) use anti_entropy::FullComparison;
+
 /// Fewer than the background threads, so that decoding and checkpoints never queue behind imports.
 const CONCURRENT_IMPORT_COUNT: usize = 3;
 

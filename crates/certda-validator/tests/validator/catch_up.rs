@@ -53,9 +53,8 @@ async fn the_background_pass_asks_for_boot_ids_first_and_then_adopts_a_lock() {
         ..AppState::default()
     };
     fixture.host.peer_apps.lock().insert(header.app_id, state);
-    fixture.host.answer_lengths.lock().clear();
     sleep(2 * FULL_PASS_DELAY).await;
-    assert_eq!(fixture.host.answer_lengths.lock()[..6], [0, 0, 0, 1, 1, 1]);
+    assert_eq!(fixture.host.summary_lengths.lock()[..6], [0, 0, 0, 1, 1, 1]);
     assert_eq!(
         fixture.open_disk_copy().apps[&header.app_id].locks,
         create_locks(LockKind::Restart)
@@ -74,13 +73,83 @@ async fn the_background_pass_verifies_no_head_that_its_app_is_about_to_submit() 
     };
     fixture.host.peer_apps.lock().insert(header.app_id, state);
     fixture.host.take_job_starts(JobClass::Compute);
-    while !fixture.host.answer_lengths.lock().contains(&1) {
+    while !fixture.host.summary_lengths.lock().contains(&1) {
         sleep(Duration::from_millis(300)).await;
     }
     assert_eq!(fixture.host.take_job_starts(JobClass::Compute), []);
     call(&app.session, Request::from_certificate(certificate)).await;
     sleep(FULL_PASS_DELAY).await;
     assert_eq!(fixture.host.take_job_starts(JobClass::Compute).len(), 1);
+}
+
+/// The state of a peer that has accepted everything that `app` can sign, without a head.
+fn create_full_state(fixture: &Fixture, app: &App) -> AppState {
+    let (key, network_id) = (&app.key, fixture.network.id());
+    let (header, timestamp) = (app.create_first_header(), fixture.host.now());
+    let proposal = StateProposal::sign(key, network_id, header, timestamp, false);
+    let round = WriterRound::sign(key, network_id, 1, (0, [0; 16]));
+    let confirmed = IntentKind::Confirmed {
+        timestamp,
+        is_replacement: false,
+    };
+    let kind = LockKind::Restart;
+    AppState {
+        locks: Locks::from_iter([Lock { proposal, kind }]),
+        intents: Intents {
+            round: Some(round),
+            accepted: vec![Intent::sign(key, network_id, round, header, confirmed)],
+            mark: Some(Mark::sign(key, network_id, round, 0, 0)),
+        },
+        ..AppState::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_background_pass_downloads_only_the_states_that_add_something() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let edits: [fn(&mut AppState); 4] = [
+        |state| state.intents = Intents::EMPTY,
+        |state| (state.locks, state.intents.mark) = (Locks::EMPTY, None),
+        |state| (state.locks, state.intents.accepted) = (Locks::EMPTY, Vec::new()),
+        |state| {
+            *state = AppState {
+                intents: Intents {
+                    round: state.intents.round,
+                    ..Intents::EMPTY
+                },
+                ..AppState::EMPTY
+            }
+        },
+    ];
+    for (seed, edit) in (1..).zip(edits) {
+        let app = fixture.connect_app(seed).await;
+        let mut state = create_full_state(&fixture, &app);
+        edit(&mut state);
+        fixture
+            .host
+            .peer_apps
+            .lock()
+            .insert(app.key.app_id(), state);
+    }
+    let expected_apps = fixture.host.peer_apps.lock().clone();
+    let busy_app = fixture.connect_app(9).await;
+    let mut busy_state = create_full_state(&fixture, &busy_app);
+    busy_state.intents = Intents::EMPTY;
+    (fixture.host.peer_apps.lock()).insert(busy_app.key.app_id(), busy_state);
+    fixture.host.answer_lengths.lock().clear();
+    while !fixture.host.summary_lengths.lock().contains(&5) {
+        sleep(Duration::from_millis(300)).await;
+    }
+    let certificate = fixture.certify(Subject::State(busy_app.create_first_header()), [1, 2, 3]);
+    call(&busy_app.session, Request::from_certificate(certificate)).await;
+    sleep(FULL_PASS_DELAY).await;
+
+    assert_eq!(fixture.host.answer_lengths.lock().iter().max(), Some(&4));
+    let apps = fixture.open_disk_copy().apps;
+    for (app_id, expected) in expected_apps {
+        assert_eq!(apps[&app_id].locks, expected.locks);
+        assert_eq!(apps[&app_id].intents, expected.intents);
+    }
 }
 
 /// A torn write leaves such a lock. Peers reject an answer with an app that has no grant and no head.

@@ -28,8 +28,9 @@ pub struct Host {
     held_jobs: Mutex<Option<(JobClass, Vec<Job>)>>,
     pub job_starts: Mutex<Vec<(JobClass, Instant)>>,
     pub peer_apps: Mutex<BTreeMap<AppId, AppState>>,
-    /// The number of apps in each answer so far.
+    /// The number of apps in each answer so far: of those with states, and of those with summaries.
     pub answer_lengths: Mutex<Vec<usize>>,
+    pub summary_lengths: Mutex<Vec<usize>>,
     pub proof: Mutex<ServedProof>,
     /// The answer to `GetStatus`, whose `time` is that at the start of the fixture.
     pub peer_status: Mutex<Option<ValidatorStatus>>,
@@ -60,6 +61,7 @@ impl Host {
             job_starts: Mutex::default(),
             peer_apps: Mutex::default(),
             answer_lengths: Mutex::default(),
+            summary_lengths: Mutex::default(),
             proof: Mutex::default(),
             peer_status: Mutex::default(),
             peer_fragments: Mutex::default(),
@@ -164,11 +166,24 @@ impl Transport for Host {
             let report = Box::new(state.create_round_promise());
             return ready(Ok(Response::RoundPromise(report))).boxed();
         }
-        let Request::CatchUp { after } = request else {
-            return pending().boxed();
-        };
-        let apps = self.peer_apps.lock().clone().into_iter();
-        let apps = Vec::from_iter(apps.filter(|(app_id, _)| Some(*app_id) > *after));
+        let mut apps = Vec::from_iter(self.peer_apps.lock().clone());
+        match request {
+            Request::CatchUp { after } | Request::ListAppSummaries { after } => {
+                apps.retain(|(app_id, _)| Some(*app_id) > *after);
+            }
+            Request::CatchUpApps { app_ids } => apps.retain(|(id, _)| app_ids.0.contains(id)),
+            _ => return pending().boxed(),
+        }
+        if let Request::ListAppSummaries { .. } = request {
+            self.summary_lengths.lock().push(apps.len());
+            let summaries = (apps.iter()).map(|(id, state)| (*id, AppSummary::from_state(state)));
+            let page = AppSummariesPage {
+                boot_id: BootId::ZERO,
+                apps: List(summaries.collect()),
+                has_more: false,
+            };
+            return ready(Ok(Response::AppSummaries(page))).boxed();
+        }
         self.answer_lengths.lock().push(apps.len());
         let intents = List(
             apps.iter()

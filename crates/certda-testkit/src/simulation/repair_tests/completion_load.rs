@@ -32,6 +32,37 @@ async fn a_healthy_network_neither_polls_nor_completes() {
     }
 }
 
+/// The full pass and the last comparison both begin one vote window after the start.
+#[tokio::test(start_paused = true)]
+async fn the_passes_after_a_start_download_nothing_that_apps_submit() {
+    let parameters = Parameters {
+        vote_window: Duration::from_secs(10),
+        ..PARAMETERS
+    };
+    let world = start_network_with_parameters(7, &[], parameters).await;
+    let writers = [(); APP_COUNT].map(|()| create_writer(&world).1);
+    let post = || join_all((writers.iter()).map(|writer| post_for(writer, Duration::from_secs(6))));
+    let count_events = || {
+        [
+            "recovery/poll",
+            "catch_up/summaries",
+            "comparison/download",
+            "catch_up/download",
+        ]
+        .map(|name| world.get_event_count(name))
+    };
+    restart_target(&world);
+    post().await;
+    let before = count_events();
+    post().await;
+    post().await;
+    let after = count_events();
+    assert!(after[0] > before[0] && after[1] > before[1], "{after:?}");
+    assert_eq!(after[2..], before[2..]);
+    assert!(is_ready(&world));
+    finish_test(&world);
+}
+
 /// Eight validators vote for each proposal, and one of them completes it.
 #[tokio::test(start_paused = true)]
 async fn an_outage_causes_no_round_while_it_lasts_and_about_one_for_each_proposal_after_it() {

@@ -1,0 +1,60 @@
+//! How far a validator's state of one app reaches, in about a tenth of that state's bytes.
+//!
+//! A busy app always has locks and intents that differ between validators, and that its next
+//! certificate ends. So a validator that already votes compares summaries in its full pass (S9), and
+//! downloads only the states that it has not overtaken.
+
+use crate::{AppId, AppState, BootId, List, RoundNonce, WriterRound};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The number and the nonce of a [`WriterRound`], which order the rounds of one app.
+pub type RoundRank = (u64, RoundNonce);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AppSummary {
+    /// The highest sequence of the head, the locks and the confirmed intents.
+    pub last_sequence: Option<u64>,
+    pub grant_serial_number: Option<u64>,
+    pub round: Option<RoundRank>,
+    pub mark_round: Option<RoundRank>,
+    pub has_equivocation: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AppSummariesPage {
+    pub boot_id: BootId,
+    /// Ascending by app id.
+    pub apps: List<(AppId, AppSummary)>,
+    /// Whether further apps follow. Then `apps` is not empty.
+    pub has_more: bool,
+}
+
+fn get_round_rank(round: WriterRound) -> RoundRank {
+    (round.number, round.nonce)
+}
+
+impl AppSummary {
+    pub fn from_state(state: &AppState) -> Self {
+        let confirmed = (state.intents.accepted.iter()).filter(|intent| intent.is_confirmed());
+        let headers = (state.head_header().into_iter())
+            .chain(state.locks.iter().map(|lock| lock.header()))
+            .chain(confirmed.map(|intent| &intent.header));
+        Self {
+            last_sequence: headers.map(|header| header.sequence).max(),
+            grant_serial_number: state.grant.as_ref().map(|grant| grant.serial_number),
+            round: state.intents.round.map(get_round_rank),
+            mark_round: (state.intents.mark).map(|mark| get_round_rank(mark.round)),
+            has_equivocation: state.equivocation.is_some(),
+        }
+    }
+
+    /// Whether `own`, with no sign of loss, would adopt nothing from the summarized state.
+    pub fn is_covered_by(&self, own: &AppState) -> bool {
+        let own_summary = Self::from_state(own);
+        self.last_sequence <= own.head_header().map(|header| header.sequence)
+            && self.grant_serial_number <= own_summary.grant_serial_number
+            && self.round <= own_summary.round
+            && self.mark_round <= own_summary.mark_round
+            && (own_summary.has_equivocation || !self.has_equivocation)
+    }
+}
