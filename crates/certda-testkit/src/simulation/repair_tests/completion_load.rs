@@ -39,7 +39,7 @@ async fn the_passes_after_a_start_download_nothing_that_apps_submit() {
         vote_window: Duration::from_secs(10),
         ..PARAMETERS
     };
-    let world = start_network_with_parameters(7, &[], parameters).await;
+    let world = start_network_with_parameters(VALIDATOR_COUNT, &[], parameters).await;
     let writers = [(); APP_COUNT].map(|()| create_writer(&world).1);
     let post = || join_all((writers.iter()).map(|writer| post_for(writer, Duration::from_secs(6))));
     let count_events = || {
@@ -51,7 +51,10 @@ async fn the_passes_after_a_start_download_nothing_that_apps_submit() {
         ]
         .map(|name| world.get_event_count(name))
     };
-    restart_target(&world);
+    for index in world.scenario.thresholds.validator_indexes() {
+        (world.cluster.lock().get_node(index)).stop_for(Duration::ZERO);
+    }
+    sleep(Duration::from_secs(3)).await;
     post().await;
     let before = count_events();
     post().await;
