@@ -2,7 +2,7 @@
 
 use crate::{
     AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, Intent,
-    Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
+    KeyTable, Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,12 +15,17 @@ fn check_app_signature(
     network_id: NetworkId,
     (subject, timestamp): (Subject, Timestamp),
     signature: &Ed25519Signature,
+    table: Option<&KeyTable>,
 ) -> Result<(), Refusal> {
     let (app_id, message) = (
         subject.app_id(),
         subject.encode_message(domain, network_id, timestamp),
     );
-    (app_id.public_key().is_valid_signature(&message, signature))
+    let is_valid = match table.filter(|table| table.key() == app_id.public_key()) {
+        Some(table) => table.is_valid_signature(&message, signature),
+        None => app_id.public_key().is_valid_signature(&message, signature),
+    };
+    is_valid
         .then_some(())
         .ok_or(Refusal::InvalidAppSignature { app_id })
 }
@@ -44,13 +49,18 @@ impl SignedHeader {
     }
 
     pub fn verify(self, network_id: NetworkId) -> Result<Verified<Self>, Refusal> {
-        self.check_signature(PROPOSAL_DOMAIN, network_id)?;
+        self.check_signature(PROPOSAL_DOMAIN, network_id, None)?;
         Ok(Verified::new_unchecked(self))
     }
 
-    fn check_signature(&self, domain: &str, network_id: NetworkId) -> Result<(), Refusal> {
+    fn check_signature(
+        &self,
+        domain: &str,
+        network_id: NetworkId,
+        table: Option<&KeyTable>,
+    ) -> Result<(), Refusal> {
         let signed = (Subject::State(self.header), self.timestamp);
-        check_app_signature(domain, network_id, signed, &self.signature)
+        check_app_signature(domain, network_id, signed, &self.signature, table)
     }
 }
 
@@ -129,7 +139,16 @@ impl StateProposal {
     }
 
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, Refusal> {
-        (self.signed_header).check_signature(self.kind.get_domain(), network.id())?;
+        self.verify_with_table(network, None)
+    }
+
+    /// [`Self::verify`], which is faster with the `table` of the app's key. Another key's is ignored.
+    pub fn verify_with_table(
+        self,
+        network: &Network,
+        table: Option<&KeyTable>,
+    ) -> Result<Verified<Self>, Refusal> {
+        (self.signed_header).check_signature(self.kind.get_domain(), network.id(), table)?;
         Ok(Verified::new_unchecked(self))
     }
 }
@@ -203,13 +222,22 @@ impl BlobProposal {
 
     /// Refuses [`Authorization::Unsigned`].
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, Refusal> {
+        self.verify_with_table(network, None)
+    }
+
+    /// See [`StateProposal::verify_with_table`].
+    pub fn verify_with_table(
+        self,
+        network: &Network,
+        table: Option<&KeyTable>,
+    ) -> Result<Verified<Self>, Refusal> {
         match &self.authorization {
             Authorization::Blob(signature) => {
                 let signed = (self.subject(), self.timestamp);
-                check_app_signature(PROPOSAL_DOMAIN, network.id(), signed, signature)?;
+                check_app_signature(PROPOSAL_DOMAIN, network.id(), signed, signature, table)?;
             }
             Authorization::State(state) if self == Self::from(StateProposal::clone(state)) => {
-                state.clone().verify(network)?;
+                state.clone().verify_with_table(network, table)?;
             }
             // Only the blob and the timestamp are relied on, so the round's signature does not matter.
             Authorization::Intent(intent)
@@ -268,4 +296,36 @@ pub struct Completion {
     pub timestamp: Timestamp,
     /// Required for a blob's vote after its vote window.
     pub receipts: Option<Receipts>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key_table::tests::TEST_LOCK;
+
+    #[test]
+    fn the_table_of_another_key_neither_accepts_nor_refuses_a_signature() {
+        let _guard = TEST_LOCK.lock();
+        let [key, other_key] = [1, 2].map(|byte| Ed25519SecretKey::from_seed([byte; 32]));
+        let (app_id, blob_id) = (key.app_id(), BlobId::ZERO);
+        let (subject, timestamp) = (Subject::Blob { app_id, blob_id }, Timestamp(0));
+        let message = subject.encode_message(PROPOSAL_DOMAIN, NetworkId::ZERO, timestamp);
+        for table_key in [&key, &other_key] {
+            let table = KeyTable::new(table_key.public_key()).unwrap();
+            let results = [&key, &other_key].map(|signer| {
+                let (signed, signature) = ((subject, timestamp), signer.sign(&message));
+                check_app_signature(
+                    PROPOSAL_DOMAIN,
+                    NetworkId::ZERO,
+                    signed,
+                    &signature,
+                    Some(&table),
+                )
+            });
+            assert_eq!(
+                results,
+                [Ok(()), Err(Refusal::InvalidAppSignature { app_id })]
+            );
+        }
+    }
 }

@@ -5,8 +5,9 @@ use crate::promises::Promise;
 use crate::tuning::{PREDECESSOR_TIMEOUT, PROPOSAL_QUEUE_TIMEOUT};
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobId, BlobProposal, Fragment, Intent, Proposal, ProposalBody, Record, Refusal,
-    SignedVote, StateProposal, Statement, Subject, Timestamp, Verified, Vote, check_vote_window,
+    AppState, BlobId, BlobProposal, Fragment, Intent, KeyTable, Proposal, ProposalBody, Record,
+    Refusal, SignedVote, StateProposal, Statement, Subject, Timestamp, Verified, Vote,
+    check_vote_window,
 };
 use certda_net::JobClass;
 use certda_store::{LogPosition, Store};
@@ -116,7 +117,7 @@ impl Validator {
             timestamp,
             fragment,
         };
-        let verify = || self.verify_body(body);
+        let verify = || self.verify_body(body, account.get_key_table());
         self.record_upload(
             connection,
             account,
@@ -310,10 +311,18 @@ impl Validator {
         }
     }
 
-    pub(crate) fn verify_body(&self, body: ProposalBody) -> Result<VerifiedBody, Refusal> {
+    pub(crate) fn verify_body(
+        &self,
+        body: ProposalBody,
+        table: Option<&KeyTable>,
+    ) -> Result<VerifiedBody, Refusal> {
         match body {
-            ProposalBody::Blob(blob) => blob.verify(&self.network).map(VerifiedBody::Blob),
-            ProposalBody::State(state) => state.verify(&self.network).map(VerifiedBody::State),
+            ProposalBody::Blob(blob) => {
+                (blob.verify_with_table(&self.network, table)).map(VerifiedBody::Blob)
+            }
+            ProposalBody::State(state) => {
+                (state.verify_with_table(&self.network, table)).map(VerifiedBody::State)
+            }
         }
     }
 

@@ -3,13 +3,13 @@
 use super::FrameAccount;
 use super::allowance::Allowance;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, NetworkId, Quota, Refusal,
-    SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, Debt, KeyTable, LOCK_WINDOW, NetworkId, Quota,
+    Refusal, SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
 };
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -67,6 +67,7 @@ pub(crate) struct AppAccount {
     frame_accounts: [Arc<FrameAccount>; 2],
     /// Each connection that the app owns holds a clone.
     connection_token: Arc<()>,
+    key_table: OnceLock<Option<KeyTable>>,
     state: Mutex<AccountState>,
 }
 
@@ -167,6 +168,7 @@ impl AppAccount {
             has_new_predecessor: Notify::new(),
             connection_token: Arc::default(),
             frame_accounts: Default::default(),
+            key_table: OnceLock::new(),
             state: Mutex::new(state),
         }
     }
@@ -203,6 +205,14 @@ impl AppAccount {
             quota,
             durations_ms: durations.map(to_milliseconds),
         })
+    }
+
+    /// Builds the table at the first call, so that an app that only connects takes none.
+    pub fn get_key_table(&self) -> Option<&KeyTable> {
+        (self
+            .key_table
+            .get_or_init(|| KeyTable::new(self.app_id.public_key())))
+        .as_ref()
     }
 
     pub fn get_quota(&self) -> Quota {

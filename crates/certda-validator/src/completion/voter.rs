@@ -274,7 +274,7 @@ impl Validator {
             return Ok(());
         }
         // Each vote for the app wakes this task, which then locks all apps.
-        self.verify_body(body.clone())?;
+        self.verify_body(body.clone(), None)?;
         loop {
             let has_new_predecessor = account.has_new_predecessor.notified();
             if !is_missing() || timeout_at(deadline, has_new_predecessor).await.is_err() {
@@ -364,7 +364,7 @@ impl Validator {
                 }
                 VerifiedBody::Blob(Verified::new_unchecked(blob))
             }
-            body => self.verify_body(body)?,
+            body => self.verify_body(body, None)?,
         };
         let (is_new_lock, ancestor_count) = {
             let apps = self.log.lock_apps();

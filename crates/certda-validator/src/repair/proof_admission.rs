@@ -61,7 +61,7 @@ impl Validator {
         }
         let account = self.open_missing_account(app_id).await?;
         let is_signed = match proposal.filter(|_| account.get_debt() <= MAX_UNCHECKED_DEBT) {
-            Some(proposal) => self.verify_body(ProposalBody::Blob(proposal)).is_ok(),
+            Some(proposal) => self.verify_body(ProposalBody::Blob(proposal), None).is_ok(),
             None => false,
         };
         let request = Request::GetAdmission { blob_id };

@@ -1,0 +1,246 @@
+//! Ed25519 verification with precomputed multiples of the key, for a key that signs often.
+//!
+//! The result equals that of [`Ed25519PublicKey::is_valid_signature`] for every input: both require
+//! a reduced `s`, and compare the encoding of `sB - hA` with the bytes of `R`. All inputs are public.
+
+use crate::{Ed25519PublicKey, Ed25519Signature};
+use aws_lc_rs::digest::{Context, SHA512};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// A table takes 20 KiB, so those of one process take at most 40 MiB.
+const MAX_TABLE_COUNT: usize = 2048;
+const SCALAR_BITS: usize = 256;
+/// A key's table has a row for every fourth digit of 4 bits. The digits between take doublings.
+const DIGITS_PER_KEY_ROW: usize = 4;
+
+static TABLE_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// A row for each digit of 8 bits.
+static BASE_ROWS: LazyLock<Vec<[EdwardsPoint; 128]>> =
+    LazyLock::new(|| build_rows(ED25519_BASEPOINT_POINT, 8));
+
+pub struct KeyTable {
+    key: Ed25519PublicKey,
+    /// Multiples of the negated key.
+    rows: Vec<[EdwardsPoint; 8]>,
+}
+
+impl KeyTable {
+    /// `None` if `key` is not the canonical encoding of a point, or the process has
+    /// `MAX_TABLE_COUNT` tables.
+    pub fn new(key: Ed25519PublicKey) -> Option<Self> {
+        let point = CompressedEdwardsY(key.0).decompress();
+        let point = point.filter(|point| point.compress().0 == key.0)?;
+        let increment = |count| (count < MAX_TABLE_COUNT).then_some(count + 1);
+        (TABLE_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)).ok()?;
+        let rows = build_rows(-point, 4 * DIGITS_PER_KEY_ROW);
+        Some(Self { key, rows })
+    }
+
+    pub fn key(&self) -> Ed25519PublicKey {
+        self.key
+    }
+
+    pub fn is_valid_signature(&self, message: &[u8], signature: &Ed25519Signature) -> bool {
+        let (halves, _) = signature.0.as_chunks::<32>();
+        let Some(s) = Scalar::from_canonical_bytes(halves[1]).into_option() else {
+            return false;
+        };
+        let h = compute_challenge(&halves[0], self.key, message);
+        let key_terms = select_multiples::<64, 8>(&self.rows, &h);
+        let base_terms = select_multiples::<32, 128>(&BASE_ROWS, &s);
+        let mut sum = EdwardsPoint::default();
+        for column in (0..DIGITS_PER_KEY_ROW).rev() {
+            sum = (key_terms[column..].iter().step_by(DIGITS_PER_KEY_ROW)).fold(sum, add_term);
+            if column > 0 {
+                sum = multiply_by_16(sum);
+            }
+        }
+        base_terms.iter().fold(sum, add_term).compress().0 == halves[0]
+    }
+}
+
+impl Drop for KeyTable {
+    fn drop(&mut self) {
+        TABLE_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+fn compute_challenge(r: &[u8; 32], key: Ed25519PublicKey, message: &[u8]) -> Scalar {
+    let (mut hasher, mut digest) = (Context::new(&SHA512), [0; 64]);
+    for part in [r, &key.0, message] {
+        hasher.update(part);
+    }
+    digest.copy_from_slice(hasher.finish().as_ref());
+    Scalar::from_bytes_mod_order_wide(&digest)
+}
+
+fn multiply_by_16(point: EdwardsPoint) -> EdwardsPoint {
+    (point + point).mul_by_cofactor()
+}
+
+/// Row `i` holds 1 to `LENGTH` times `2^(row_bits * i) * point`.
+fn build_rows<const LENGTH: usize>(
+    mut point: EdwardsPoint,
+    row_bits: usize,
+) -> Vec<[EdwardsPoint; LENGTH]> {
+    let build_row = |_| {
+        let mut multiple = EdwardsPoint::default();
+        let row = std::array::from_fn(|_| {
+            multiple += point;
+            multiple
+        });
+        point = (0..row_bits / 4).fold(point, |point, _| multiply_by_16(point));
+        row
+    };
+    (0..SCALAR_BITS / row_bits).map(build_row).collect()
+}
+
+/// Splits `scalar` into `COUNT` little-endian digits from `-LENGTH` to `LENGTH - 1`, and pairs each
+/// with its row's multiple by its magnitude. A scalar is below 2^253, so no carry remains.
+fn select_multiples<'a, const COUNT: usize, const LENGTH: usize>(
+    rows: &'a [[EdwardsPoint; LENGTH]],
+    scalar: &Scalar,
+) -> [(i32, &'a EdwardsPoint); COUNT] {
+    let (digit_bits, digits_per_row, mut carry) = (SCALAR_BITS / COUNT, COUNT / rows.len(), 0);
+    std::array::from_fn(|index| {
+        let offset = index * digit_bits;
+        let bits = i32::from(scalar.as_bytes()[offset / 8] >> (offset % 8));
+        let unsigned_digit = (bits & ((1 << digit_bits) - 1)) + carry;
+        carry = (unsigned_digit + (1 << (digit_bits - 1))) >> digit_bits;
+        let digit = unsigned_digit - (carry << digit_bits);
+        let magnitude = digit.unsigned_abs().max(1) as usize;
+        let multiple = &rows[index / digits_per_row][magnitude - 1];
+        prefetch_point(multiple);
+        (digit, multiple)
+    })
+}
+
+/// A table is seldom in the cache, and this makes the misses of one check overlap.
+#[cfg(target_arch = "x86_64")]
+fn prefetch_point(point: &EdwardsPoint) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    let address = std::ptr::from_ref(point).cast::<i8>();
+    for offset in [0, 64, 128, size_of::<EdwardsPoint>() - 1] {
+        // SAFETY: every x86-64 CPU has SSE, and a prefetch neither faults nor changes memory.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(offset)) };
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_point(_: &EdwardsPoint) {}
+
+fn add_term(sum: EdwardsPoint, &(digit, multiple): &(i32, &EdwardsPoint)) -> EdwardsPoint {
+    match digit {
+        0 => sum,
+        1.. => sum + multiple,
+        _ => sum - multiple,
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::Ed25519SecretKey;
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use fastrand::Rng;
+    use parking_lot::Mutex;
+
+    /// The tests share `TABLE_COUNT`.
+    pub static TEST_LOCK: Mutex<()> = Mutex::new(());
+
+    fn generate_bytes(random: &mut Rng) -> [u8; 32] {
+        std::array::from_fn(|_| random.u8(..))
+    }
+
+    fn compare_results(table: &KeyTable, message: &[u8], halves: [[u8; 32]; 2]) -> bool {
+        let signature = Ed25519Signature(halves.as_flattened().try_into().unwrap());
+        let expected = table.key.is_valid_signature(message, &signature);
+        let actual = table.is_valid_signature(message, &signature);
+        assert_eq!(actual, expected, "key {}, {signature}", table.key);
+        actual
+    }
+
+    #[test]
+    fn only_unchanged_signatures_are_valid() {
+        let (_guard, random) = (TEST_LOCK.lock(), &mut Rng::with_seed(1));
+        for bit_index in 0..512 {
+            let key = Ed25519SecretKey::from_seed(generate_bytes(random));
+            let table = KeyTable::new(key.public_key()).unwrap();
+            let message = &generate_bytes(random)[..bit_index % 33];
+            let signature = key.sign(message);
+            let mut halves: [_; 2] = signature.0.as_chunks().0.try_into().unwrap();
+            assert!(compare_results(&table, message, halves));
+            assert!(!compare_results(&table, b"another message", halves));
+
+            // Adds the group order to `s`, as one more than the scalar -1.
+            let (mut unreduced, mut carry) = (halves, 1);
+            for (byte, addend) in unreduced[1].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+                [*byte, carry] =
+                    (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_le_bytes();
+            }
+            assert!(!compare_results(&table, message, unreduced));
+
+            halves.as_flattened_mut()[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(!compare_results(&table, message, halves));
+        }
+    }
+
+    /// Implementations of Ed25519 differ on these, and an app can produce them with its own key.
+    #[test]
+    fn components_of_small_order_give_the_results_of_the_plain_check() {
+        let (_guard, random) = (TEST_LOCK.lock(), &mut Rng::with_seed(2));
+        let mut generate_scalars = || {
+            let scalar = Scalar::from_bytes_mod_order(generate_bytes(random));
+            let pairs = EIGHT_TORSION.map(|torsion| [(scalar, torsion), (Scalar::ZERO, torsion)]);
+            (pairs.into_iter().flatten()).map(|(scalar, torsion)| {
+                (
+                    scalar,
+                    (EdwardsPoint::mul_base(&scalar) + torsion).compress().0,
+                )
+            })
+        };
+        let mut result_counts = [0; 2];
+        for (secret, key) in generate_scalars() {
+            let table = KeyTable::new(Ed25519PublicKey(key)).unwrap();
+            // The last `R` is a second encoding of the identity.
+            let mut negated_identity = EdwardsPoint::default().compress().0;
+            negated_identity[31] |= 0x80;
+            for (nonce, r) in generate_scalars().chain([(Scalar::ZERO, negated_identity)]) {
+                for message in [[0], [1], [2], [3]] {
+                    let s = nonce + secret * compute_challenge(&r, table.key, &message);
+                    let is_valid = compare_results(&table, &message, [r, s.to_bytes()]);
+                    result_counts[usize::from(is_valid)] += 1;
+                }
+            }
+        }
+        assert!(
+            result_counts.iter().all(|count| *count > 100),
+            "{result_counts:?}"
+        );
+    }
+
+    #[test]
+    fn a_second_encoding_of_a_point_has_no_table() {
+        let _guard = TEST_LOCK.lock();
+        for digits in [
+            "0100000000000000000000000000000000000000000000000000000000000080",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        ] {
+            assert!(KeyTable::new(digits.parse().unwrap()).is_none());
+        }
+    }
+
+    #[test]
+    fn tables_past_the_limit_are_refused_until_one_is_dropped() {
+        let _guard = TEST_LOCK.lock();
+        let key = Ed25519SecretKey::from_seed([1; 32]).public_key();
+        let mut tables = Vec::from_iter((0..=MAX_TABLE_COUNT).map_while(|_| KeyTable::new(key)));
+        assert_eq!(tables.len(), MAX_TABLE_COUNT);
+        tables.pop();
+        assert!(KeyTable::new(key).is_some());
+    }
+}
