@@ -355,3 +355,47 @@ impl Fp {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Random operands stay far below the bounds of the columns and of the borrowed units.
+    #[target_feature(enable = "avx2")]
+    fn compare_largest_operands() {
+        // `2^12 p` has the highest limb 53,256, and `128p` has 1,664.
+        let [large, subtrahend] = [53_255, 1_663].map(|highest_limb| {
+            let mut limbs = [LIMB_MASK; LIMB_COUNT];
+            limbs[HIGHEST_LIMB] = highest_limb;
+            Fp::splat(&limbs)
+        });
+        let [mut square, mut sum, mut negation] = [blst_fp::default(); 3];
+        // SAFETY: all pointers are references.
+        unsafe {
+            blst::blst_fp_sqr(&mut square, &large.export()[0]);
+            blst::blst_fp_add(&mut sum, &square, &square);
+            blst::blst_fp_cneg(&mut negation, &subtrahend.export()[0], true);
+        }
+        for (actual, expected) in [
+            (large.square(), square),
+            (large.mul(&large), square),
+            (large.mul_without_carry(&large).carry(), square),
+            (Fp::sum_products(&large, &large, &large, &large), sum),
+            (subtrahend.negate(), negation),
+        ] {
+            assert_eq!(actual.export(), [expected; LANE_COUNT]);
+        }
+        for zero in [Fp::zero(), MODULUS_LANES, Fp::zero().negate()] {
+            assert_eq!(zero.get_zero_mask(), 0b1111);
+            assert_eq!(zero.export(), [blst_fp::default(); LANE_COUNT]);
+        }
+    }
+
+    #[test]
+    fn largest_operands_give_the_results_of_blst() {
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has the target feature.
+            unsafe { compare_largest_operands() }
+        }
+    }
+}
