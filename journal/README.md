@@ -29,6 +29,7 @@ at its own time. [docs/](../docs) describes the present.
 | [evm-verifier.md](evm-verifier.md) | Verifying and settling on an EVM chain |
 | [encoding-reports.md](encoding-reports.md) | Certifying an invalid encoding on request |
 | [settlement-review.md](settlement-review.md) | An independent review of range proofs and settlement |
+| [speed-review.md](speed-review.md) | An independent review of the AVX2 lanes, key tables, cheaper passes and relays |
 | [removed-tests/review.md](removed-tests/review.md) | An independent review of the tests that changed with the writer |
 | [large-proofs.md](large-proofs.md) | Certifying a large proof of an invalid encoding |
 | [forced-recovery.md](forced-recovery.md) | Recovery after more than f lost disks |

@@ -1,6 +1,6 @@
 //! Verification and storage of certificates. Nothing unverified is stored, served or used for a vote (S6).
 
-use crate::admission::AppAccount;
+use crate::admission::{AppAccount, ConnectionAccount};
 use crate::submission_queue::{Round, Submission, SubmissionQueue};
 use crate::tuning::{
     ITEMS_PER_APPS_LOCK, MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL,
@@ -24,8 +24,6 @@ pub(crate) struct CertificateQueue {
     pub has_appended: Notify,
     /// Held by the round that runs on the background threads.
     background_round: Arc<Mutex<()>>,
-    /// Held while a relayed state is verified, so that forged ones occupy at most one thread.
-    relay_lock: Mutex<()>,
 }
 
 pub(crate) fn to_refusal(error: CertificateError) -> Refusal {
@@ -105,18 +103,19 @@ impl Validator {
     /// ends rival locks, so that its ancestors get certificates, which a challenge needs.
     pub(crate) async fn accept_relayed_state(
         &self,
+        connection: &ConnectionAccount,
         certificate: Certificate,
     ) -> Result<(), Refusal> {
+        let slot = self.admission.admit_relay(connection).await?;
         let Some(&header) = certificate.subject.state_header() else {
             return Err(Refusal::MalformedRequest {
                 cause: "RelayState needs the certificate of a state".to_owned(),
             });
         };
-        let guard = self.certificates.relay_lock.lock().await;
         if (self.log.lock_apps().get_state(header.app_id)).is_new_head(&certificate) {
             (self.import_certificates(JobClass::Background, vec![certificate])).await?;
         }
-        drop(guard);
+        drop(slot);
         self.log.write(&[]).await
     }
 

@@ -334,8 +334,7 @@ impl ValidatorSession {
                 validator.accept_grant(grant).await
             }
             Request::RelayState(certificate) => {
-                validator.admission.wait_for_penalty(&self.connection).await;
-                validator.accept_relayed_state(certificate).await?;
+                (validator.accept_relayed_state(&self.connection, certificate)).await?;
                 Ok(Response::Done)
             }
             Request::GetNeeds { blob_ids } => {

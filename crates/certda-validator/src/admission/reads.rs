@@ -175,6 +175,13 @@ impl Admission {
         let _ = connection.wait_in_queue(LONG_QUEUE_TIMEOUT, job).await;
     }
 
+    /// Returns the slot for the check of a relayed certificate, which costs `connection` a penalty.
+    pub async fn admit_relay(&self, connection: &ConnectionAccount) -> Result<impl Sized, Refusal> {
+        self.update_read_rate();
+        let job = (self.scheduler).start_job(WorkClass::Relay, connection, PENALTY);
+        connection.wait_in_queue(LONG_QUEUE_TIMEOUT, job).await
+    }
+
     /// Returns the class of a read of `kind`, and how long it may wait in a queue. `is_excess` is
     /// true if the read takes `connection` past `MAX_FRAGMENT_READ_COUNT`.
     fn classify_read(

@@ -30,6 +30,8 @@ pub(super) enum WorkClass {
     /// Reads of a connection that has too many in progress, and requests that it may not send.
     /// While the read rate binds, also the other lists from the address of a flood of lists.
     Excess,
+    /// The check of a state certificate that anyone may send.
+    Relay,
     PeerRead(ReadKind),
     /// The wait for memory for an app's large frame.
     FrameBuffer,
@@ -48,13 +50,15 @@ impl WorkClass {
             Self::Read(ReadKind::Metadata) => 32,
             // Half of the read threads, which start jobs in order.
             Self::Read(_) | Self::PeerRead(_) | Self::Excess => 8,
+            // Forged certificates occupy one thread.
+            Self::Relay => 1,
             // A pool serves its waiters in order, so the scheduler gives it one at a time.
             Self::FrameBuffer | Self::ResponseBuffer | Self::RepeatedResponseBuffer => 1,
         }
     }
 
     fn uses_read_rate(self) -> bool {
-        matches!(self, Self::Read(_) | Self::Excess)
+        matches!(self, Self::Read(_) | Self::Excess | Self::Relay)
     }
 }
 

@@ -55,7 +55,7 @@ async fn measure_certification(world: &Arc<World>, blob_id: BlobId) -> Duration 
     started_at.elapsed()
 }
 
-fn read_counter(world: &World, validator: ValidatorIndex, name: &str) -> u64 {
+pub(super) fn read_counter(world: &World, validator: ValidatorIndex, name: &str) -> u64 {
     let running = world.cluster.lock().get_node(validator).running.clone();
     let metrics = running.unwrap().validator.encode_metrics();
     let prefix = format!("certda_validator_{name}_total ");

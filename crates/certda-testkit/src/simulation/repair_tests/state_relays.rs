@@ -1,5 +1,6 @@
 //! An auditor relays a state that its app has shown only to a contract. `n = 7`, so `k = 3`.
 
+use super::encoding_reports::read_counter;
 use super::*;
 use certda_core::{Certificate, Refusal, Subject};
 use certda_net::CallError;
@@ -69,4 +70,79 @@ async fn a_relayed_certificate_that_is_forged_or_of_a_blob_is_refused() {
     let head = reader.get_head(app.grant.app_id).await;
     assert!(matches!(head, Err(ReadError::NotFound)), "{head:?}");
     finish_test(&world);
+}
+
+/// While an app writes, the read rate admits about 1,250 relays within the queue's timeout of 10 s.
+#[tokio::test(start_paused = true)]
+async fn forged_relays_past_the_read_rate_are_refused_without_a_check() {
+    const CONNECTION_COUNT: usize = 200;
+    const REQUESTS_PER_CONNECTION: usize = 10;
+    let world = start_custom_network(4, &[], None).await;
+    let app = create_app(&world);
+    let draft = app.create_draft(None, true);
+    let blob = app.propose_blob(&draft, &to_indexes(&[0, 1, 2, 3])).await;
+    let request = Request::RelayState(Certificate {
+        subject: Subject::State(draft.header),
+        ..blob.unwrap()
+    });
+    let process = Process::start(&world, world.add_host());
+    let clients = [(); CONNECTION_COUNT].map(|()| world.create_client(&process, None));
+    let flood = async {
+        sleep(Duration::from_secs(2)).await;
+        let senders = [&clients; REQUESTS_PER_CONNECTION].into_iter().flatten();
+        join_all(senders.map(|client| client.transport.call(TARGET, &request))).await
+    };
+    let (results, ()) = tokio::join!(flood, post_blobs(&world, 700, None));
+    let is_overloaded =
+        |result: &&Result<_, _>| matches!(result, Err(CallError::Refused(Refusal::Overloaded)));
+    let overloaded_count = results.iter().filter(is_overloaded).count() as u64;
+    let checked_count = read_counter(&world, TARGET, "invalid_certificates");
+    assert_eq!(checked_count + overloaded_count, results.len() as u64);
+    assert!(
+        (1..1400).contains(&checked_count),
+        "{checked_count} forged certificates were checked, and {overloaded_count} refused"
+    );
+    finish_test(&world);
+}
+
+/// The app keeps its invalid block pending for a whole retention, and then certifies a new state
+/// above it. The contract accepts that state, because its own block has not expired.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the invalid block has no state certificate")]
+async fn known_issue_an_invalid_block_that_stays_pending_until_its_expiry_escapes_a_challenge() {
+    let liars = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
+    let world = start_custom_network(7, &liars, RETENTION).await;
+    let app = create_app(&world);
+    let rival = app.create_chain(None, 1, 1.0);
+    app.propose_chain(&rival, &to_indexes(&[0, 4])).await;
+    let mut chain = app.create_chain(None, 1, 0.0);
+    let invalid = chain[0].header;
+    chain.push(app.create_draft(Some(&invalid), true));
+    let mut certificates = app.propose_chain(&chain, &to_indexes(&[1, 2, 3])).await;
+    let successor = certificates.remove(1).unwrap();
+
+    let reader = create_reader(&world);
+    let has_state_within = async |duration| {
+        let deadline = Instant::now() + duration;
+        while Instant::now() < deadline {
+            if reader.get_state(invalid.app_id, 0).await.is_ok() {
+                return true;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        false
+    };
+    let mut has_state = has_state_within(2 * RETENTION.unwrap()).await;
+    let validators = to_indexes(&[0, 1, 2, 3, 4]);
+    app.submit_certificate(&successor, &validators).await;
+    let latest = app.create_chain(Some(&chain[1].header), 1, 1.0);
+    let submitted = app.propose_chain(&latest, &validators).await.remove(0);
+    let submitted = submitted.unwrap().verify(&world.network).unwrap();
+    reader.relay_state(&submitted).await.unwrap();
+    has_state |= has_state_within(Duration::from_secs(60)).await;
+    finish_test(&world);
+    assert!(
+        has_state,
+        "known issue: the invalid block has no state certificate"
+    );
 }
