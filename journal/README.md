@@ -41,6 +41,7 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [write-path.md](write-path.md) | The write path on one machine |
 | [request-path.md](request-path.md) | A validator's CPU for a block: AVX2 lanes, key tables, and the plan for the rest |
+| [performance-release-0.2.md](performance-release-0.2.md) | Figures of release 0.2.0 on one machine |
 | [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits |
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |
 | [writer-cost.md](writer-cost.md) | The writer's CPU for a block, and the start of a command |

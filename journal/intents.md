@@ -53,4 +53,4 @@ every lock on it. Its liar sends no attestations, and no disk is lost after a ce
 
 One more round trip and one more sync for each state, and for each validator an Ed25519 check and a record of 330 bytes. No quota: rounds and intents have their own limit,
 four times the request quota. A writer's start takes two round trips instead of one, and `synchronize()` needs q validators that can write.
-[The measurements](../docs/performance-one-machine.md#writes) compare three round trips with one, other fixes included: one machine of 32 cores no longer sustains the nominal load.
+[The measurements](performance-release-0.2.md#writes) compare three round trips with one, other fixes included: one machine of 32 cores no longer sustains the nominal load.

@@ -66,8 +66,24 @@ would fail once. Each call causes at most one successful round, so two writers c
   silenced a writer for up to 50 s. It is now at most an eighth of the timeout.
 - **Any verified head ends a request.** A liar could then restart a takeover with each of an app's old certificates. Only requests for a header accept one.
 
+## What it gained
+
+`8230193`, which has the new writer and no other speed work, ran in turn with `3396b40`: 100 validators and 300 apps on 32 EPYC cores without IFMA. The host delayed the first pair.
+
+| | `3396b40` | `8230193` |
+|---|---|---|
+| 20 s: p99, ms | 5,792, 441, 383 | 125, 119, 112 |
+| Validator CPU, us a block | 1,119, 826, 839 | 666, 673, 659 |
+| Writer CPU, ms a block | 22.2, 20.8, 20.7 | 16.2, 16.5, 16.0 |
+| 60 s: failed, of 18,000 | 10,051, 3,251, 1,484 | 987, 0, 1 |
+
+So the writer alone did not hold 60 s. The rest came from [the passes after a start](background-work.md) and [the validator's signatures](request-path.md).
+
+The wait for a fast quorum lasts at least 25 ms. On a local network with a few slow validators that costs latency: 24 ms in one scripted case, where a confirmation at once took 12.
+The value was chosen for validators that sync every 32 ms, and has not been tuned.
+
 ## Size
 
-The aim was half of the 6,580 lines. The writer has about 5,300, a miss. Of those, 190 read the logs of earlier releases, and 370 are the old flow control.
+The aim was half of the 6,580 lines. The writer has about 5,400, a miss. Of those, 190 read the logs of earlier releases, and 370 are the old flow control.
 Its files import each other in no circle. `chain.rs`, `history.rs`, `calls.rs` and `collector.rs` have no I/O, and every request is an `Exchange`,
 which encodes it once and takes the replies from one queue.
