@@ -46,6 +46,23 @@ impl Default for Backlog {
 }
 
 impl Backlog {
+    pub fn try_admit_frame(
+        &self,
+        reserved: &ReservedFrames,
+        reservation: &Reservation,
+    ) -> Option<()> {
+        if reservation.frame_bytes >= MIN_PROPOSAL_BYTES {
+            match reserved.proposals.clone().try_acquire_owned() {
+                Ok(permit) => *reservation.proposal_permit.lock() = Some(permit),
+                Err(_) => reservation.hold(
+                    self.0
+                        .try_acquire(reservation.frame_bytes + REQUEST_OVERHEAD_BYTES)?,
+                ),
+            }
+        }
+        Some(())
+    }
+
     pub async fn admit_frame(&self, reserved: &ReservedFrames, reservation: &Reservation) {
         if (MIN_PROPOSAL_BYTES..=SMALL_FRAME_BYTES).contains(&reservation.frame_bytes) {
             tokio::select! {

@@ -218,6 +218,25 @@ impl Admission {
         reservation.hold_buffer(self.small_buffers.reserve_buffer(connection, byte_count));
     }
 
+    /// Like `admit_app_frame`, for a small frame that need not wait.
+    pub fn try_admit_app_frame(
+        &self,
+        connection: &Arc<ConnectionAccount>,
+        account: &FrameAccount,
+        reserved_frames: &ReservedFrames,
+        reservation: &Reservation,
+    ) -> Option<()> {
+        if reservation.frame_bytes > SMALL_FRAME_BYTES || !account.get_frame_delay().is_zero() {
+            return None;
+        }
+        account.record_use(connection);
+        let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
+        reservation.hold(account.frame_budget.try_acquire(byte_count)?);
+        self.backlog.try_admit_frame(reserved_frames, reservation)?;
+        reservation.hold_buffer(self.small_frames.reserve_buffer(connection, byte_count));
+        Some(())
+    }
+
     /// `account` is that of the connection's owner.
     pub async fn admit_app_frame(
         &self,

@@ -3,7 +3,7 @@
 use super::{SessionState, ValidatorSession};
 use crate::admission::{AppAccount, ConnectionAccount, FrameAccount, Reservation};
 use certda_core::Refusal;
-use certda_net::ConnectionOwner;
+use certda_net::{ConnectionOwner, RequestMetadata};
 use std::sync::Arc;
 
 impl SessionState {
@@ -43,7 +43,51 @@ impl SessionState {
 }
 
 impl ValidatorSession {
-    pub(super) async fn reserve_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
+    /// Admits an app's frame that has nothing to wait for. After `None`, call `wait_for_admission`.
+    pub(super) fn try_admit_frame(&self, metadata: &RequestMetadata) -> Option<Reservation> {
+        let account = {
+            let mut state = self.state.lock();
+            state.select_owner(&self.connection);
+            let account = state.select_frame_account(&self.connection);
+            account.filter(|_| state.peer.is_none())?
+        };
+        let reservation = Reservation::new(metadata.payload_bytes);
+        let (connection, reserved_frames) = (&self.connection, &self.reserved_frames);
+        let admission = &self.validator.admission;
+        admission.try_admit_app_frame(connection, &account, reserved_frames, &reservation)?;
+        (self.validator.metrics.client_request_bytes).inc_by(metadata.payload_bytes as u64);
+        Some(reservation)
+    }
+
+    /// Admits any frame. After a refusal the connection must close.
+    pub(super) async fn wait_for_admission(
+        &self,
+        metadata: RequestMetadata,
+    ) -> Result<Reservation, Refusal> {
+        let reservation = Reservation::new(metadata.payload_bytes);
+        let admitted = self.reserve_frame(&reservation).await;
+        admitted.inspect_err(|refusal| self.validator.metrics.count_refusal(refusal))?;
+        Ok(reservation)
+    }
+
+    /// Counts `refusal`, and makes its sender pay if it could have avoided it.
+    pub(super) fn charge_refusal(
+        &self,
+        refusal: &Refusal,
+        frame_bytes: usize,
+        is_completion: bool,
+    ) {
+        self.validator.metrics.count_refusal(refusal);
+        let state = self.state.lock();
+        if let Some(account) = &state.owner_account {
+            account.charge_refusal(&self.connection, refusal, frame_bytes);
+        }
+        if let Some(peer) = state.peer.filter(|_| !is_completion) {
+            self.validator.admission.charge_peer_penalty(peer);
+        }
+    }
+
+    async fn reserve_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
         let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
         let (peer, owner_account) = {
             let mut state = self.state.lock();

@@ -74,9 +74,10 @@ impl Session for ValidatorSession {
         metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
         Box::pin(async move {
-            let reservation = Arc::new(Reservation::new(metadata.payload_bytes));
-            let admitted = self.reserve_frame(&reservation).await;
-            admitted.inspect_err(|refusal| self.validator.metrics.count_refusal(refusal))?;
+            let reservation = Arc::new(match self.try_admit_frame(&metadata) {
+                Some(reservation) => reservation,
+                None => self.wait_for_admission(metadata).await?,
+            });
             self.state.lock().reservation = Arc::downgrade(&reservation);
             Ok(Box::new(reservation) as Permit)
         })
@@ -106,14 +107,7 @@ impl Session for ValidatorSession {
             self.dispatch_request(request, is_one_way, &reservation)
                 .await
                 .unwrap_or_else(|refusal| {
-                    self.validator.metrics.count_refusal(&refusal);
-                    let state = self.state.lock();
-                    if let Some(account) = &state.owner_account {
-                        account.charge_refusal(&self.connection, &refusal, reservation.frame_bytes);
-                    }
-                    if let Some(peer) = state.peer.filter(|_| !is_completion) {
-                        self.validator.admission.charge_peer_penalty(peer);
-                    }
+                    self.charge_refusal(&refusal, reservation.frame_bytes, is_completion);
                     Response::Refused(refusal)
                 })
         })
