@@ -9,8 +9,27 @@
 
 **Fix.** `synchronize` first ends the app's earlier block and state requests on its gateway with 503 `preempted`, and waits until they are dropped.
 
-**Open.** The same happens if the request waits on another gateway, or is still in transit. That gateway cannot tell it from a request that was sent
-after the synchronization, since a request names its sequence and not its predecessor. Failing every waiting request after another writer's round would
-leave the uploads and the requests in transit. A complete fix needs a precondition in the request, such as the previous state root.
+**On another gateway.** That gateway learns of the synchronization only when its own round is refused, and must then decide whether each request came before or after it.
 
-**Tests.** `synchronize_drops_the_writes_that_wait_on_its_gateway` and `known_issue_synchronize_drops_the_writes_that_wait_on_another_gateway`.
+| Rule | |
+|---|---|
+| Fail every request that finds another writer's mark | Every failover costs a 503 and its retry delay |
+| Ask a quorum at each arrival whether the round still holds | Needs no clock, but adds n messages to every block |
+| Validators report the age of their mark | Needs no clock, but a restart loses the age, and liars need a median |
+| **Compare the arrival with the mark's round number, which is its writer's time** | Chosen. It costs no message |
+
+`synchronize` returns only once a quorum has its mark, so every later takeover finds that mark or a higher one. A post is preempted just before it would add a state, so a repeated one still gets its certificate.
+Clocks differ, so there are three cases:
+
+- The post has seen two different marks of other writers. The second is later than the post, on any clock.
+- It was over 1 s old when the takeover began. It is preempted unless the mark is dated over twice the clock allowance before its arrival. A wrong guess costs a retry.
+- Otherwise it is preempted if the mark is dated between its arrival and its discovery. A date in the future is ignored, or each failover from a fast clock would fail.
+
+So with clocks inside the allowance, a request escapes only if its gateway takes the next round within 1 s of its arrival, and only through a difference of the clocks.
+
+**In transit, no rule helps.** In one run the old process sends a request, which the network delays until the new process has synchronized. In another the new process sends the same bytes at that time.
+All gateways and validators see the same, and the second request must succeed. So only the request can carry the difference. `previous_state_root` does: a delayed block then follows only the state that it
+was built on. It was preferred to the header hash, which a pipelining app does not know yet. It needs a sequence, since a retry without one would be refused for following its own first attempt.
+A mismatch is final only once that predecessor is certified.
+
+**Tests.** `synchronize_drops_*` on real gateways, and `writes/preconditions.rs` with clocks that differ.

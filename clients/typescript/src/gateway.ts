@@ -46,6 +46,14 @@ export interface GatewayOptions {
   timeoutMs?: number;
 }
 
+export interface WriteOptions {
+  /**
+   * Add the state only after one with this root, or at sequence 0. Otherwise the call fails with
+   * `wrong_predecessor`.
+   */
+  previousStateRoot?: string | undefined;
+}
+
 export interface ReadOptions {
   /** How long the gateway waits for the state to exist: at most 60,000. */
   waitMs?: number;
@@ -91,9 +99,10 @@ export class GatewayClient {
     sequence: number | bigint,
     bytes: Uint8Array,
     stateRoot: string,
+    options: WriteOptions = {},
   ): Promise<StateCertificate> {
     const root = normalizeHash(stateRoot);
-    const path = `${buildAppPath(appId)}/blocks/${sequence}?state_root=${root}`;
+    const path = `${buildAppPath(appId)}/blocks/${sequence}?state_root=${root}${formatPrecondition("&", options)}`;
     const { body } = await this.#sendRequest(path, { content: bytes });
     const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
@@ -105,13 +114,13 @@ export class GatewayClient {
     blob: Certificate,
     sequence: number | bigint,
     stateRoot: string,
+    options: WriteOptions = {},
   ): Promise<StateCertificate> {
     const { appId, blobId } = blob.subject;
     const root = normalizeHash(stateRoot);
     const json = JSON.stringify({ blob_certificate: bytesToHex(blob.bytes), state_root: root });
-    const { body } = await this.#sendRequest(`${buildAppPath(appId)}/states/${sequence}`, {
-      content: json,
-    });
+    const path = `${buildAppPath(appId)}/states/${sequence}${formatPrecondition("?", options)}`;
+    const { body } = await this.#sendRequest(path, { content: json });
     const certificate = this.#verifyState(extractCertificate(body), appId, sequence);
     checkField("state root", certificate.subject.stateRoot, root);
     checkField("blob id", certificate.subject.blobId, blobId);
@@ -120,7 +129,7 @@ export class GatewayClient {
 
   /**
    * Finishes or drops the app's pending writes, and returns its next sequence. Call it after the app
-   * has restarted: it preempts the earlier block and state writes that have started on any gateway.
+   * has restarted: it preempts the earlier block and state writes that have reached any gateway.
    */
   async synchronizeApp(appId: string): Promise<bigint> {
     const { body } = await this.#sendRequest(`${buildAppPath(appId)}/synchronize`, {
@@ -273,6 +282,11 @@ export class GatewayClient {
       parseJsonBody(body)?.error ?? {};
     throw new GatewayError(response.status, reason, message);
   }
+}
+
+function formatPrecondition(separator: string, { previousStateRoot }: WriteOptions): string {
+  if (previousStateRoot === undefined) return "";
+  return `${separator}previous_state_root=${normalizeHash(previousStateRoot)}`;
 }
 
 function buildAppPath(appId: string): string {

@@ -22,6 +22,7 @@ pub enum Reason {
     MethodNotAllowed,
     RequestTimeout,
     Conflict,
+    WrongPredecessor,
     SequenceGap,
     SequenceBlocked,
     Expired,
@@ -62,7 +63,9 @@ impl Reason {
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::Conflict | Self::SequenceGap | Self::SequenceBlocked => StatusCode::CONFLICT,
+            Self::Conflict | Self::WrongPredecessor | Self::SequenceGap | Self::SequenceBlocked => {
+                StatusCode::CONFLICT
+            }
             Self::Expired => StatusCode::GONE,
             Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -151,6 +154,7 @@ impl From<WriteError> for ApiError {
             WriteError::Preempted => Reason::Preempted.with_message(error),
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
+            WriteError::WrongPredecessor { .. } => Reason::WrongPredecessor.with_message(error),
             WriteError::SequenceGap { next_sequence, .. } => Self {
                 next_sequence: Some(next_sequence),
                 ..Reason::SequenceGap.with_message(error)

@@ -67,7 +67,9 @@ impl ExitReason {
         match error {
             _ if error.is_retryable() => Self::Unavailable,
             WriteError::InvalidFastQuorum { .. } => Self::Usage,
-            WriteError::Conflict { .. } | WriteError::Equivocated { .. } => Self::Conflict,
+            WriteError::Conflict { .. }
+            | WriteError::WrongPredecessor { .. }
+            | WriteError::Equivocated { .. } => Self::Conflict,
             WriteError::WrongBlobCertificate { .. } => Self::Invalid,
             WriteError::Read(error) => Self::from_read_error(error),
             _ => Self::Other,

@@ -43,7 +43,10 @@ async function postNextBlock(): Promise<void> {
       : nextLedger;
   const stateRoot = claimedLedger.computeStateRoot();
   try {
-    head = await client.postBlock(appId, sequence, encodeBlock(batch), stateRoot);
+    head = await client.postBlock(appId, sequence, encodeBlock(batch), stateRoot, {
+      // If this request outlives the process, it follows no block of the next one.
+      previousStateRoot: head?.subject.stateRoot,
+    });
   } catch (error) {
     // A request that outlived the crashed process has taken the sequence: continue from its block.
     if (error instanceof GatewayError && error.reason === "conflict") {

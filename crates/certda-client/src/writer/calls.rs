@@ -2,6 +2,7 @@
 
 use super::admission::Reservation;
 use super::error::WriteError;
+use super::precondition::Precondition;
 use super::retrieval::LazyBlob;
 use certda_core::{BlobId, Certificate, LOCK_WINDOW, StateRoot, Verified};
 use std::collections::VecDeque;
@@ -42,6 +43,7 @@ impl BlobSource {
 pub(super) struct Post {
     pub source: BlobSource,
     pub state_root: StateRoot,
+    pub precondition: Precondition,
     /// `None` once the call has started.
     pub reservation: Option<Arc<Reservation>>,
 }

@@ -166,7 +166,7 @@ impl Chain {
         self.head.as_ref()?.subject.state_header()
     }
 
-    fn get_last_header(&self) -> Option<&StateHeader> {
+    pub fn get_last_header(&self) -> Option<&StateHeader> {
         (self.window.back().map(|entry| &entry.header)).or(self.head_header())
     }
 

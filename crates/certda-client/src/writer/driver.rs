@@ -11,6 +11,7 @@ use super::error::{CONTENDED_REASON_CODE, Interruption, WriteError};
 use super::exchange::Fragments;
 use super::expected_posts::ExpectedPosts;
 use super::history::{FirstAttempt, PostHistory};
+use super::precondition::PreconditionChecker;
 use super::preparation::{BlobStorage, Block, Preparation, Prepared};
 use super::rounds::RoundSchedule;
 use super::takeover::{collect_promises, send_mark, store_candidate};
@@ -36,6 +37,7 @@ pub(super) struct Driver {
     expected_posts: ExpectedPosts,
     chain: Chain,
     rounds: RoundSchedule,
+    preconditions: PreconditionChecker,
     calls: Calls,
     /// The calls before this index arrived before a request that shows the writer's round to be the
     /// highest. It counts once the round is marked.
@@ -64,6 +66,7 @@ impl Driver {
         Self {
             chain: Chain::new(context.app_id),
             rounds: RoundSchedule::new(&context),
+            preconditions: PreconditionChecker::default(),
             calls: Calls::default(),
             view_index: 0,
             round_started_at: Timestamp::default(),
@@ -230,6 +233,7 @@ impl Driver {
             self.rounds.sign_next_round(&self.context),
         );
         self.chain.begin_takeover(round);
+        self.preconditions.record_takeover_start();
         self.view_index = self.calls.get_end_index();
         self.round_started_at = context.client.environment.now();
         let (head, events) = (self.chain.head().cloned(), self.create_event_sender());
@@ -301,12 +305,12 @@ impl Driver {
                     next_sequence,
                     marked_round,
                 } => {
-                    let is_foreign =
-                        marked_round.is_some_and(|own| !self.rounds.is_own_round(&own));
+                    let foreign_round = marked_round.filter(|own| !self.rounds.is_own_round(own));
+                    (self.preconditions).record_foreign_mark(&context, foreign_round);
                     self.cancel_steps();
                     self.history
                         .lock()
-                        .finish_takeover(next_sequence, is_foreign);
+                        .finish_takeover(next_sequence, foreign_round.is_some());
                 }
                 Step::SendMark(plan) => {
                     self.start_step(async move { send_mark(&context, *plan).await })
@@ -435,6 +439,12 @@ impl Driver {
             && !self.lacks_view(call)
             && (self.chain.is_marked() || (self.chain.accepts_blocks() && call.sequence.is_some()))
         {
+            let index = call.index;
+            match (self.preconditions).check_post(&post.precondition, &self.chain) {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(error) => return self.calls.fail_calls(&error, |own| own.index == index),
+            }
             if call.sequence.is_none() {
                 self.history.lock().apply_reports(call.index);
             }

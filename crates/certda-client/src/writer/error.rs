@@ -3,7 +3,7 @@
 use crate::failures::format_failures;
 use crate::{FileError, ReadError};
 use certda_core::{
-    AppId, Certificate, StateHeader, Subject, ValidatorIndex, Verified, WriterRound,
+    AppId, Certificate, StateHeader, StateRoot, Subject, ValidatorIndex, Verified, WriterRound,
 };
 
 /// The `reason_code` of a header that validators refuse because of another one at its sequence.
@@ -89,6 +89,17 @@ pub enum WriteError {
     Conflict {
         /// The header at that sequence.
         existing: Box<StateHeader>,
+    },
+    /// The certified state before the post's sequence has another state root than the post expects.
+    #[error(
+        "sequence {} has state_root {}, expected previous_state_root {expected}",
+        previous.sequence, previous.state_root
+    )]
+    WrongPredecessor {
+        /// The header before the post's sequence.
+        previous: Box<StateHeader>,
+        /// The `previous_state_root` of the post.
+        expected: StateRoot,
     },
     /// An earlier sequence has not been posted.
     #[error("sequence {sequence} is ahead of the next sequence, {next_sequence}")]

@@ -24,11 +24,13 @@ mod flush;
 mod history;
 mod legacy_log;
 mod observations;
+mod precondition;
 mod preparation;
 mod restoration;
 mod retrieval;
 mod rounds;
 mod send_order;
+mod state_post;
 mod submission;
 mod takeover;
 
@@ -36,19 +38,17 @@ pub use error::WriteError;
 pub use expected_posts::AnnouncedPost;
 pub use legacy_log::{LOG_FILES, read_pending_blocks};
 pub use retrieval::{MemoryGuard, RetrievalBudget};
+pub use state_post::StatePost;
 
 use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
 use bytes::Bytes;
 use call_queue::CallQueue;
-use calls::{BlobSource, Post};
 use certda_core::{
-    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, StateRoot, Subject,
-    Verified,
+    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, StateRoot, Verified,
 };
 use certda_net::JobClass;
 use context::Context;
 use exchange::Fragments;
-use futures::FutureExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -181,13 +181,10 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
-        let (app_id, subject) = (self.app_id(), blob_certificate.subject);
-        if !matches!(subject, Subject::Blob { .. }) || subject.app_id() != app_id {
-            let subject = Box::new(subject);
-            return Err(WriteError::WrongBlobCertificate { app_id, subject });
-        }
-        let source = BlobSource::Certified(Box::new(blob_certificate.clone()));
-        self.post_content(source, state_root, sequence).await
+        (self
+            .create_post(sequence)
+            .post_state(blob_certificate, state_root))
+        .await
     }
 
     /// [`Self::post_blob`] and [`Self::post_state`] in one call, for one request of the quota.
@@ -197,36 +194,19 @@ impl Writer {
         state_root: StateRoot,
         sequence: Option<u64>,
     ) -> Result<Verified<Certificate>, WriteError> {
-        let size = self.context.check_blob_size(&bytes)?;
-        let blob = self.context.encode_blob(bytes).boxed().shared();
-        (self.post_content(BlobSource::Block { blob, size }, state_root, sequence)).await
+        self.create_post(sequence)
+            .post_block(bytes, state_root)
+            .await
     }
 
-    async fn post_content(
-        &self,
-        source: BlobSource,
-        state_root: StateRoot,
-        sequence: Option<u64>,
-    ) -> Result<Verified<Certificate>, WriteError> {
-        self.context.start_grant_refresh();
-        let announced_post = sequence.map(|sequence| self.announce_post(sequence));
-        let (admission, deadline) = (&self.context.admission, self.context.compute_deadline());
-        // After an error here, the dropped announcement expects a retry.
-        let reservation = Some(
-            admission
-                .reserve_write(source.get_size(), sequence, deadline)?
-                .into(),
-        );
-        let post = Post {
-            source,
-            state_root,
-            reservation,
-        };
-        let result = self.queue.post_state(post, sequence, deadline).await;
-        if let Some(announced_post) = announced_post {
-            announced_post.finish_post(result.as_ref().is_err_and(WriteError::is_retryable));
-        }
-        result
+    /// Starts a post that may get a precondition. A server calls it when a request arrives, since the
+    /// post gets [`WriteError::Preempted`] if another writer takes over from then on.
+    pub fn begin_post(&self, sequence: u64) -> StatePost {
+        self.create_post(Some(sequence))
+    }
+
+    fn create_post(&self, sequence: Option<u64>) -> StatePost {
+        StatePost::new(self.context.clone(), self.queue.clone(), sequence)
     }
 
     /// Waits until the responsive validators have acknowledged the remaining fragments and

@@ -72,6 +72,7 @@ impl Preparation {
             source,
             state_root,
             reservation,
+            ..
         } = self.post;
         // Before admission, since a retry sends nothing.
         if self.sequence.is_none()

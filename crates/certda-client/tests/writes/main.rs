@@ -14,6 +14,7 @@ mod intents;
 mod lost_blobs;
 mod memory;
 mod overload;
+mod preconditions;
 mod restoration;
 mod retries;
 mod retry_histories;

@@ -16,9 +16,9 @@ use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum_extra::extract::WithRejection;
+use certda_client::StatePost;
 use certda_core::{AppId, Artifact, Certificate, Network, StateRoot, Verified};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 const MAX_STATE_BODY_BYTES: u64 = 16 << 10;
@@ -77,15 +77,29 @@ pub struct BlockQuery {
     state_root: StateRoot,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PreconditionQuery {
+    /// Add the state only after one with this root, or at sequence 0: 32 bytes of hex.
+    #[param(value_type = Option<String>)]
+    previous_state_root: Option<StateRoot>,
+}
+
+impl PreconditionQuery {
+    fn begin_post(&self, app: &HeldApp, sequence: u64) -> StatePost {
+        (app.writer.begin_post(sequence)).with_previous_state_root(self.previous_state_root)
+    }
+}
+
 /// Posts a block and its state root
 ///
 /// Repeating the request returns the same state. Other content at the sequence is a conflict.
 #[utoipa::path(
-    put, path = "/v1/apps/{app_id}/blocks/{sequence}", tag = "writes", params(StatePath, BlockQuery),
+    put, path = "/v1/apps/{app_id}/blocks/{sequence}", tag = "writes", params(StatePath, BlockQuery, PreconditionQuery),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses(
         (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
-        (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`."),
+        (status = 409, body = ErrorBody, description = "`conflict`, `wrong_predecessor`, `sequence_gap` or `sequence_blocked`."),
         WriteFailures
     ),
     security((), ("token" = []), ("token_as_password" = []))
@@ -94,27 +108,30 @@ pub async fn put_block(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(BlockQuery { state_root }), _): ApiQuery<BlockQuery>,
+    WithRejection(Query(precondition), _): ApiQuery<PreconditionQuery>,
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
-    let write = |signal| write_block(&context, app.clone(), sequence, state_root, request, signal);
+    let post = precondition.begin_post(&app, sequence);
+    let write = |signal| write_block(&context, &app, sequence, post, state_root, request, signal);
     let certificate = run_announced_write(&app, sequence, write).await?;
     describe_state_certificate(&context, &certificate)
 }
 
 async fn write_block(
     context: &GatewayContext,
-    app: Arc<HeldApp>,
+    app: &HeldApp,
     sequence: u64,
+    post: StatePost,
     state_root: StateRoot,
     request: Request,
     signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
     let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
-    context.wait_for_turn(&app, sequence).await?;
-    let bytes = context.receive_body(&app, body, WriteKind::State).await?;
+    context.wait_for_turn(app, sequence).await?;
+    let bytes = context.receive_body(app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;
-    let write = async move { (app.writer.post_block(bytes, state_root, Some(sequence))).await };
+    let write = post.post_block(bytes, state_root);
     context.spawn_write(size, signal.run_write(write)).await
 }
 
@@ -125,17 +142,20 @@ struct StateBody {
     /// 32 bytes of hex.
     #[schema(value_type = String)]
     state_root: StateRoot,
+    /// Only read to refuse it: an ignored precondition would mislead.
+    #[schema(ignore, value_type = Option<String>)]
+    previous_state_root: Option<serde::de::IgnoredAny>,
 }
 
 /// Posts a state for a blob that is already certified
 ///
 /// Repeating the request returns the same state. Other content at the sequence is a conflict.
 #[utoipa::path(
-    put, path = "/v1/apps/{app_id}/states/{sequence}", tag = "writes", params(StatePath),
+    put, path = "/v1/apps/{app_id}/states/{sequence}", tag = "writes", params(StatePath, PreconditionQuery),
     request_body = StateBody,
     responses(
         (status = 200, body = StateCertificate, description = "A quorum has stored the state."),
-        (status = 409, body = ErrorBody, description = "`conflict`, `sequence_gap` or `sequence_blocked`."),
+        (status = 409, body = ErrorBody, description = "`conflict`, `wrong_predecessor`, `sequence_gap` or `sequence_blocked`."),
         WriteFailures
     ),
     security((), ("token" = []), ("token_as_password" = []))
@@ -143,30 +163,33 @@ struct StateBody {
 pub async fn put_state(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
+    WithRejection(Query(precondition), _): ApiQuery<PreconditionQuery>,
     request: Request,
 ) -> Result<Json<StateCertificate>, ApiError> {
     let app = context.authorize_write(app_id, request.headers())?;
-    let write = |signal| write_state(&context, app.clone(), sequence, request, signal);
+    let post = precondition.begin_post(&app, sequence);
+    let write = |signal| write_state(&context, &app, sequence, post, request, signal);
     let certificate = run_announced_write(&app, sequence, write).await?;
     describe_state_certificate(&context, &certificate)
 }
 
 async fn write_state(
     context: &GatewayContext,
-    app: Arc<HeldApp>,
+    app: &HeldApp,
     sequence: u64,
+    post: StatePost,
     request: Request,
     signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
     let network = context.client.network.clone();
     let body = RequestBody::from_request(request, MAX_STATE_BODY_BYTES)?;
-    let bytes = context.receive_body(&app, body, WriteKind::State).await?;
+    let bytes = context.receive_body(app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;
     // The job frees the body's memory before the wait.
     let parse = move || parse_state_body(&network, &bytes);
     let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
-    context.wait_for_turn(&app, sequence).await?;
-    let write = async move { (app.writer.post_state(&blob, state_root, Some(sequence))).await };
+    context.wait_for_turn(app, sequence).await?;
+    let write = async move { post.post_state(&blob, state_root).await };
     context.spawn_write(size, signal.run_write(write)).await
 }
 
@@ -180,6 +203,10 @@ fn parse_state_body(
             "expected a JSON object with blob_certificate and state_root: {error}"
         ))
     })?;
+    if body.previous_state_root.is_some() {
+        let message = "previous_state_root is a query parameter, and no field of the body";
+        return Err(Reason::InvalidRequest.with_message(message));
+    }
     let result = match Artifact::from_bytes(body.blob_certificate.as_bytes(), network.id()) {
         Ok(Artifact::Certificate(certificate)) => {
             (certificate.verify(network)).map_err(|error| error.to_string())
@@ -201,7 +228,7 @@ pub struct Synchronization {
 
 /// Finishes or drops an app's pending writes, and returns its next sequence
 ///
-/// For an app that has restarted. It preempts this gateway's earlier block and state requests, and those that another gateway has started to write.
+/// For an app that has restarted. It preempts the block and state requests that have reached any gateway.
 #[utoipa::path(
     post, path = "/v1/apps/{app_id}/synchronize", tag = "writes", params(AppPath),
     responses(

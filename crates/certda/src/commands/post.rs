@@ -20,6 +20,9 @@ pub struct PostArguments {
     /// The state's sequence. Repeating the post returns the same state; other content is a conflict
     #[arg(long, value_name = "N", requires = "state_root")]
     sequence: Option<u64>,
+    /// Add the state only after one with this root, or at sequence 0
+    #[arg(long, value_name = "HEX", requires = "sequence")]
+    previous_state_root: Option<StateRoot>,
     /// Write in two round trips once this many validators answer, from a quorum to all [default: all]
     #[arg(long, value_name = "N", requires = "state_root")]
     fast_quorum: Option<usize>,
@@ -39,6 +42,9 @@ pub struct PostStateArguments {
     /// The state's sequence. Repeating the post returns the same state; other content is a conflict
     #[arg(long, value_name = "N")]
     sequence: Option<u64>,
+    /// Add the state only after one with this root, or at sequence 0
+    #[arg(long, value_name = "HEX", requires = "sequence")]
+    previous_state_root: Option<StateRoot>,
     /// Save the certificate to this file
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
@@ -54,9 +60,16 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
         arguments.fast_quorum,
         &arguments.file,
         output_path,
-        async |writer| match arguments.state_root {
-            Some(root) => writer.post_block(bytes, root, arguments.sequence).await,
-            None => writer.post_blob(bytes).await,
+        async |writer| match (arguments.state_root, arguments.sequence) {
+            (Some(root), Some(sequence)) => {
+                writer
+                    .begin_post(sequence)
+                    .with_previous_state_root(arguments.previous_state_root)
+                    .post_block(bytes, root)
+                    .await
+            }
+            (Some(root), None) => writer.post_block(bytes, root, None).await,
+            (None, _) => writer.post_blob(bytes).await,
         },
     )
     .await
@@ -73,10 +86,19 @@ pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArgumen
         None,
         input_path,
         output_path,
-        async |writer| {
-            writer
-                .post_state(&blob_certificate, arguments.state_root, arguments.sequence)
-                .await
+        async |writer| match arguments.sequence {
+            Some(sequence) => {
+                writer
+                    .begin_post(sequence)
+                    .with_previous_state_root(arguments.previous_state_root)
+                    .post_state(&blob_certificate, arguments.state_root)
+                    .await
+            }
+            None => {
+                writer
+                    .post_state(&blob_certificate, arguments.state_root, None)
+                    .await
+            }
         },
     )
     .await

@@ -184,3 +184,23 @@ fn the_repeat_of_a_post_that_could_not_print_its_certificate_is_no_new_state() {
         0
     );
 }
+
+#[test]
+fn a_post_with_another_previous_state_root_adds_no_state() {
+    let workspace = Workspace::with_localnet("");
+    workspace.write_file("block", "block");
+    let (root, other_root) = ("01".repeat(32), "02".repeat(32));
+    workspace.run_json(&format!("post block --state-root {root} --sequence 0"));
+    workspace.run_json("post block --certificate blob.cert");
+    for (sequence, command) in [
+        (1, "post block"),
+        (2, "post-state --blob-certificate blob.cert"),
+    ] {
+        let post = format!("{command} --state-root {root} --previous-state-root");
+        assert_exit_code(&workspace.run_command(&format!("{post} {root}")), 2);
+        let output = workspace.run_command(&format!("{post} {other_root} --sequence {sequence}"));
+        assert_exit_code(&output, 6);
+        assert_eq!(workspace.run_json("synchronize")["next_sequence"], sequence);
+        workspace.run_json(&format!("{post} {root} --sequence {sequence}"));
+    }
+}

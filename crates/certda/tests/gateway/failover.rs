@@ -170,13 +170,56 @@ async fn synchronize_drops_the_writes_that_wait_on_its_gateway() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a write from before synchronize is certified after it")]
-async fn known_issue_synchronize_drops_the_writes_that_wait_on_another_gateway() {
+async fn synchronize_drops_the_writes_that_wait_on_another_gateway() {
     let network = TestNetwork::start();
     let old_gateway = network.start_gateway(LONG_TIMEOUTS).await;
     let new_gateway = network.start_gateway(LONG_TIMEOUTS).await;
-    assert!(
-        restart_app_during_upload(&old_gateway, &new_gateway).await == 1,
-        "known issue: a write from before synchronize is certified after it"
-    );
+    let next_sequence = restart_app_during_upload(&old_gateway, &new_gateway).await;
+    assert_eq!(next_sequence, 1);
+    expect_json(old_gateway.put_block(1, "new 1")).await;
+}
+
+#[tokio::test]
+async fn synchronize_drops_a_block_that_is_uploading_to_another_gateway() {
+    let network = TestNetwork::start();
+    let old_gateway = network.start_gateway(LONG_TIMEOUTS).await;
+    let new_gateway = network.start_gateway(LONG_TIMEOUTS).await;
+    expect_json(old_gateway.put_block(0, "first")).await;
+    let headers = "Content-Length: 3\r\nExpect: 100-continue\r\nConnection: close";
+    let mut upload = (old_gateway.begin_request("PUT", &build_block_path(1), headers)).await;
+    upload.read_u8().await.unwrap();
+
+    let synchronization = expect_json(new_gateway.synchronize_app()).await;
+    assert_eq!(synchronization["next_sequence"], 1);
+    upload.write_all(b"old").await.unwrap();
+    let mut response = String::new();
+    upload.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains(r#""reason":"preempted""#), "{response}");
+    expect_json(new_gateway.put_block(1, "new")).await;
+}
+
+#[tokio::test]
+async fn a_delayed_request_with_a_precondition_follows_no_other_state() {
+    let network = TestNetwork::start();
+    let gateway = network.start_gateway(OPTIONS).await;
+    let other_root = "11".repeat(32);
+    let put_block = |sequence: u64, root: &str| {
+        let path = format!("{}&previous_state_root={root}", build_block_path(sequence));
+        gateway.put(&path, "block")
+    };
+    expect_json(put_block(0, &other_root)).await;
+    expect_error(put_block(1, &other_root), 409, "wrong_predecessor").await;
+    expect_error(put_block(1, "11"), 400, "invalid_request").await;
+    expect_json(put_block(1, STATE_ROOT)).await;
+
+    let blob = expect_json(gateway.put("/v1/apps/{app}/blobs", "blob")).await;
+    let mut body = json!({"blob_certificate": blob["certificate"], "state_root": STATE_ROOT});
+    let put_state = |root: &str, body: &Value| {
+        let path = format!("/v1/apps/{{app}}/states/2?previous_state_root={root}");
+        gateway.put(&path, body.to_string())
+    };
+    expect_error(put_state(&other_root, &body), 409, "wrong_predecessor").await;
+    expect_json(put_state(STATE_ROOT, &body)).await;
+    body["previous_state_root"] = json!(other_root);
+    expect_error(put_state(STATE_ROOT, &body), 400, "invalid_request").await;
 }

@@ -1,0 +1,130 @@
+//! Posts that outlast another writer's takeover, and posts that name their predecessor.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use assert_matches::assert_matches;
+use certda_client::{Client, WriteError, Writer};
+use certda_core::{StateRoot, Timestamp};
+use certda_net::{Environment, JobClass};
+use futures::future::{BoxFuture, join};
+
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+struct SkewedEnvironment {
+    cluster: Arc<Cluster>,
+    skew_ms: i64,
+}
+
+impl Environment for SkewedEnvironment {
+    fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
+        self.cluster.spawn_job(class, job);
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        self.cluster.generate_seed()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        self.cluster.spawn_task(task);
+    }
+
+    fn now(&self) -> Timestamp {
+        Timestamp(self.cluster.now().0.saturating_add_signed(self.skew_ms))
+    }
+}
+
+fn open_skewed_writer(cluster: &Arc<Cluster>, skew_ms: i64) -> Writer {
+    let environment = Arc::new(SkewedEnvironment {
+        cluster: cluster.clone(),
+        skew_ms,
+    });
+    let client = Client {
+        environment,
+        ..cluster.create_client()
+    };
+    Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_from_before_another_writers_synchronize_adds_no_state() {
+    for (skew_ms, upload_ms) in [(0, 0), (0, 60_000), (-9000, 1100), (9000, 1100)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        let (post, repeated_post) = (writer.begin_post(1), writer.begin_post(0));
+        let other_writer = open_skewed_writer(&cluster, skew_ms);
+        assert_eq!(other_writer.synchronize().await.unwrap(), 1);
+        sleep(Duration::from_millis(upload_ms)).await;
+        let result = post.post_block(create_block(1), ROOT).await;
+        assert_matches!(result, Err(WriteError::Preempted), "skew_ms {skew_ms}");
+        let result = repeated_post.post_block(create_block(0), ROOT).await;
+        assert_eq!(get_header(result).sequence, 0);
+        let result = writer.post_block(create_block(2), ROOT, Some(1)).await;
+        assert_eq!(get_header(result).sequence, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_was_cut_off_during_another_writers_synchronize_adds_no_state() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    cluster.set_fault(ALL, Fault::DropsIntents);
+    let synchronize = async {
+        sleep(Duration::from_millis(100)).await;
+        let next_sequence = cluster.open_writer().synchronize().await.unwrap();
+        cluster.clear_faults();
+        next_sequence
+    };
+    let post = writer.post_block(create_block(1), ROOT, Some(1));
+    let (result, next_sequence) = join(post, synchronize).await;
+    assert_matches!((result, next_sequence), (Err(WriteError::Preempted), 1));
+    assert_eq!(post_after_failover(&cluster).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_that_outlasts_two_other_marks_is_preempted_on_any_clock() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let post = writer.begin_post(1);
+    for _ in 0..2 {
+        let other_writer = open_skewed_writer(&cluster, 3_600_000);
+        other_writer.synchronize().await.unwrap();
+        writer.synchronize().await.unwrap();
+    }
+    let result = post.post_block(create_block(1), ROOT).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_between_different_clocks_fails_no_post() {
+    for skew_ms in [-4000, 0, 4000] {
+        let cluster = Cluster::new();
+        let writers = [cluster.open_writer(), open_skewed_writer(&cluster, skew_ms)];
+        for (sequence, writer) in (0..6).zip(writers.iter().cycle()) {
+            let post = writer.post_block(create_block(0), ROOT, Some(sequence));
+            assert_eq!(get_header(post.await).sequence, sequence);
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_precondition_is_checked_against_the_window_and_delays_no_post() {
+    let cluster = Cluster::new();
+    let writer = start_writer_with_one_state(&cluster).await;
+    let post = |sequence: u8, previous_root: StateRoot| {
+        (writer.begin_post(sequence.into()))
+            .with_previous_state_root(Some(previous_root))
+            .post_block(create_block(sequence), StateRoot([sequence; 32]))
+    };
+    let started_at = tokio::time::Instant::now();
+    let (first, second) = join(post(1, ROOT), post(2, StateRoot([1; 32]))).await;
+    assert!(first.is_ok() && second.is_ok());
+    assert_eq!(started_at.elapsed(), BLOCK_ROUND_TRIPS * ROUND_TRIP);
+
+    let (third, fourth) = join(post(3, StateRoot([2; 32])), post(4, ROOT)).await;
+    let third = get_header(third);
+    assert_matches!(fourth, Err(WriteError::WrongPredecessor { previous, .. }) if *previous == third);
+    assert_eq!(post_after_failover(&cluster).await, 4);
+}
