@@ -247,7 +247,7 @@ fn certify_subject<S: Statement>(
     subject: S,
     timestamp: Timestamp,
 ) -> Certificate<S> {
-    let message = VoteMessage::new(network.id(), &subject, timestamp);
+    let message = VoteMessage::new(network, &subject, timestamp);
     let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
     for index in 1..VALIDATOR_COUNT {
         let vote = message.sign(&ValidatorKeys::from_seed([index; 32]).vote_key);

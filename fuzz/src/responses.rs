@@ -142,7 +142,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Response::Refused(Refusal::SequenceCertified {
             head: Box::new(block.certificate.clone()),
         }),
-        Response::Vote(VoteMessage::new(FIXTURE.network.id(), &subject, START).sign(&vote_key)),
+        Response::Vote(VoteMessage::new(&FIXTURE.network, &subject, START).sign(&vote_key)),
         Response::Fragments(List(vec![
             FragmentAnswer::Found(block.blob.get_fragment(VALIDATOR)),
             FragmentAnswer::InvalidEncoding(FIXTURE.invalid_encoding_certificate.clone()),

@@ -1,7 +1,7 @@
 //! The self-describing file format of certificates and proofs.
 
 use crate::{
-    BlobId, Certificate, CertificateError, CodecError, DecodeError, EquivocationProof,
+    BlobId, Certificate, CertificateError, CodecError, DecodeError, Epoch, EquivocationProof,
     EquivocationProofError, HexError, InvalidEncodingProof, Network, NetworkId, RangeProof,
     RangeProofError, Verified, VerifiedRange, decode, encode, parse_hex,
 };
@@ -10,7 +10,10 @@ use std::io::Read;
 
 /// Not a hex string, so the binary and the text form cannot be confused.
 const MAGIC: [u8; 6] = *b"certda";
-const FORMAT_VERSION: u8 = 1;
+/// Has no epoch, and is written whenever that is 0, so that released verifiers read the file.
+const FIRST_FORMAT_VERSION: u8 = 1;
+/// For a certificate of a later epoch, and only for that: each artifact has one encoding.
+const FORMAT_VERSION: u8 = 2;
 
 /// The variant's index is the file's kind byte.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,7 +44,7 @@ pub enum ArtifactError {
     #[error("certificate or proof is truncated after {size} bytes")]
     Truncated { size: usize },
     #[error(
-        "certificate or proof has format version {0}, and this build reads version {FORMAT_VERSION}"
+        "certificate or proof has format version {0}, and this build reads versions 1 to {FORMAT_VERSION}"
     )]
     UnsupportedVersion(u8),
     #[error("certificate or proof is for network {actual}, expected network {expected}")]
@@ -64,7 +67,7 @@ pub enum ArtifactError {
 impl Artifact {
     /// Magic, format version, `network_id`, kind, body.
     pub fn to_bytes(&self, network_id: NetworkId) -> Vec<u8> {
-        encode(&(MAGIC, FORMAT_VERSION, network_id, self))
+        encode(&(MAGIC, self.get_format_version(), network_id, self))
     }
 
     /// Parses the binary form or its hex text, and checks that it is for `network_id`.
@@ -95,12 +98,28 @@ impl Artifact {
         })
     }
 
+    /// The epoch of the certificate in this artifact, if it has one.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::Certificate(certificate) => Some(certificate.epoch),
+            Self::RangeProof(proof) => Some(proof.certificate.epoch),
+            Self::InvalidEncodingProof(_) | Self::EquivocationProof(_) => None,
+        }
+    }
+
+    fn get_format_version(&self) -> u8 {
+        match self.get_epoch() {
+            None | Some(Epoch::FIRST) => FIRST_FORMAT_VERSION,
+            Some(_) => FORMAT_VERSION,
+        }
+    }
+
     fn from_binary(bytes: &[u8], expected: NetworkId) -> Result<Self, ArtifactError> {
         let truncated = || ArtifactError::Truncated { size: bytes.len() };
         let (&[.., version], rest) = bytes
             .split_first_chunk::<{ MAGIC.len() + 1 }>()
             .ok_or_else(truncated)?;
-        if version != FORMAT_VERSION {
+        if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(ArtifactError::UnsupportedVersion(version));
         }
         let (network_id, body) = rest.split_first_chunk().ok_or_else(truncated)?;
@@ -108,13 +127,23 @@ impl Artifact {
         if actual != expected {
             return Err(ArtifactError::WrongNetwork { expected, actual });
         }
-        decode(body).map_err(|error| {
+        let artifact: Self = decode(body).map_err(|error| {
             if is_truncated(body) {
                 truncated()
             } else {
                 error.into()
             }
-        })
+        })?;
+        let expected_version = artifact.get_format_version();
+        if version != expected_version {
+            return Err(ArtifactError::Malformed(DecodeError {
+                type_name: "Artifact",
+                cause: format!(
+                    "format version is {version}, expected {expected_version} for its content"
+                ),
+            }));
+        }
+        Ok(artifact)
     }
 }
 

@@ -7,19 +7,51 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    Ed25519SecretKey, Ed25519Signature, MAX_LIST_LENGTH, Network, NetworkId, StateProposal,
+    Ed25519SecretKey, Ed25519Signature, Epoch, MAX_LIST_LENGTH, Network, NetworkId, StateProposal,
     Timestamp, ValidatorIndex, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
+use std::io;
+
+/// Set in the encoded `voter` if an epoch other than 0 follows. No validator index has this bit.
+const EPOCH_FLAG: u16 = 1 << 15;
 
 /// "As of `timestamp`, this is the only header at its sequence that my vote can have made final."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Attestation {
     pub voter: ValidatorIndex,
+    pub epoch: Epoch,
     pub timestamp: Timestamp,
-    /// By the voter's identity key.
+    /// By the voter's identity key in `epoch`.
     pub signature: Ed25519Signature,
+}
+
+impl BorshSerialize for Attestation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.epoch {
+            Epoch::FIRST => self.voter.serialize(writer)?,
+            epoch => (self.voter.0 | EPOCH_FLAG, epoch).serialize(writer)?,
+        }
+        (self.timestamp, self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Attestation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flagged_voter = u16::deserialize_reader(reader)?;
+        let epoch = match flagged_voter & EPOCH_FLAG {
+            0 => Epoch::FIRST,
+            _ => Epoch(std::num::NonZeroU16::deserialize_reader(reader)?.get()),
+        };
+        let (timestamp, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            voter: ValidatorIndex(flagged_voter & !EPOCH_FLAG),
+            epoch,
+            timestamp,
+            signature,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -31,30 +63,36 @@ pub struct AttestedHeader {
 
 fn encode_message(
     network_id: NetworkId,
+    epoch: Epoch,
     proposal: &StateProposal,
     timestamp: Timestamp,
 ) -> Vec<u8> {
-    encode(&(
+    let header = proposal.signed_header;
+    epoch.append_to_message(encode(&(
         "certda/v1/attestation",
         network_id,
-        proposal.signed_header,
+        header,
         timestamp,
-    ))
+    )))
 }
 
 impl AttestedHeader {
+    /// Attests in the latest epoch of `network`.
     pub fn sign(
         identity_key: &Ed25519SecretKey,
-        network_id: NetworkId,
+        network: &Network,
         voter: ValidatorIndex,
         proposal: StateProposal,
         timestamp: Timestamp,
     ) -> Self {
-        let signature = identity_key.sign(&encode_message(network_id, &proposal, timestamp));
+        let epoch = network.epoch();
+        let signature =
+            identity_key.sign(&encode_message(network.id(), epoch, &proposal, timestamp));
         Self {
             proposal,
             attestations: vec![Attestation {
                 voter,
+                epoch,
                 timestamp,
                 signature,
             }],
@@ -64,12 +102,18 @@ impl AttestedHeader {
     /// Checks the signatures of the voters and of the app.
     pub fn is_valid(&self, network: &Network) -> bool {
         let is_signed = |attestation: &Attestation| {
-            let message = encode_message(network.id(), &self.proposal, attestation.timestamp);
-            (network.validators().get(attestation.voter.to_usize())).is_some_and(|voter| {
-                voter
-                    .identity_key
-                    .is_valid_signature(&message, &attestation.signature)
-            })
+            let message = encode_message(
+                network.id(),
+                attestation.epoch,
+                &self.proposal,
+                attestation.timestamp,
+            );
+            attestation.epoch == network.epoch()
+                && (network.validators().get(attestation.voter.to_usize())).is_some_and(|voter| {
+                    voter
+                        .identity_key
+                        .is_valid_signature(&message, &attestation.signature)
+                })
         };
         self.attestations.iter().all(is_signed) && self.proposal.clone().verify(network).is_ok()
     }

@@ -2,19 +2,17 @@
 
 use crate::bls::{G1Point, hash_message};
 use crate::{
-    BlsSignature, MAX_VALIDATOR_COUNT, Network, NetworkId, PointError, Statement, Subject,
+    BlsSignature, Epoch, MAX_VALIDATOR_COUNT, Network, NetworkId, PointError, Statement, Subject,
     Thresholds, Timestamp, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+const MAX_BITMAP_BYTES: usize = MAX_VALIDATOR_COUNT / 8;
 
 /// A set of validators: bit `i % 8` of byte `i / 8` stands for validator `i`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct SignerBitmap(
-    #[borsh(
-        deserialize_with = "crate::encoding::deserialize_list::<{ MAX_VALIDATOR_COUNT / 8 }, _, _>"
-    )]
-    pub Vec<u8>,
-);
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SignerBitmap(pub Vec<u8>);
 
 impl SignerBitmap {
     pub fn from_signers(
@@ -41,16 +39,54 @@ impl SignerBitmap {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// Encoded as `subject`, `timestamp`, the bitmap's length as a `u16`, `epoch`, the bitmap and
+/// `signature`. The first releases wrote that length as a `u32`, so their certificates are of epoch 0.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Certificate<S = Subject> {
     pub subject: S,
     pub timestamp: Timestamp,
+    /// Names the committee that `signers` refers to.
+    pub epoch: Epoch,
     pub signers: SignerBitmap,
     pub signature: BlsSignature,
 }
 
+impl<S: BorshSerialize> BorshSerialize for Certificate<S> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let bitmap_length = u16::try_from(self.signers.0.len()).map_err(io::Error::other)?;
+        (&self.subject, self.timestamp, bitmap_length, self.epoch).serialize(writer)?;
+        writer.write_all(&self.signers.0)?;
+        self.signature.serialize(writer)
+    }
+}
+
+impl<S: BorshDeserialize> BorshDeserialize for Certificate<S> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (subject, timestamp, bitmap_length, epoch): (_, _, u16, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if usize::from(bitmap_length) > MAX_BITMAP_BYTES {
+            let message = format!(
+                "signer bitmap of {bitmap_length} bytes exceeds the limit of {MAX_BITMAP_BYTES}"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let mut bitmap = vec![0; bitmap_length.into()];
+        reader.read_exact(&mut bitmap)?;
+        Ok(Self {
+            subject,
+            timestamp,
+            epoch,
+            signers: SignerBitmap(bitmap),
+            signature: BlsSignature::deserialize_reader(reader)?,
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
+    /// No proof that the certificate is invalid: the verifier may lack an amendment.
+    #[error("certificate is of epoch {epoch}, and the latest known epoch is {latest_epoch}")]
+    UnknownEpoch { epoch: Epoch, latest_epoch: Epoch },
     #[error("certificate's signer bitmap has {actual} bytes, expected {expected}")]
     BitmapLength { expected: usize, actual: usize },
     #[error("certificate's signer bitmap has a bit set beyond the {validator_count} validators")]
@@ -65,7 +101,7 @@ pub enum CertificateError {
 
 impl<S: Statement> Certificate<S> {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
-        self.check_signers(network.thresholds())?;
+        self.check_committee(network)?;
         let signature = G1Point::decompress(&self.signature.0)?;
         let message = hash_message(&self.encode_message(network.id()));
         let keys = network.vote_keys();
@@ -88,11 +124,24 @@ impl<S: Statement> Certificate<S> {
 
     /// The message that the signature is over.
     pub(crate) fn encode_message(&self, network_id: NetworkId) -> Vec<u8> {
-        self.subject.encode_vote_message(network_id, self.timestamp)
+        self.subject
+            .encode_vote_message(network_id, self.epoch, self.timestamp)
     }
 
     /// Makes every check that does not involve the signature, cheapest first.
-    pub(crate) fn check_signers(&self, thresholds: Thresholds) -> Result<(), CertificateError> {
+    pub(crate) fn check_committee(&self, network: &Network) -> Result<(), CertificateError> {
+        self.check_signers(network.thresholds())?;
+        let (epoch, latest_epoch) = (self.epoch, network.epoch());
+        if epoch > latest_epoch {
+            return Err(CertificateError::UnknownEpoch {
+                epoch,
+                latest_epoch,
+            });
+        }
+        Ok(())
+    }
+
+    fn check_signers(&self, thresholds: Thresholds) -> Result<(), CertificateError> {
         let validator_count = thresholds.validator_count();
         let (expected, actual) = (validator_count.div_ceil(8), self.signers.0.len());
         if actual != expected {

@@ -98,7 +98,7 @@ fn decode_claims<'a>(
     random_seed: [u8; 32],
 ) -> (Vec<Claim<'a>>, Vec<Result<(), CertificateError>>) {
     let mut results: Vec<_> = (items.iter())
-        .map(|item| item.certificate.check_signers(network.thresholds()))
+        .map(|item| item.certificate.check_committee(network))
         .collect();
     let (item_indexes, encodings): (Vec<_>, Vec<_>) = (items.iter().enumerate())
         .filter(|(index, _)| results[*index].is_ok())

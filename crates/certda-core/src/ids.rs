@@ -61,3 +61,45 @@ define_index!(
     /// A fragment's position in the codeword. Indexes below `k` are systematic.
     FragmentIndex
 );
+
+/// The number of amendments that precede a committee.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Epoch(pub u16);
+
+impl Epoch {
+    /// The epoch of the committee that the network id binds.
+    pub const FIRST: Self = Self(0);
+
+    /// The form in signed messages and in Alt-DA commitments.
+    pub fn to_u64(self) -> u64 {
+        self.0.into()
+    }
+
+    /// Ends a signed message that had no epoch in the first releases. Epoch 0 appends nothing.
+    pub(crate) fn append_to_message(self, mut message: Vec<u8>) -> Vec<u8> {
+        if self != Self::FIRST {
+            message.extend(self.to_u64().to_le_bytes());
+        }
+        message
+    }
+}
+
+impl std::fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

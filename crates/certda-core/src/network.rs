@@ -2,8 +2,9 @@
 
 use crate::vote_keys::VoteKeys;
 use crate::{
-    BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Ed25519PublicKey, Ed25519SecretKey, NetworkId,
-    PointError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain, to_milliseconds,
+    BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Ed25519PublicKey, Ed25519SecretKey, Epoch,
+    NetworkId, PointError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain,
+    to_milliseconds,
 };
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -213,6 +214,11 @@ impl Network {
     /// Binds the admin key, the parameters and the committee's keys in order, but no address.
     pub fn id(&self) -> NetworkId {
         self.id
+    }
+
+    /// The latest epoch that is known.
+    pub fn epoch(&self) -> Epoch {
+        Epoch::FIRST
     }
 
     pub fn admin_key(&self) -> Ed25519PublicKey {

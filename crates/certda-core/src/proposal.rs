@@ -19,7 +19,7 @@ fn check_app_signature(
 ) -> Result<(), Refusal> {
     let (app_id, message) = (
         subject.app_id(),
-        subject.encode_message(domain, network_id, timestamp),
+        subject.encode_message(domain, network_id, 0, timestamp),
     );
     let is_valid = match table.filter(|table| table.key() == app_id.public_key()) {
         Some(table) => table.is_valid_signature(&message, signature),
@@ -115,7 +115,7 @@ impl StateProposal {
             false => ProposalKind::Ordinary,
         };
         let message =
-            Subject::State(header).encode_message(kind.get_domain(), network_id, timestamp);
+            Subject::State(header).encode_message(kind.get_domain(), network_id, 0, timestamp);
         Self {
             signed_header: SignedHeader {
                 header,
@@ -204,7 +204,7 @@ impl BlobProposal {
     ) -> Self {
         let app_id = key.app_id();
         let subject = Subject::Blob { app_id, blob_id };
-        let message = subject.encode_message(PROPOSAL_DOMAIN, network_id, timestamp);
+        let message = subject.encode_message(PROPOSAL_DOMAIN, network_id, 0, timestamp);
         Self {
             app_id,
             blob_id,
@@ -309,7 +309,7 @@ mod tests {
         let [key, other_key] = [1, 2].map(|byte| Ed25519SecretKey::from_seed([byte; 32]));
         let (app_id, blob_id) = (key.app_id(), BlobId::ZERO);
         let (subject, timestamp) = (Subject::Blob { app_id, blob_id }, Timestamp(0));
-        let message = subject.encode_message(PROPOSAL_DOMAIN, NetworkId::ZERO, timestamp);
+        let message = subject.encode_message(PROPOSAL_DOMAIN, NetworkId::ZERO, 0, timestamp);
         for table_key in [&key, &other_key] {
             let table = KeyTable::new(table_key.public_key()).unwrap();
             let results = [&key, &other_key].map(|signer| {

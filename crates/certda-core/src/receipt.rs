@@ -1,7 +1,7 @@
 //! The votes that allow a blob's completion after its vote window has closed (S15).
 
 use crate::{
-    BlobId, BlobProposal, Certificate, NetworkId, ProposalBody, Statement, Timestamp, encode,
+    BlobId, BlobProposal, Certificate, Epoch, NetworkId, ProposalBody, Statement, Timestamp, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -38,7 +38,12 @@ impl From<&ProposalBody> for Receipt {
 }
 
 impl Statement for Receipt {
-    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8> {
-        encode(&("certda/v1/receipt", network_id, self, timestamp))
+    fn encode_vote_message(
+        &self,
+        network_id: NetworkId,
+        epoch: Epoch,
+        timestamp: Timestamp,
+    ) -> Vec<u8> {
+        epoch.append_to_message(encode(&("certda/v1/receipt", network_id, self, timestamp)))
     }
 }

@@ -1,12 +1,9 @@
 //! What votes and certificates are about.
 
 use crate::{
-    AppId, BlobId, NetworkId, StateRoot, SubjectHash, Timestamp, encode, hash_with_domain,
+    AppId, BlobId, Epoch, NetworkId, StateRoot, SubjectHash, Timestamp, encode, hash_with_domain,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-
-/// Always 0: committees do not change.
-const EPOCH: u64 = 0;
 
 /// One link of an app's state chain.
 #[derive(
@@ -90,13 +87,23 @@ pub enum Subject {
 
 /// What validators can vote for.
 pub trait Statement: Copy {
-    /// The bytes that a validator signs.
-    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8>;
+    /// The bytes that a validator signs in `epoch`.
+    fn encode_vote_message(
+        &self,
+        network_id: NetworkId,
+        epoch: Epoch,
+        timestamp: Timestamp,
+    ) -> Vec<u8>;
 }
 
 impl Statement for Subject {
-    fn encode_vote_message(&self, network_id: NetworkId, timestamp: Timestamp) -> Vec<u8> {
-        self.encode_message("certda/v1/vote", network_id, timestamp)
+    fn encode_vote_message(
+        &self,
+        network_id: NetworkId,
+        epoch: Epoch,
+        timestamp: Timestamp,
+    ) -> Vec<u8> {
+        self.encode_message("certda/v1/vote", network_id, epoch.to_u64(), timestamp)
     }
 }
 
@@ -135,10 +142,12 @@ impl Subject {
         SubjectHash(hash_with_domain("certda/v1/subject", self))
     }
 
+    /// `signer_number` is the epoch in a vote, and 0 in an app's proposal.
     pub(crate) fn encode_message(
         &self,
         domain: &str,
         network_id: NetworkId,
+        signer_number: u64,
         timestamp: Timestamp,
     ) -> Vec<u8> {
         let kind: u8 = match self {
@@ -149,7 +158,7 @@ impl Subject {
         encode(&(
             domain,
             network_id,
-            EPOCH,
+            signer_number,
             kind,
             self.compute_hash(),
             timestamp,

@@ -3,8 +3,8 @@
 use crate::bls::{Bisection, G1Point, Residual, find_invalid_items, hash_message};
 use crate::encoding::define_byte_array;
 use crate::{
-    BlsSecretKey, BlsSignature, Certificate, Network, NetworkId, SignerBitmap, Statement, Subject,
-    Timestamp, ValidatorIndex, Verified,
+    BlsSecretKey, BlsSignature, Certificate, Network, SignerBitmap, Statement, Subject, Timestamp,
+    ValidatorIndex, Verified,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,8 +23,9 @@ pub struct VoteMessage {
 }
 
 impl VoteMessage {
-    pub fn new(network_id: NetworkId, subject: &impl Statement, timestamp: Timestamp) -> Self {
-        let bytes = subject.encode_vote_message(network_id, timestamp);
+    /// The message of the latest epoch of `network`.
+    pub fn new(network: &Network, subject: &impl Statement, timestamp: Timestamp) -> Self {
+        let bytes = subject.encode_vote_message(network.id(), network.epoch(), timestamp);
         Self {
             point: hash_message(&bytes),
             digest: blake3::hash(&bytes),
@@ -167,6 +168,7 @@ impl<S: Statement> VoteAggregator<S> {
             Verified::new_unchecked(Certificate {
                 subject: self.subject,
                 timestamp: self.timestamp,
+                epoch: self.network.epoch(),
                 signers: SignerBitmap::from_signers(
                     thresholds,
                     self.accepted_voters.iter().copied(),
@@ -187,7 +189,7 @@ impl<S: Statement> VoteAggregator<S> {
             return;
         }
         let message = *self.message.get_or_insert_with(|| {
-            VoteMessage::new(self.network.id(), &self.subject, self.timestamp).point
+            VoteMessage::new(&self.network, &self.subject, self.timestamp).point
         });
         let compute_residual = |votes: &[UncheckedVote]| {
             let validators = votes.iter().map(|vote| vote.validator);

@@ -16,6 +16,7 @@ pub fn forge_certificate(network: &Network, subject: Subject, timestamp: Timesta
     Certificate {
         subject,
         timestamp,
+        epoch: network.epoch(),
         signers: SignerBitmap::from_signers(thresholds, thresholds.validator_indexes()),
         signature: *SIGNATURE,
     }

@@ -55,7 +55,7 @@ impl Fixture {
 
     fn certify_subject(&self, subject: Subject) -> Certificate {
         let timestamp = Timestamp(0);
-        let message = VoteMessage::new(self.network.id(), &subject, timestamp);
+        let message = VoteMessage::new(&self.network, &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         for (keys, index) in self.keys.iter().zip(0..) {
             aggregator.add_vote(ValidatorIndex(index), &message.sign(&keys.vote_key));

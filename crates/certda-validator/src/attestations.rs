@@ -38,7 +38,7 @@ impl Validator {
             remove_attestations(&mut headers, self.index);
             headers.push(AttestedHeader::sign(
                 &self.identity_key,
-                self.network.id(),
+                &self.network,
                 self.index,
                 proposal,
                 now,

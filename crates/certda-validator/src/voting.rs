@@ -203,7 +203,8 @@ impl Validator {
         timestamp: Timestamp,
     ) -> Result<SignedVote, Refusal> {
         let (commit_start, synced) = self.log.sync_with_start(position);
-        let message = statement.encode_vote_message(self.network.id(), timestamp);
+        let message =
+            statement.encode_vote_message(self.network.id(), self.network.epoch(), timestamp);
         let signing = self.signer.sign_vote(message, commit_start);
         self.wait_for_vote_sync(synced, timestamp, signing).await
     }

@@ -59,7 +59,7 @@ fn shuffle_validators(count: usize, seed: usize) -> Vec<usize> {
 impl Committee {
     fn certify(&self, index: usize, non_signers: &[usize]) -> Signed {
         let subject = create_subject(index);
-        let message = VoteMessage::new(self.network.id(), &subject, TIMESTAMP);
+        let message = VoteMessage::new(&self.network, &subject, TIMESTAMP);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, TIMESTAMP);
         for (validator, keys) in self
             .network
@@ -81,7 +81,7 @@ impl Committee {
         let (certificate, message) = self.certify(0, &Vec::from_iter(QUORUM..VALIDATOR_COUNT));
         let (network_id, subject) = (self.network.id(), certificate.subject);
         report_time("BLS: hash the vote message", 1, || {
-            VoteMessage::new(network_id, &subject, TIMESTAMP)
+            VoteMessage::new(&self.network, &subject, TIMESTAMP)
         });
         report_time("BLS: sign the hashed message", 1, || {
             message.sign(&self.keys[0].vote_key)
@@ -89,7 +89,7 @@ impl Committee {
         report_time("BLS: verify a 67-signer certificate", 1, || {
             certificate.clone().verify(&self.network).unwrap()
         });
-        let bytes = subject.encode_vote_message(network_id, TIMESTAMP);
+        let bytes = subject.encode_vote_message(network_id, certificate.epoch, TIMESTAMP);
         let list: Vec<_> = self.keys[..QUORUM]
             .iter()
             .map(|keys| {
@@ -185,9 +185,9 @@ impl Committee {
 
     /// Builds the certificate as a writer does. Invalid votes are all among the first 67 to arrive.
     fn measure_aggregation(&self) {
-        let (network_id, subject) = (self.network.id(), create_subject(0));
-        let valid = VoteMessage::new(network_id, &subject, TIMESTAMP);
-        let invalid = VoteMessage::new(network_id, &create_subject(1), TIMESTAMP);
+        let subject = create_subject(0);
+        let valid = VoteMessage::new(&self.network, &subject, TIMESTAMP);
+        let invalid = VoteMessage::new(&self.network, &create_subject(1), TIMESTAMP);
         for (invalid_count, are_suspects_known) in [(0, false), (1, false), (33, false), (33, true)]
         {
             let liars = &shuffle_validators(QUORUM, 0)[..invalid_count];

@@ -47,7 +47,7 @@ pub async fn time_computation() {
         .await;
     }
     let subject = Subject::Blob { app_id, blob_id };
-    let message = VoteMessage::new(network.id(), &subject, Timestamp(0));
+    let message = VoteMessage::new(&network, &subject, Timestamp(0));
     let votes: Vec<_> = keys[..67]
         .iter()
         .map(|keys| message.sign(&keys.vote_key))

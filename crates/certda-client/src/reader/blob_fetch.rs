@@ -6,6 +6,10 @@ use certda_core::{
 
 /// The result of fetching one blob's fragments.
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a box would change the public API"
+)]
 pub enum FetchOutcome {
     /// Not decoded yet: pass them to `Codec::reconstruct_blob`.
     Fragments(Vec<VerifiedFragment>),

@@ -101,7 +101,7 @@ impl ScriptedNetwork {
 
     pub fn certify_subject<S: Statement>(&self, subject: S) -> Verified<Certificate<S>> {
         let timestamp = self.get_time(0);
-        let message = VoteMessage::new(self.network.id(), &subject, timestamp);
+        let message = VoteMessage::new(&self.network, &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         let thresholds = self.network.thresholds();
         for (validator, keys) in

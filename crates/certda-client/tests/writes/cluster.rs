@@ -183,7 +183,7 @@ impl Cluster {
     /// Certifies `header` without the writer, as validators do for an unfinished proposal.
     pub fn complete_header(&self, header: StateHeader) {
         let (subject, now) = (Subject::State(header), self.now());
-        let message = VoteMessage::new(self.network.id(), &subject, now);
+        let message = VoteMessage::new(&self.network, &subject, now);
         let votes = self.map_validators(ALL, |validator| message.sign(&validator.keys.vote_key));
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, now);
         for (index, vote) in (0..).zip(&votes) {

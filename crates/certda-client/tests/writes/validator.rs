@@ -114,7 +114,7 @@ impl Validator {
                     Some(Fault::InvalidVote) => Timestamp(0),
                     _ => proposal.body.timestamp(),
                 };
-                let message = VoteMessage::new(network.id(), &proposal.body.subject(), timestamp);
+                let message = VoteMessage::new(network, &proposal.body.subject(), timestamp);
                 let response = Response::Vote(message.sign(&self.keys.vote_key));
                 decision.map(|()| response).map_err(CallError::from)
             }

@@ -4,7 +4,7 @@
 
 use certda_core::{
     AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate,
-    Ed25519Signature, Intent, IntentKind, Lock, LockKind, Locks, Mark, ProposalKind, Record,
+    Ed25519Signature, Epoch, Intent, IntentKind, Lock, LockKind, Locks, Mark, ProposalKind, Record,
     SignedHeader, SignerBitmap, StateHeader, StateProposal, StateRoot, Subject, Timestamp,
     Verified, WriterRound, remove_attestations,
 };
@@ -33,6 +33,7 @@ pub fn create_certificate<S>(subject: S) -> Certificate<S> {
     Certificate {
         subject,
         timestamp: Timestamp(0),
+        epoch: Epoch::FIRST,
         signers: SignerBitmap(vec![1]),
         signature: BlsSignature::ZERO,
     }

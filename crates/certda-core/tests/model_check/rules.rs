@@ -285,15 +285,13 @@ fn only_an_own_vote_on_the_single_branch_from_the_head_is_attested() {
 
 #[test]
 fn each_validator_keeps_one_attested_header_until_a_certificate_covers_it() {
+    let network = certda_core::testing::create_network(4, Default::default());
     let attest = |(path, voter, time)| {
         let key = certda_core::Ed25519SecretKey::from_seed([0; 32]);
-        let (network_id, proposal) = (
-            certda_core::NetworkId::ZERO,
-            create_lock(path, Own).proposal,
-        );
+        let proposal = create_lock(path, Own).proposal;
         certda_core::AttestedHeader::sign(
             &key,
-            network_id,
+            &network,
             ValidatorIndex(voter),
             proposal,
             Timestamp(time),

@@ -3,8 +3,8 @@
 use crate::fixtures::*;
 use crate::messages::{Message, Path};
 use certda_core::{
-    Accepted, AppState, Attestation, Ed25519Signature, Intent, LockKind, Locks, Parameters, Record,
-    Refusal, StateHeader, Timestamp, ValidatorIndex, Verified,
+    Accepted, AppState, Attestation, Ed25519Signature, Epoch, Intent, LockKind, Locks, Parameters,
+    Record, Refusal, StateHeader, Timestamp, ValidatorIndex, Verified,
 };
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -124,6 +124,7 @@ impl StateTable {
                 let attestation = Attestation {
                     voter: ValidatorIndex(voter.into()),
                     timestamp: Timestamp(timestamp.into()),
+                    epoch: Epoch::FIRST,
                     signature: Ed25519Signature::ZERO,
                 };
                 merge_attestations(&mut state, self.get_state(peer), attestation);

@@ -41,8 +41,8 @@ fn names_the_cause_of_a_refusal() {
     let replace_byte =
         |index: usize, value| [&bytes[..index], &[value], &bytes[index + 1..]].concat();
     assert_eq!(
-        parse(&replace_byte(6, 2)),
-        ArtifactError::UnsupportedVersion(2)
+        parse(&replace_byte(6, 3)),
+        ArtifactError::UnsupportedVersion(3)
     );
     assert_eq!(parse(b"00112233445566"), ArtifactError::WrongMagic);
     assert!(matches!(

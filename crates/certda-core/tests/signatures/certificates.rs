@@ -36,9 +36,11 @@ fn signatures_follow_the_standard_ciphersuite() {
     let certificate = committee.certify_subject(create_subject(0), 0..4);
     let status = parse_point(&certificate.signature.0).fast_aggregate_verify(
         true,
-        &certificate
-            .subject
-            .encode_vote_message(committee.network.id(), TIMESTAMP),
+        &certificate.subject.encode_vote_message(
+            committee.network.id(),
+            certda_core::Epoch::FIRST,
+            TIMESTAMP,
+        ),
         b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
         &Vec::from_iter(&keys),
     );

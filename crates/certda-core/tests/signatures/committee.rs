@@ -44,7 +44,7 @@ impl Committee {
     }
 
     pub fn hash_message(&self, subject: &impl Statement) -> VoteMessage {
-        VoteMessage::new(self.network.id(), subject, TIMESTAMP)
+        VoteMessage::new(&self.network, subject, TIMESTAMP)
     }
 
     pub fn sign_vote(&self, validator: u16, subject: &Subject) -> Vote {
@@ -73,6 +73,7 @@ impl Committee {
         Certificate {
             subject,
             timestamp: TIMESTAMP,
+            epoch: self.network.epoch(),
             signature: BlsSignature(sum_points(votes).compress()),
             signers: self.create_bitmap(signers),
         }

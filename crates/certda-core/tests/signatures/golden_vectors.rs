@@ -26,6 +26,7 @@ pub fn get_error_code(error: &ArtifactError) -> &'static str {
         ArtifactError::WrongNetwork { .. } => "wrong_network",
         ArtifactError::Malformed(_) => "malformed",
         ArtifactError::Certificate(error) => match error {
+            CertificateError::UnknownEpoch { .. } => "unknown_epoch",
             CertificateError::BitmapLength { .. } => "bitmap_length",
             CertificateError::UnknownSigner { .. } => "unknown_signer",
             CertificateError::TooFewSigners { .. } => "too_few_signers",
@@ -59,9 +60,11 @@ fn describe_certificate(name: &str, network_id: NetworkId, certificate: &Certifi
     vector["subject_hash"] = json!(subject.compute_hash());
     vector["timestamp"] = json!(timestamp);
     vector["signer_count"] = json!(signers.signer_count());
-    vector["vote_message"] = json!(hex::encode(
-        subject.encode_vote_message(network_id, *timestamp)
-    ));
+    vector["vote_message"] = json!(hex::encode(subject.encode_vote_message(
+        network_id,
+        certificate.epoch,
+        *timestamp
+    )));
     vector
 }
 
@@ -115,9 +118,10 @@ fn generate_invalid_files(network_id: NetworkId, certificate: Certificate) -> Ve
     let flip_bits =
         |index: usize| [&bytes[..index], &[bytes[index] ^ 3], &bytes[index + 1..]].concat();
     let unknown_kind = [&bytes[..39], &[0xff], &bytes[40..]].concat();
+    let other_version = [&bytes[..6], &[3], &bytes[7..]].concat();
     vec![
         describe_file("other_magic", &flip_bits(0), "wrong_magic"),
-        describe_file("other_version", &flip_bits(6), "unsupported_version"),
+        describe_file("other_version", &other_version, "unsupported_version"),
         describe_file("other_network", &flip_bits(7), "wrong_network"),
         describe_file("unknown_kind", &unknown_kind, "malformed"),
         describe_file("truncated_header", &bytes[..20], "truncated"),

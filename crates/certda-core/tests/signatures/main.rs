@@ -9,6 +9,7 @@ mod artifacts;
 mod batches;
 mod certificates;
 mod committee;
+mod epoch_formats;
 mod golden_vectors;
 mod network_file;
 mod proposals;

@@ -65,6 +65,7 @@ impl Fixture {
         let stored = ProposalKind::ReplacementV3(Box::new(StoredDenials {
             subject: (self.header.app_id, self.header.sequence),
             timestamp: votes.timestamp,
+            epoch: Epoch::FIRST,
             signers: votes.signers,
             signature: votes.signature,
         }));

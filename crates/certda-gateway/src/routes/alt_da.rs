@@ -21,7 +21,7 @@ use axum::{Extension, Json, Router};
 use axum_extra::extract::WithRejection;
 use bytes::Bytes;
 use certda_client::Reader;
-use certda_net::{CURRENT_EPOCH, ConnectionOwner};
+use certda_net::ConnectionOwner;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -93,7 +93,7 @@ pub async fn put_payload(
     let certificate = post_blob(&context, app_id, request).await?;
     let origin = Origin {
         network_id: context.client.network.id(),
-        epoch: CURRENT_EPOCH.into(),
+        epoch: certificate.epoch.to_u64(),
     };
     let commitment = encode_commitment(&query.build_prefix(&context), origin, &certificate);
     Ok(create_download_response(Bytes::from(commitment)))
@@ -173,9 +173,10 @@ fn check_origin(context: &GatewayContext, origin: Origin) -> Result<(), ApiError
             "the commitment names network id {network_id}, and this gateway's network file has {own_id}; use the network file of the chain"
         )));
     }
-    if epoch != u64::from(CURRENT_EPOCH) {
+    let latest_epoch = context.client.network.epoch();
+    if epoch > latest_epoch.to_u64() {
         return Err(Reason::Unavailable.with_message(format!(
-            "the commitment names epoch {epoch}, and the latest that this gateway knows is {CURRENT_EPOCH}"
+            "the commitment names epoch {epoch}, and the latest that this gateway knows is {latest_epoch}"
         )));
     }
     Ok(())

@@ -63,11 +63,23 @@ pub fn parse_commitment(text: &str, prefix: &[u8]) -> Result<Commitment, ApiErro
         }
     };
     let certificate = (certificate_bytes.map_err(str::to_owned))
-        .and_then(|bytes| decode(bytes).map_err(|error| error.to_string()));
+        .and_then(|bytes| decode_certificate(bytes, origin.map_or(0, |origin| origin.epoch)));
     Ok(Commitment {
         origin,
         certificate,
     })
+}
+
+/// The verdict on another epoch than the commitment's does not depend on which epochs are known.
+fn decode_certificate(bytes: &[u8], epoch: u64) -> Result<Certificate, String> {
+    let certificate: Certificate = decode(bytes).map_err(|error| error.to_string())?;
+    if certificate.epoch.to_u64() != epoch {
+        return Err(format!(
+            "the certificate is of epoch {}, and the commitment names epoch {epoch}",
+            certificate.epoch
+        ));
+    }
+    Ok(certificate)
 }
 
 fn split_origin(body: &[u8]) -> Option<(Origin, &[u8])> {

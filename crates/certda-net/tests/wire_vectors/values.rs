@@ -73,6 +73,7 @@ pub fn create_stored_denials() -> Box<StoredDenials> {
     Box::new(StoredDenials {
         subject: (APP_ID, 258),
         timestamp: LATER_TIMESTAMP,
+        epoch: Epoch::FIRST,
         signers: SignerBitmap(vec![0xfb, 0x01]),
         signature: BlsSignature([0xf4; 48]),
     })
@@ -99,6 +100,7 @@ pub fn create_certificate() -> Certificate {
     Certificate {
         subject: BLOB_SUBJECT,
         timestamp: TIMESTAMP,
+        epoch: Epoch::FIRST,
         signers: SignerBitmap(vec![0xfd, 0x02]),
         signature: BlsSignature([0xf1; 48]),
     }

@@ -86,6 +86,7 @@ pub fn list_requests() -> Vec<Request> {
                     signed_at: TIMESTAMP,
                 },
                 timestamp: LATER_TIMESTAMP,
+                epoch: Epoch::FIRST,
                 signers: SignerBitmap(vec![0xfb, 0x01]),
                 signature: BlsSignature([0xf5; 48]),
             }),
@@ -193,6 +194,7 @@ pub fn list_responses() -> Vec<Response> {
             attestations: vec![Attestation {
                 voter: ValidatorIndex(259),
                 timestamp: LATER_TIMESTAMP,
+                epoch: Epoch::FIRST,
                 signature: Ed25519Signature([0xf6; 64]),
             }],
         }])),

@@ -64,6 +64,7 @@ impl Chains {
             Record::Certificate(Certificate {
                 subject: Subject::State(header),
                 timestamp,
+                epoch: Epoch::FIRST,
                 signers: self.signers.clone(),
                 signature: BlsSignature([1; 48]),
             }),

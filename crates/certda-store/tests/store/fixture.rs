@@ -93,6 +93,7 @@ impl Block {
         Certificate {
             subject: Subject::State(self.header),
             timestamp: self.timestamp,
+            epoch: Epoch::FIRST,
             signers: self.signers.clone(),
             signature: BlsSignature([0xb2; 48]),
         }

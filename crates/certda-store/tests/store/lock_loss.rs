@@ -258,6 +258,7 @@ fn an_attested_header_is_read_from_the_log_and_then_from_the_checkpoint() {
         attestations: vec![Attestation {
             voter: ValidatorIndex(2),
             timestamp: START,
+            epoch: Epoch::FIRST,
             signature: Ed25519Signature([7; 64]),
         }],
     };

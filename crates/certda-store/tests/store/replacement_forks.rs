@@ -22,6 +22,7 @@ fn create_siblings(network: &Network) -> (Block, StateProposal) {
     replacement.kind = ProposalKind::ReplacementV3(Box::new(StoredDenials {
         subject: (rival.header.app_id, 0),
         timestamp: DENIED_AT,
+        epoch: Epoch::FIRST,
         signers: rival.signers.clone(),
         signature: BlsSignature::ZERO,
     }));

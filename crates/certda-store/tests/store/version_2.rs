@@ -34,6 +34,7 @@ pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
         kind: ProposalKind::ReplacementV3(Box::new(StoredDenials {
             subject: (app_id, 9),
             timestamp,
+            epoch: Epoch::FIRST,
             signers: chain[0].signers.clone(),
             signature: BlsSignature([0xd4; 48]),
         })),

@@ -30,6 +30,7 @@ pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
             attestations: vec![Attestation {
                 voter: ValidatorIndex(2),
                 timestamp,
+                epoch: Epoch::FIRST,
                 signature: Ed25519Signature([0xe2; 64]),
             }],
         }),

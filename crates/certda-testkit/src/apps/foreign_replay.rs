@@ -54,7 +54,7 @@ impl DishonestApp {
             )
             .ok()?,
         );
-        let message = VoteMessage::new(network.id(), &subject, timestamp);
+        let message = VoteMessage::new(&network, &subject, timestamp);
         let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
         for (validator, keys) in self.list_validators().into_iter().zip(keys) {
             aggregator.add_vote(validator, &message.sign(&keys.vote_key));

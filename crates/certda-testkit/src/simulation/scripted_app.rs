@@ -305,7 +305,7 @@ impl ScriptedApp {
         if aggregator.vote_count() < world.ledger.lock().get_required_vote_count() {
             return None;
         }
-        let message = VoteMessage::new(world.network.id(), &subject, timestamp);
+        let message = VoteMessage::new(&world.network, &subject, timestamp);
         for accomplice in world.scenario.byzantine.keys() {
             let key = &world.validator_keys[accomplice.to_usize()].vote_key;
             aggregator.add_vote(*accomplice, &message.sign(key));

@@ -323,7 +323,7 @@ impl Fixture {
 
     pub fn certify(&self, subject: Subject, signers: [u8; 3]) -> Certificate {
         let timestamp = self.host.now();
-        let message = VoteMessage::new(self.network.id(), &subject, timestamp);
+        let message = VoteMessage::new(&self.network, &subject, timestamp);
         let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
         for signer in signers {
             let vote = message.sign(&create_validator_keys(signer).vote_key);

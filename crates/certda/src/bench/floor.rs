@@ -56,7 +56,7 @@ pub fn measure_floor(fragment_bytes: usize) -> Result<CryptographyFloor> {
         .map(|(certificate, _)| {
             certificate
                 .subject
-                .encode_vote_message(network.id(), Timestamp(0))
+                .encode_vote_message(network.id(), network.epoch(), Timestamp(0))
         })
         .collect();
     let vote_us = measure_batch(|| {
@@ -98,7 +98,7 @@ fn certify_subject(
     keys: &[ValidatorKeys],
     subject: Subject,
 ) -> Result<(Certificate, VoteMessage)> {
-    let message = VoteMessage::new(network.id(), &subject, Timestamp(0));
+    let message = VoteMessage::new(network, &subject, Timestamp(0));
     let mut aggregator = VoteAggregator::new(network.clone(), subject, Timestamp(0));
     for (index, keys) in network.thresholds().validator_indexes().zip(keys) {
         aggregator.add_vote(index, &message.sign(&keys.vote_key));

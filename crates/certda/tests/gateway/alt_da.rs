@@ -83,7 +83,13 @@ async fn only_verdicts_that_every_gateway_reaches_are_418() {
     };
 
     expect_verdict(&gateway, &commitment[..EPOCH_OFFSET], 1).await;
-    for (tampered, expected_code) in [(commitment[..90].to_vec(), 1), (flip_bit(90), 3)] {
+    // The certificate ends with its epoch, a bitmap of one byte and its signature.
+    let other_epoch = flip_bit(commitment.len() - 48 - 1 - 2);
+    for (tampered, expected_code) in [
+        (commitment[..90].to_vec(), 1),
+        (other_epoch, 1),
+        (flip_bit(90), 3),
+    ] {
         expect_verdict(&gateway, &tampered, expected_code).await;
         expect_verdict(&gateway, &convert_to_version_0(&tampered), expected_code).await;
     }

@@ -9,9 +9,10 @@ mod reduction;
 pub use reduction::ReducedScenario;
 
 use certda_core::{
-    AppId, AppState, BlobId, BlsSignature, BootId, CatchUp, Certificate, Ed25519Signature, Lock,
-    LockKind, Parameters, Record, Round, SignedHeader, SignerBitmap, StateHeader, StateProposal,
-    StateRoot, Subject, Thresholds, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
+    AppId, AppState, BlobId, BlsSignature, BootId, CatchUp, Certificate, Ed25519Signature, Epoch,
+    Lock, LockKind, Parameters, Record, Round, SignedHeader, SignerBitmap, StateHeader,
+    StateProposal, StateRoot, Subject, Thresholds, Timestamp, UnresolvedVotes, ValidatorIndex,
+    Verified,
 };
 use stateright::{Model, Property};
 use std::collections::BTreeSet;
@@ -322,6 +323,7 @@ impl Scenario {
                 let certificate = Certificate {
                     subject,
                     timestamp: Timestamp(0),
+                    epoch: Epoch::FIRST,
                     signers: SignerBitmap(Vec::new()),
                     signature: BlsSignature::ZERO,
                 };

@@ -209,7 +209,7 @@ async fn check_limit_of_overdue_ancestors(peer_latency: Duration) {
         let (body, timestamp) = top.unwrap();
         let mut aggregator = VoteAggregator::new(world.network.clone(), body.subject(), timestamp);
         // The three correct validators have sent the liar these same votes.
-        let message = VoteMessage::new(world.network.id(), &body.subject(), timestamp);
+        let message = VoteMessage::new(&world.network, &body.subject(), timestamp);
         for signer in to_indexes(&[0, 1, 2, 5, 6]) {
             let key = &world.validator_keys[signer.to_usize()].vote_key;
             aggregator.add_vote(signer, &message.sign(key));
@@ -239,7 +239,7 @@ async fn a_late_vote_needs_valid_receipts_for_its_blob_and_timestamp() {
     let sign_receipts = |blob_id, signed_at| {
         let receipt = Receipt { blob_id, signed_at };
         let mut aggregator = VoteAggregator::new(world.network.clone(), receipt, now);
-        let message = VoteMessage::new(world.network.id(), &receipt, now);
+        let message = VoteMessage::new(&world.network, &receipt, now);
         for signer in to_indexes(&[1, 2, 3, 4, 6]) {
             let key = &world.validator_keys[signer.to_usize()].vote_key;
             aggregator.add_vote(signer, &message.sign(key));

@@ -23,7 +23,7 @@ fn report_locks(app: &ScriptedApp, proposals: Vec<StateProposal>, voter: Validat
     let world = &app.world;
     let key = &world.validator_keys[LIAR.to_usize()].identity_key;
     let (first, timestamp) = (proposals[0].clone(), Timestamp(u64::MAX));
-    let attested = AttestedHeader::sign(key, world.network.id(), voter, first, timestamp);
+    let attested = AttestedHeader::sign(key, &world.network, voter, first, timestamp);
     let kind = LockKind::Own;
     let state = AppState {
         grant: Some(app.grant.clone()),
