@@ -1,7 +1,8 @@
 //! What a validator keeps in memory for a connected app: its quota, buffers and recent votes.
 
-use super::FrameAccount;
 use super::allowance::Allowance;
+use super::budget::ByteBudget;
+use super::memory::APP_LARGE_FRAME_BYTES;
 use certda_core::{
     AppGrant, AppId, BatchItem, Certificate, Debt, KeyTable, LOCK_WINDOW, NetworkId, Quota,
     Refusal, SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
@@ -40,6 +41,9 @@ const CONTROL_RATE_FACTOR: u64 = 4;
 const BASE_CONTROL_RATE: u64 = 200;
 /// Lets a takeover submit the certificates of a full window within `REQUEST_BURST`, at any quota.
 const MIN_CERTIFICATE_RATE: u64 = LOCK_WINDOW / REQUEST_BURST.as_secs();
+/// Refused requests that an app's connections may send before the validator stops reading them.
+const WASTED_REQUESTS_PER_SECOND: u64 = 100;
+const WASTED_BYTES_PER_REQUEST: usize = 32 << 10;
 /// Enough for the votes whose certificates are on their way.
 const CACHED_MESSAGE_COUNT: u64 = LOCK_WINDOW;
 
@@ -62,9 +66,7 @@ pub(crate) struct AppAccount {
     pub order: tokio::sync::Mutex<()>,
     /// Signals a vote or a submission, either of which a waiting proposal may need.
     pub has_new_predecessor: Notify,
-    /// For the app's own connections, and for those that it shares as their first app. They are
-    /// separate, so that the app's other processes cannot slow a gateway's other apps.
-    frame_accounts: [Arc<FrameAccount>; 2],
+    pub(super) large_frames: ByteBudget,
     /// Each connection that the app owns holds a clone.
     connection_token: Arc<()>,
     key_table: OnceLock<Option<KeyTable>>,
@@ -86,6 +88,7 @@ struct AccountState {
     peak_proposals: RateLimiter,
     certificates: RateLimiter,
     control_requests: RateLimiter,
+    wasted_requests: RateLimiter,
     /// The last round whose signature was checked.
     verified_round: Option<WriterRound>,
     has_sent_invalid_certificate: bool,
@@ -157,6 +160,7 @@ impl AppAccount {
             peak_proposals: RateLimiter::new(0, PEAK_BURST),
             certificates: RateLimiter::new(0, REQUEST_BURST),
             control_requests: RateLimiter::new(0, REQUEST_BURST),
+            wasted_requests: RateLimiter::new(WASTED_REQUESTS_PER_SECOND, REQUEST_BURST),
             verified_round: None,
             has_sent_invalid_certificate: false,
             messages: VecDeque::new(),
@@ -167,7 +171,7 @@ impl AppAccount {
             order: tokio::sync::Mutex::default(),
             has_new_predecessor: Notify::new(),
             connection_token: Arc::default(),
-            frame_accounts: Default::default(),
+            large_frames: ByteBudget::new(APP_LARGE_FRAME_BYTES),
             key_table: OnceLock::new(),
             state: Mutex::new(state),
         }
@@ -364,8 +368,14 @@ impl AppAccount {
         self.state.lock().has_sent_invalid_certificate
     }
 
-    pub fn get_frame_account(&self, is_shared_connection: bool) -> &Arc<FrameAccount> {
-        &self.frame_accounts[usize::from(is_shared_connection)]
+    /// How long a connection pauses after a refused request that is charged to this app.
+    pub fn get_refusal_delay(&self) -> Duration {
+        self.state.lock().wasted_requests.get_delay(Instant::now())
+    }
+
+    pub fn charge_refusal(&self, frame_bytes: usize) {
+        let cost = 1 + frame_bytes / WASTED_BYTES_PER_REQUEST;
+        (self.state.lock().wasted_requests).charge(cost as u64, Instant::now());
     }
 
     /// The connection is in `count_connections` until the result is dropped.

@@ -1,7 +1,5 @@
-//! Bounds on buffered bytes.
+//! A limit on the bytes of one sender or one kind of work, whose holders are never evicted.
 
-use super::buffer_pool::BufferPermit;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -20,12 +18,9 @@ impl ByteBudget {
         }
     }
 
+    #[cfg(test)]
     pub fn get_capacity(&self) -> usize {
         self.capacity as usize
-    }
-
-    pub fn get_free_bytes(&self) -> usize {
-        self.semaphore.available_permits()
     }
 
     pub async fn acquire(&self, byte_count: usize) -> OwnedSemaphorePermit {
@@ -52,31 +47,4 @@ pub(crate) async fn acquire_permits(
         .acquire_many_owned(count)
         .await
         .expect("no semaphore is ever closed")
-}
-
-/// What one request holds until its response is written.
-#[derive(Default)]
-pub(crate) struct Reservation {
-    pub frame_bytes: usize,
-    /// One of the connection's reserved frames for proposals, which a read gives back.
-    pub(super) proposal_permit: Mutex<Option<OwnedSemaphorePermit>>,
-    permits: Mutex<Vec<OwnedSemaphorePermit>>,
-    buffers: Mutex<Vec<BufferPermit>>,
-}
-
-impl Reservation {
-    pub fn new(frame_bytes: usize) -> Self {
-        Self {
-            frame_bytes,
-            ..Self::default()
-        }
-    }
-
-    pub fn hold(&self, permit: OwnedSemaphorePermit) {
-        self.permits.lock().push(permit);
-    }
-
-    pub fn hold_buffer(&self, permit: BufferPermit) {
-        self.buffers.lock().push(permit);
-    }
 }

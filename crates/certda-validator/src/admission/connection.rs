@@ -1,6 +1,7 @@
 //! What one connection has buffered, and how far its client lags in sending or taking those bytes.
 
 use super::budget::ByteBudget;
+use super::pool::{MemoryPool, SHARE_COUNT, Share};
 use super::scheduler::ReadKind;
 use certda_core::{Refusal, ValidatorIndex};
 use certda_net::{ClientProgress, ConnectionOwner};
@@ -9,12 +10,11 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
 
-/// For the requests of an anonymous connection that are in progress: about 250 small ones. Past it,
-/// the connection is not read.
-const ANONYMOUS_BUDGET_BYTES: usize = 512 << 10;
+/// For each app of a connection, in each [`Lane`]: the upload that waits for its sync, and the next one.
+const GUARANTEED_FRAMES_PER_APP: usize = 2;
 /// A connection's reads between the scheduler's queue and the socket, of fragments and again of
 /// anything else. So nothing is read for a client that takes no responses, and a head never waits
 /// behind fragments.
@@ -24,10 +24,19 @@ pub(super) const LARGE_RESPONSE_BUDGET_BYTES: usize = 10 << 20;
 /// A client does not lag if it moves bytes at a rate that would empty its buffers in this time. So
 /// buffers cost their holder bandwidth in proportion to their size.
 const DRAIN_TIME: Duration = Duration::from_secs(4);
+/// A lagging client advances if it moves its buffered bytes in this time, a write's default timeout.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(30);
+
+/// The kinds of small frames that are counted separately, so that reads cannot delay uploads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Upload,
+    LongRead,
+}
 
 pub(crate) struct ConnectionAccount {
     pub(super) id: u64,
-    pub(super) anonymous_frames: ByteBudget,
+    pub(super) pool: Arc<MemoryPool>,
     pub(super) large_responses: ByteBudget,
     /// Indexed by `ReadKind::has_fragments`.
     read_slots: [Arc<Semaphore>; 2],
@@ -37,14 +46,25 @@ pub(crate) struct ConnectionAccount {
     /// Has no permits. An eviction closes it.
     eviction: Semaphore,
     waker: AtomicWaker,
+    /// Wakes the frame that waits for the connection's earlier ones.
+    has_released: Notify,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
+    /// Includes what an eviction has removed from `share_bytes`.
     buffered_bytes: usize,
+    /// Indexed by [`Share`].
+    share_bytes: [usize; SHARE_COUNT],
+    /// The unused guaranteed frames, indexed by [`Lane`].
+    free_frame_counts: [usize; 2],
+    /// No frame is read until then, because of refused requests.
+    paused_until: Option<Instant>,
+    /// The time and `moved_bytes` when the connection last had no large buffer.
+    large_buffer_start: Option<(Instant, u64)>,
     moved_bytes: u64,
-    /// Of the large buffers that the connection has released.
+    /// Of the large responses that the connection has released.
     finished_bytes: usize,
     /// Up to `waiting_since`.
     lag: Duration,
@@ -58,19 +78,83 @@ impl State {
     }
 }
 
+impl Drop for ConnectionAccount {
+    fn drop(&mut self) {
+        self.pool.connections.lock().remove(&self.id);
+    }
+}
+
 impl ConnectionAccount {
-    pub(super) fn new(id: u64, owner: ConnectionOwner) -> Arc<Self> {
-        Arc::new(Self {
+    pub(super) fn new(id: u64, owner: ConnectionOwner, pool: &Arc<MemoryPool>) -> Arc<Self> {
+        let connection = Arc::new(Self {
             id,
-            anonymous_frames: ByteBudget::new(ANONYMOUS_BUDGET_BYTES),
+            pool: pool.clone(),
             large_responses: ByteBudget::new(LARGE_RESPONSE_BUDGET_BYTES),
             read_slots: std::array::from_fn(|_| Arc::new(Semaphore::new(READ_SLOT_COUNT))),
             fragment_read_token: Arc::default(),
             owner: Mutex::new(owner),
             eviction: Semaphore::new(0),
             waker: AtomicWaker::new(),
+            has_released: Notify::new(),
             state: Mutex::default(),
-        })
+        });
+        pool.connections
+            .lock()
+            .insert(id, Arc::downgrade(&connection));
+        connection
+    }
+
+    /// Called for each app that proves its key on the connection.
+    pub fn add_guaranteed_frames(&self) {
+        for count in &mut self.state.lock().free_frame_counts {
+            *count += GUARANTEED_FRAMES_PER_APP;
+        }
+    }
+
+    pub(super) fn take_guaranteed_frame(&self, lane: Lane) -> bool {
+        let count = &mut self.state.lock().free_frame_counts[lane as usize];
+        count
+            .checked_sub(1)
+            .inspect(|rest| *count = *rest)
+            .is_some()
+    }
+
+    pub(super) fn release_guaranteed_frame(&self, lane: Lane) {
+        self.state.lock().free_frame_counts[lane as usize] += 1;
+    }
+
+    /// Reads no frame for `delay`.
+    pub fn pause(&self, delay: Duration) {
+        if !delay.is_zero() {
+            self.state.lock().paused_until = Some(Instant::now() + delay);
+        }
+    }
+
+    pub(super) fn can_read_frame(&self, max_buffered_bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        state.paused_until.take_if(|until| *until <= Instant::now());
+        state.paused_until.is_none() && state.buffered_bytes < max_buffered_bytes
+    }
+
+    pub(super) async fn wait_until_unpaused(&self) {
+        while let Some(until) = self.get_pause_end() {
+            sleep_until(until).await;
+        }
+    }
+
+    fn get_pause_end(&self) -> Option<Instant> {
+        (self.state.lock().paused_until).filter(|until| *until > Instant::now())
+    }
+
+    /// Calls `attempt` until it succeeds, again after each buffer that the connection releases.
+    pub(super) async fn retry_after_releases<T>(&self, attempt: impl Fn() -> Option<T>) -> T {
+        loop {
+            if let Some(output) = attempt() {
+                return output;
+            }
+            self.has_released.notified().await;
+            self.wait_until_unpaused().await;
+        }
     }
 
     pub fn get_owner(&self) -> ConnectionOwner {
@@ -134,8 +218,15 @@ impl ConnectionAccount {
         }
     }
 
+    /// The connection's overcommitted buffers count as free at once, so that no other is evicted for them.
     pub(super) fn evict(&self) {
+        let mut state = self.state.lock();
         self.eviction.close();
+        for share in [Share::AppFrames, Share::SmallReads] {
+            let byte_count = std::mem::take(&mut state.share_bytes[share as usize]);
+            self.pool.release_bytes(share, byte_count);
+        }
+        drop(state);
         self.waker.wake();
     }
 
@@ -157,21 +248,55 @@ impl ConnectionAccount {
         self.state.lock().moved_bytes
     }
 
-    /// Whether the client has finished large buffers of `byte_count` in all, without an eviction.
+    /// Whether the client has taken large responses of `byte_count` in all, without an eviction.
     pub(super) fn has_finished_buffers(&self, byte_count: usize) -> bool {
         self.state.lock().finished_bytes >= byte_count
     }
 
-    pub(super) fn record_finished_buffer(&self, byte_count: usize) {
+    pub(super) fn get_share_bytes(&self, share: Share) -> usize {
+        self.state.lock().share_bytes[share as usize]
+    }
+
+    pub(super) fn get_large_buffer_start(&self) -> Option<Instant> {
+        self.state.lock().large_buffer_start.map(|(at, _)| at)
+    }
+
+    pub(super) fn is_advancing(&self) -> bool {
+        let state = self.state.lock();
+        state
+            .large_buffer_start
+            .is_some_and(|(started_at, moved_bytes)| {
+                let moved_share =
+                    (state.moved_bytes - moved_bytes) as f64 / state.buffered_bytes as f64;
+                moved_share >= started_at.elapsed().div_duration_f64(MAX_TRANSFER_TIME)
+            })
+    }
+
+    /// Returns whether the buffer counts against `share`.
+    pub(super) fn add_buffer(&self, share: Share, byte_count: usize) -> bool {
         let mut state = self.state.lock();
-        state.finished_bytes = state.finished_bytes.saturating_add(byte_count);
+        state.buffered_bytes += byte_count;
+        if share.is_overcommitted() && self.is_evicted() {
+            return false;
+        }
+        if share.is_large() && state.share_bytes[share as usize] == 0 {
+            state.large_buffer_start = Some((Instant::now(), state.moved_bytes));
+        }
+        state.share_bytes[share as usize] += byte_count;
+        true
     }
 
-    pub(super) fn add_buffer(&self, byte_count: usize) {
-        self.state.lock().buffered_bytes += byte_count;
-    }
-
-    pub(super) fn remove_buffer(&self, byte_count: usize) {
-        self.state.lock().buffered_bytes -= byte_count;
+    /// Returns the bytes that still counted against `share`.
+    pub(super) fn remove_buffer(&self, share: Share, byte_count: usize) -> usize {
+        let mut state = self.state.lock();
+        state.buffered_bytes -= byte_count;
+        let counted_bytes = byte_count.min(state.share_bytes[share as usize]);
+        state.share_bytes[share as usize] -= counted_bytes;
+        if share == Share::LargeResponses {
+            state.finished_bytes = state.finished_bytes.saturating_add(byte_count);
+        }
+        drop(state);
+        self.has_released.notify_one();
+        counted_bytes
     }
 }

@@ -4,10 +4,16 @@
 pub(super) const SMALL_FRAME_BYTES: usize = 64 << 10;
 /// What a request costs in memory beyond its payload.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
-/// For the frames of one app, on all its connections. A larger frame takes all of it.
-pub(super) const APP_FRAME_BUDGET_BYTES: usize = 16 << 20;
-/// For the small frames of all apps. Holds two nominal proposals for each of 3,500 apps.
-pub(super) const SMALL_FRAME_POOL_BYTES: usize = 128 << 20;
+/// For the large frames of all connections that one app owns. A larger frame takes all of it.
+pub(super) const APP_LARGE_FRAME_BYTES: usize = 16 << 20;
+/// An app's connection that has buffered as much is not read.
+pub(super) const APP_CONNECTION_BYTES: usize = 16 << 20;
+/// The same for the small buffers of an anonymous connection: about 250 requests.
+pub(super) const ANONYMOUS_CONNECTION_BYTES: usize = 512 << 10;
+/// For the uploads and long reads that connections have past their guaranteed frames.
+pub(super) const BACKLOG_BYTES: usize = 8 << 20;
+/// For the small frames of all apps. Holds two nominal proposals for each of 3,400 apps.
+pub(super) const SMALL_FRAME_POOL_BYTES: usize = 120 << 20;
 /// For the large frames of all apps.
 pub(super) const MIN_LARGE_FRAME_POOL_BYTES: usize = 128 << 20;
 /// For the frames of anonymous connections, and the small responses to reads.

@@ -5,16 +5,15 @@
 
 mod account;
 mod allowance;
-mod backlog;
 mod budget;
-mod buffer_pool;
 mod connection;
 mod connection_limit;
 mod excess_owners;
 mod fair_queue;
-mod frame_account;
+mod frames;
 mod load;
 mod memory;
+mod pool;
 mod proof_downloads;
 mod read_rate;
 mod reads;
@@ -22,28 +21,26 @@ mod scheduler;
 mod write_lag;
 
 pub(crate) use account::{AppAccount, UploadKind};
-pub(crate) use backlog::ReservedFrames;
-pub(crate) use budget::Reservation;
 pub(crate) use connection::ConnectionAccount;
-pub(crate) use frame_account::FrameAccount;
+pub(crate) use frames::Reservation;
 pub(crate) use memory::SMALL_PROOF_BYTES;
 pub(crate) use reads::{ReadLimits, ReadOutput};
 pub(crate) use scheduler::ReadKind;
 
 use crate::config::Limits;
 use budget::ByteBudget;
-use buffer_pool::{BufferPermit, LargeBufferPool, SmallBufferPool};
 use certda_core::{
     AppGrant, AppId, Debt, Network, Quota, Refusal, Timestamp, ValidatorIndex,
     compute_max_response_bytes,
 };
-use certda_net::{ConnectionOwner, RateLimiter, sleep_unless_zero};
+use certda_net::{ConnectionOwner, RateLimiter};
 use connection_limit::ConnectionLimitMonitor;
 use load::LoadMonitor;
 use memory::*;
 use parking_lot::Mutex;
+use pool::MemoryPool;
 use read_rate::{Cost, CostLimiter, ReadRate};
-use scheduler::{Scheduler, WorkClass};
+use scheduler::Scheduler;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -67,7 +64,6 @@ const PENALTY: Cost = Cost {
 pub(crate) struct Admission {
     pub load: LoadMonitor,
     pub write_lag: write_lag::WriteLag,
-    pub backlog: backlog::Backlog,
     pub connection_limit: ConnectionLimitMonitor,
     pub proof_downloads: proof_downloads::ProofDownloads,
     scheduler: Scheduler,
@@ -79,10 +75,7 @@ pub(crate) struct Admission {
     accounts: Mutex<BTreeMap<AppId, Arc<AppAccount>>>,
     peers: Vec<PeerAccount>,
     next_connection_id: AtomicU64,
-    small_frames: SmallBufferPool,
-    large_frames: LargeBufferPool,
-    small_buffers: SmallBufferPool,
-    large_responses: LargeBufferPool,
+    pool: Arc<MemoryPool>,
     stored_fragments: ByteBudget,
 }
 
@@ -93,23 +86,6 @@ struct PeerAccount {
     response_budget: ByteBudget,
     proofs: Mutex<RateLimiter>,
     rate: Mutex<CostLimiter>,
-}
-
-fn check_frame_size(reservation: &Reservation, max_size: usize) -> Result<(), Refusal> {
-    let refusal = Refusal::FrameTooLarge {
-        size: reservation.frame_bytes as u64,
-        max_size: max_size as u64,
-    };
-    (reservation.frame_bytes <= max_size)
-        .then_some(())
-        .ok_or(refusal)
-}
-
-/// Returns the bytes that the request counts for.
-async fn reserve_sender_memory(budget: &ByteBudget, reservation: &Reservation) -> usize {
-    let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
-    reservation.hold(budget.acquire(byte_count).await);
-    byte_count
 }
 
 impl Admission {
@@ -131,13 +107,16 @@ impl Admission {
                 PEER_BURST,
             )),
         };
-        let create_pool = |min_bytes: usize, max_buffer_bytes| {
-            LargeBufferPool::new(min_bytes.max(MIN_LARGE_BUFFER_COUNT * max_buffer_bytes))
-        };
+        let capacities = [
+            SMALL_FRAME_POOL_BYTES,
+            BACKLOG_BYTES,
+            SMALL_BUFFER_POOL_BYTES,
+            MIN_LARGE_FRAME_POOL_BYTES.max(MIN_LARGE_BUFFER_COUNT * max_app_frame_bytes),
+            MIN_LARGE_RESPONSE_POOL_BYTES.max(MIN_LARGE_BUFFER_COUNT * max_response_bytes),
+        ];
         Self {
             load: LoadMonitor::default(),
             write_lag: write_lag::WriteLag::new(network.parameters().clock_allowance),
-            backlog: backlog::Backlog::default(),
             connection_limit: ConnectionLimitMonitor::default(),
             scheduler: Scheduler::new(ReadRate::new(limits)),
             excess_owners: excess_owners::ExcessOwners::default(),
@@ -150,10 +129,7 @@ impl Admission {
                 .map(create_peer)
                 .collect(),
             next_connection_id: AtomicU64::new(0),
-            small_frames: SmallBufferPool::new(SMALL_FRAME_POOL_BYTES),
-            large_frames: create_pool(MIN_LARGE_FRAME_POOL_BYTES, max_app_frame_bytes),
-            small_buffers: SmallBufferPool::new(SMALL_BUFFER_POOL_BYTES),
-            large_responses: create_pool(MIN_LARGE_RESPONSE_POOL_BYTES, max_response_bytes),
+            pool: Arc::new(MemoryPool::new(capacities)),
             stored_fragments: ByteBudget::new(STORED_FRAGMENT_BUDGET_BYTES),
             proof_downloads: proof_downloads::ProofDownloads::default(),
         }
@@ -166,7 +142,7 @@ impl Admission {
 
     pub fn open_connection(&self, owner: ConnectionOwner) -> Arc<ConnectionAccount> {
         let id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
-        ConnectionAccount::new(id, owner)
+        ConnectionAccount::new(id, owner, &self.pool)
     }
 
     /// Returns the app's one account, whatever connection it is on, with `quota` in force.
@@ -203,90 +179,6 @@ impl Admission {
             account.charge_bytes(byte_count);
             account.charge_requests(1);
         }
-    }
-
-    pub fn check_anonymous_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
-        check_frame_size(reservation, SMALL_FRAME_BYTES)
-    }
-
-    pub async fn reserve_anonymous_frame(
-        &self,
-        connection: &Arc<ConnectionAccount>,
-        reservation: &Reservation,
-    ) {
-        let byte_count = reserve_sender_memory(&connection.anonymous_frames, reservation).await;
-        reservation.hold_buffer(self.small_buffers.reserve_buffer(connection, byte_count));
-    }
-
-    /// Like `admit_app_frame`, for a small frame that need not wait.
-    pub fn try_admit_app_frame(
-        &self,
-        connection: &Arc<ConnectionAccount>,
-        account: &FrameAccount,
-        reserved_frames: &ReservedFrames,
-        reservation: &Reservation,
-    ) -> Option<()> {
-        if reservation.frame_bytes > SMALL_FRAME_BYTES || !account.get_frame_delay().is_zero() {
-            return None;
-        }
-        account.record_use(connection);
-        let byte_count = reservation.frame_bytes + REQUEST_OVERHEAD_BYTES;
-        reservation.hold(account.frame_budget.try_acquire(byte_count)?);
-        self.backlog.try_admit_frame(reserved_frames, reservation)?;
-        reservation.hold_buffer(self.small_frames.reserve_buffer(connection, byte_count));
-        Some(())
-    }
-
-    /// `account` is that of the connection's owner.
-    pub async fn admit_app_frame(
-        &self,
-        connection: &Arc<ConnectionAccount>,
-        account: &FrameAccount,
-        reserved_frames: &ReservedFrames,
-        reservation: &Reservation,
-    ) -> Result<(), Refusal> {
-        check_frame_size(reservation, self.max_app_frame_bytes)?;
-        sleep_unless_zero(account.get_frame_delay()).await;
-        account.record_use(connection);
-        let byte_count = reserve_sender_memory(&account.frame_budget, reservation).await;
-        let frame_bytes = reservation.frame_bytes;
-        reservation.hold_buffer(if frame_bytes > SMALL_FRAME_BYTES {
-            let (class, pool) = (WorkClass::FrameBuffer, &self.large_frames);
-            (self.reserve_large_buffer(class, pool, connection, frame_bytes)).await
-        } else {
-            self.backlog.admit_frame(reserved_frames, reservation).await;
-            self.small_frames.reserve_buffer(connection, byte_count)
-        });
-        Ok(())
-    }
-
-    pub async fn admit_peer_frame(
-        &self,
-        peer: ValidatorIndex,
-        reservation: &Reservation,
-    ) -> Result<(), Refusal> {
-        check_frame_size(reservation, self.max_peer_frame_bytes)?;
-        let account = self.get_peer_account(peer)?;
-        let delay = account.rate.lock().charge(Cost {
-            request_count: 1,
-            byte_count: reservation.frame_bytes,
-        });
-        sleep_unless_zero(delay).await;
-        reserve_sender_memory(&account.frame_budget, reservation).await;
-        Ok(())
-    }
-
-    /// Waits for `byte_count` of `pool`, which the waiting owners share equally by bytes.
-    async fn reserve_large_buffer(
-        &self,
-        class: WorkClass,
-        pool: &LargeBufferPool,
-        connection: &Arc<ConnectionAccount>,
-        byte_count: usize,
-    ) -> BufferPermit {
-        let cost = Cost::from_bytes(byte_count);
-        let _job = self.scheduler.start_job(class, connection, cost).await;
-        pool.reserve_buffer(connection, byte_count).await
     }
 
     fn get_peer_account(&self, peer: ValidatorIndex) -> Result<&PeerAccount, Refusal> {

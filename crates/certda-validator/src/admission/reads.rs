@@ -3,11 +3,12 @@
 //! No reader holds anything that others wait for, except a share of the pool of large responses.
 //! That pool evicts slow readers, and fragment lists become short so that they do not need it.
 
-use super::budget::{Reservation, acquire_permits};
+use super::budget::acquire_permits;
 use super::connection::{ConnectionAccount, LARGE_RESPONSE_BUDGET_BYTES};
+use super::pool::Share;
 use super::read_rate::Cost;
 use super::scheduler::{ReadKind, WorkClass};
-use super::{Admission, PENALTY};
+use super::{Admission, PENALTY, Reservation};
 use certda_core::{FRAGMENT_LIST_BYTES, Refusal, Response};
 use certda_net::ConnectionOwner;
 use std::sync::Arc;
@@ -80,6 +81,9 @@ impl Admission {
         reservation: &Reservation,
         read: impl Fn(ReadLimits) -> F + Sync,
     ) -> Result<Response, Refusal> {
+        if reservation.is_excess_read {
+            return Err(Refusal::Overloaded);
+        }
         let _tracked_read = (kind.has_fragments()).then(|| connection.track_fragment_read());
         let read_rate = self.update_read_rate();
         let is_excess =
@@ -225,11 +229,11 @@ impl Admission {
     }
 
     fn select_list_bytes(&self, connection: &ConnectionAccount, read_rate: Option<u64>) -> usize {
-        let free_bytes = self.large_responses.get_free_bytes();
-        let allowed_bytes = if free_bytes > self.large_responses.get_capacity() / 2 {
+        let free_bytes = self.pool.get_free_bytes(Share::LargeResponses);
+        let allowed_bytes = if free_bytes > self.pool.get_capacity(Share::LargeResponses) / 2 {
             u64::MAX
         } else if free_bytes < LARGE_RESPONSE_BUDGET_BYTES {
-            self.large_responses.evict_lagging_connections();
+            self.pool.evict_lagging_holders(Share::LargeResponses);
             0
         } else {
             (connection.get_moved_bytes() / MOVED_BYTES_PER_BUFFERED_BYTE)
@@ -247,17 +251,21 @@ impl Admission {
         reservation: &Reservation,
     ) -> bool {
         if byte_count <= SMALL_RESPONSE_BYTES {
-            reservation.hold_buffer(self.small_buffers.reserve_buffer(connection, byte_count));
+            reservation.hold((self.pool).reserve_small_buffer(
+                Share::SmallReads,
+                connection,
+                byte_count,
+            ));
         } else if let Some(peer) = self.find_peer_account(connection) {
             let Some(permit) = peer.response_budget.try_acquire(byte_count) else {
                 return false;
             };
             reservation.hold(permit);
         } else if let Some(own_permit) = connection.large_responses.try_acquire(byte_count)
-            && let Some(permit) = (self.large_responses).try_reserve_buffer(connection, byte_count)
+            && let Some(permit) =
+                (self.pool).try_reserve_buffer(Share::LargeResponses, connection, byte_count)
         {
-            reservation.hold(own_permit);
-            reservation.hold_buffer(permit);
+            reservation.hold((own_permit, permit));
         } else {
             return false;
         }
@@ -279,7 +287,7 @@ impl Admission {
             false => WorkClass::ResponseBuffer,
         };
         let buffer =
-            self.reserve_large_buffer(class, &self.large_responses, connection, byte_count);
-        reservation.hold_buffer(buffer.await);
+            self.reserve_large_buffer(class, Share::LargeResponses, connection, byte_count);
+        reservation.hold(buffer.await);
     }
 }

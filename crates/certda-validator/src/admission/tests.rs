@@ -4,6 +4,7 @@ mod frames;
 mod memory_sum;
 mod read_floods;
 
+use super::pool::Share;
 use super::*;
 use certda_core::testing::{create_admin_key, create_network, create_placeholder_fragment};
 use certda_core::{
@@ -96,7 +97,7 @@ async fn read_as(
             ReadOutput::Response(Response::Fragments(List(answers)))
         }))
     };
-    let reservation = Reservation::new(0);
+    let reservation = Reservation::default();
     match admission
         .run_read(connection, kind, &reservation, read)
         .await?
@@ -149,7 +150,8 @@ async fn slow_readers_in_bounded_memory_do_not_block_another_reader() {
                 delay.as_millis() <= max_delay_ms,
                 "{fragment_bytes}: {delay:?}"
             );
-            let max_bytes = admission.large_responses.get_capacity() + SMALL_BUFFER_POOL_BYTES;
+            let max_bytes =
+                admission.pool.get_capacity(Share::LargeResponses) + SMALL_BUFFER_POOL_BYTES;
             assert!(unread_bytes.load(Ordering::Relaxed) <= max_bytes);
         }
         assert!(!connection.is_evicted());
@@ -237,11 +239,10 @@ async fn slow_proof_downloads_are_bounded_and_served_in_order() {
 
     let started_at = Instant::now();
     let codec = create_network(28, Parameters::default()).codec();
-    let list = Reservation::new(FRAGMENT_LIST_BYTES + codec.compute_fragment_length(64 << 20));
+    let list_bytes = FRAGMENT_LIST_BYTES + codec.compute_fragment_length(64 << 20);
     let admit_frame = |frame| admission.admit_peer_frame(ValidatorIndex(1), frame);
-    assert_eq!(admit_frame(&list).await, Ok(()));
-    let large_frame = Reservation::new(PROOF_BYTES);
-    assert!(admit_frame(&large_frame).await.is_err());
+    let _list_frame = admit_frame(list_bytes).await.unwrap();
+    assert!(admit_frame(PROOF_BYTES).await.is_err());
     let downloads = &admission.proof_downloads;
     (downloads.run_download(SMALL_PROOF_BYTES, || std::future::ready(()))).await;
     assert_eq!(started_at.elapsed(), Duration::ZERO);
@@ -265,7 +266,7 @@ async fn unread_metadata_responses_are_bounded() {
         (ConnectionOwner::Peer(ValidatorIndex(0)), 4 + 16),
     ] {
         let admission = create_admission();
-        let reservations: Vec<_> = (0..200).map(|_| Reservation::new(0)).collect();
+        let reservations: Vec<_> = (0..200).map(|_| Reservation::default()).collect();
         let results = join_all(reservations.iter().map(async |reservation| {
             let read = |_| async {
                 let cause = "x".repeat(RESPONSE_BYTES);
@@ -289,7 +290,7 @@ async fn a_source_with_many_connections_puts_little_debt_ahead_of_another() {
     let admission = create_admission();
     admission.load.record_upload(0);
     let read_metadata = async |host| {
-        let (connection, reservation) = (open_connection(&admission, host), Reservation::new(0));
+        let (connection, reservation) = (open_connection(&admission, host), Reservation::default());
         let read = |_| async { Ok(ReadOutput::Response(Response::Done)) };
         admission
             .run_read(&connection, ReadKind::Metadata, &reservation, read)
@@ -353,7 +354,7 @@ async fn a_client_read_does_not_queue_behind_the_reads_of_all_repairers() {
         (admission.run_read(
             connection,
             ReadKind::FragmentList,
-            &Reservation::new(0),
+            &Reservation::default(),
             read,
         ))
         .await

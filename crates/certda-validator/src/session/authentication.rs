@@ -30,18 +30,13 @@ impl ValidatorSession {
         if state.apps.len() >= MAX_APP_COUNT {
             return Err(Refusal::Overloaded);
         }
-        if state.peer.is_none() && state.owner_account.is_none() {
+        if state.peer.is_none() && state.owner.is_none() {
             state.set_owner(&self.connection, account.clone());
         }
-        let first_app = (state.first_app.get_or_insert_with(|| account.clone())).clone();
-        let is_repeated = state.apps.insert(app_id, account).is_some();
-        let owner_account = first_app.get_frame_account(state.apps.len() > 1);
-        state.owner_account = Some(owner_account.clone());
-        if is_repeated {
+        match state.apps.insert(app_id, account) {
             // Proving a key twice on one connection only uses up CPU.
-            owner_account.charge_refusal(&self.connection, &Refusal::InvalidAuthentication, 0);
-        } else {
-            self.reserved_frames.add_app();
+            Some(_) => state.charge_wasted_frame(&self.connection, 0),
+            None => self.connection.add_guaranteed_frames(),
         }
         Ok(())
     }

@@ -33,7 +33,6 @@ impl ValidatorSession {
         reservation: &Reservation,
     ) -> Result<Response, Refusal> {
         let validator = &self.validator;
-        (validator.admission.backlog).admit_read(&self.reserved_frames, reservation)?;
         match request {
             Request::PromiseRound(round) => {
                 let account = self.get_account(round.app_id).await?;

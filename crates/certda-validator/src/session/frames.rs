@@ -1,7 +1,7 @@
-//! Which account pays for a connection's frames.
+//! Which account pays for a connection's frames and refused requests.
 
 use super::{SessionState, ValidatorSession};
-use crate::admission::{AppAccount, ConnectionAccount, FrameAccount, Reservation};
+use crate::admission::{AppAccount, ConnectionAccount, Reservation};
 use certda_core::Refusal;
 use certda_net::{ConnectionOwner, RequestMetadata};
 use std::sync::Arc;
@@ -14,47 +14,56 @@ impl SessionState {
     }
 
     /// An owner's connections divide its share, so a shared one moves to its app with the fewest others.
-    fn select_owner(&mut self, connection: &ConnectionAccount) {
-        let other_count = (self.owner.as_ref()).map_or(0, |(app, _)| app.count_connections() - 1);
+    /// Returns `None` for a peer and for an anonymous client.
+    fn select_owner(&mut self, connection: &ConnectionAccount) -> Option<&Arc<AppAccount>> {
+        let (owner, _) = self.owner.as_ref().filter(|_| self.peer.is_none())?;
+        let other_count = owner.count_connections() - 1;
         if other_count > 0
-            && self.peer.is_none()
             && let Some(app) = self.apps.values().min_by_key(|app| app.count_connections())
             && app.count_connections() < other_count
         {
             self.set_owner(connection, app.clone());
         }
+        self.owner.as_ref().map(|(app, _)| app)
     }
 
-    /// A shared connection leaves an account that other connections use, for that of another of its
-    /// apps. So only a holder of all its apps' keys can slow it from elsewhere.
-    fn select_frame_account(
-        &mut self,
-        connection: &ConnectionAccount,
-    ) -> Option<Arc<FrameAccount>> {
-        let account = self.owner_account.as_mut()?;
-        if self.apps.len() > 1 && !account.try_claim(connection) {
-            let mut accounts = self.apps.values().map(|app| app.get_frame_account(true));
-            if let Some(unused) = accounts.find(|other| other.try_claim(connection)) {
-                *account = unused.clone();
+    /// Charges a refused frame to the connection's app with the least debt for refusals, and pauses the
+    /// connection for that debt. So only a holder of all its apps' keys can lengthen the pause.
+    pub(super) fn charge_wasted_frame(&self, connection: &ConnectionAccount, frame_bytes: usize) {
+        let apps = || self.apps.values();
+        let payer = (apps().find(|app| app.get_refusal_delay().is_zero()))
+            .or_else(|| apps().min_by_key(|app| app.get_refusal_delay()));
+        if let Some(payer) = payer {
+            payer.charge_refusal(frame_bytes);
+            if apps().all(|app| !app.get_refusal_delay().is_zero()) {
+                connection.pause(payer.get_refusal_delay());
             }
         }
-        Some(account.clone())
     }
+}
+
+/// Whether the sender could have avoided `refusal`, and no quota has paid for it.
+fn is_avoidable(refusal: &Refusal) -> bool {
+    use Refusal::*;
+    matches!(
+        refusal,
+        QuotaExceeded { .. }
+            | TooManyUnresolved { .. }
+            | BlobTooLarge { .. }
+            | InvalidAuthentication
+            | InvalidGrant { .. }
+            | InvalidFragment { .. }
+            | UnknownApp { .. }
+            | NotAValidator
+    )
 }
 
 impl ValidatorSession {
     /// Admits an app's frame that has nothing to wait for. After `None`, call `wait_for_admission`.
     pub(super) fn try_admit_frame(&self, metadata: &RequestMetadata) -> Option<Reservation> {
-        let account = {
-            let mut state = self.state.lock();
-            state.select_owner(&self.connection);
-            let account = state.select_frame_account(&self.connection);
-            account.filter(|_| state.peer.is_none())?
-        };
-        let reservation = Reservation::new(metadata.payload_bytes);
-        let (connection, reserved_frames) = (&self.connection, &self.reserved_frames);
-        let admission = &self.validator.admission;
-        admission.try_admit_app_frame(connection, &account, reserved_frames, &reservation)?;
+        self.state.lock().select_owner(&self.connection)?;
+        let reservation =
+            (self.validator.admission).try_admit_app_frame(&self.connection, metadata)?;
         (self.validator.metrics.client_request_bytes).inc_by(metadata.payload_bytes as u64);
         Some(reservation)
     }
@@ -64,10 +73,34 @@ impl ValidatorSession {
         &self,
         metadata: RequestMetadata,
     ) -> Result<Reservation, Refusal> {
-        let reservation = Reservation::new(metadata.payload_bytes);
-        let admitted = self.reserve_frame(&reservation).await;
-        admitted.inspect_err(|refusal| self.validator.metrics.count_refusal(refusal))?;
-        Ok(reservation)
+        let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
+        let (connection, frame_bytes) = (&self.connection, metadata.payload_bytes);
+        let (peer, owner, authentication_refusal) = {
+            let mut state = self.state.lock();
+            let owner = state.select_owner(connection).cloned();
+            (state.peer, owner, state.authentication_refusal.clone())
+        };
+        match peer {
+            Some(_) => metrics.peer_request_bytes.inc_by(frame_bytes as u64),
+            None => metrics.client_request_bytes.inc_by(frame_bytes as u64),
+        };
+        let result = match (peer, owner, authentication_refusal) {
+            (Some(peer), ..) => admission.admit_peer_frame(peer, frame_bytes).await,
+            (_, Some(owner), _) => (admission.admit_app_frame(connection, &owner, &metadata)).await,
+            (.., None) => {
+                admission
+                    .admit_anonymous_frame(connection, frame_bytes)
+                    .await
+            }
+            (.., Some(refusal)) => {
+                admission.wait_for_penalty(connection).await;
+                (admission
+                    .admit_anonymous_frame(connection, frame_bytes)
+                    .await)
+                    .or(Err(refusal))
+            }
+        };
+        result.inspect_err(|refusal| metrics.count_refusal(refusal))
     }
 
     /// Counts `refusal`, and makes its sender pay if it could have avoided it.
@@ -79,42 +112,12 @@ impl ValidatorSession {
     ) {
         self.validator.metrics.count_refusal(refusal);
         let state = self.state.lock();
-        if let Some(account) = &state.owner_account {
-            account.charge_refusal(&self.connection, refusal, frame_bytes);
+        match state.peer {
+            Some(peer) if !is_completion => self.validator.admission.charge_peer_penalty(peer),
+            None if is_avoidable(refusal) => {
+                state.charge_wasted_frame(&self.connection, frame_bytes)
+            }
+            _ => {}
         }
-        if let Some(peer) = state.peer.filter(|_| !is_completion) {
-            self.validator.admission.charge_peer_penalty(peer);
-        }
-    }
-
-    async fn reserve_frame(&self, reservation: &Reservation) -> Result<(), Refusal> {
-        let (admission, metrics) = (&self.validator.admission, &self.validator.metrics);
-        let (peer, owner_account) = {
-            let mut state = self.state.lock();
-            state.select_owner(&self.connection);
-            (state.peer, state.select_frame_account(&self.connection))
-        };
-        let frame_bytes = reservation.frame_bytes as u64;
-        if let Some(peer) = peer {
-            metrics.peer_request_bytes.inc_by(frame_bytes);
-            return admission.admit_peer_frame(peer, reservation).await;
-        }
-        metrics.client_request_bytes.inc_by(frame_bytes);
-        if let Some(account) = owner_account {
-            let (connection, reserved_frames) = (&self.connection, &self.reserved_frames);
-            return (admission.admit_app_frame(connection, &account, reserved_frames, reservation))
-                .await;
-        }
-        let authentication_refusal = self.state.lock().authentication_refusal.clone();
-        if let Err(refusal) = admission.check_anonymous_frame(reservation) {
-            return Err(authentication_refusal.unwrap_or(refusal));
-        }
-        if authentication_refusal.is_some() {
-            admission.wait_for_penalty(&self.connection).await;
-        }
-        admission
-            .reserve_anonymous_frame(&self.connection, reservation)
-            .await;
-        Ok(())
     }
 }

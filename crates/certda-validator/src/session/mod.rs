@@ -4,7 +4,7 @@ mod authentication;
 mod dispatch;
 mod frames;
 
-use crate::admission::{AppAccount, ConnectionAccount, FrameAccount, Reservation, ReservedFrames};
+use crate::admission::{AppAccount, ConnectionAccount, Reservation};
 use crate::validator::Validator;
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{
@@ -22,7 +22,6 @@ struct ValidatorSession {
     connection: Arc<ConnectionAccount>,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
-    reserved_frames: ReservedFrames,
     /// Makes a repairer's `GetNeeds` see the effect of its earlier `StoreFragments`.
     repair_order: tokio::sync::Mutex<()>,
 }
@@ -30,9 +29,6 @@ struct ValidatorSession {
 #[derive(Default)]
 struct SessionState {
     apps: BTreeMap<AppId, Arc<AppAccount>>,
-    first_app: Option<Arc<AppAccount>>,
-    /// Of one of `apps`. The connection's buffers and refused requests are charged to it.
-    owner_account: Option<Arc<FrameAccount>>,
     /// The app of `ConnectionOwner::App`, and the result of its `track_connection`.
     owner: Option<(Arc<AppAccount>, Arc<()>)>,
     peer: Option<ValidatorIndex>,
@@ -51,7 +47,6 @@ impl Service for Validator {
             validator: self,
             binding,
             state: Mutex::default(),
-            reserved_frames: ReservedFrames::default(),
             repair_order: tokio::sync::Mutex::default(),
         })
     }

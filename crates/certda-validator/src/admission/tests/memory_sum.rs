@@ -10,13 +10,19 @@ fn list_pool_bytes(validator_count: u8) -> [(&'static str, usize); 8] {
     let peer = &admission.peers[0];
     [
         ("Connections", connection_bytes),
-        ("Apps' small frames", SMALL_FRAME_POOL_BYTES),
-        ("Apps' larger frames", admission.large_frames.get_capacity()),
+        ("Apps' small frames", SMALL_FRAME_POOL_BYTES + BACKLOG_BYTES),
+        (
+            "Apps' larger frames",
+            admission.pool.get_capacity(Share::LargeFrames),
+        ),
         (
             "Anonymous requests and small responses",
             SMALL_BUFFER_POOL_BYTES,
         ),
-        ("Larger responses", admission.large_responses.get_capacity()),
+        (
+            "Larger responses",
+            admission.pool.get_capacity(Share::LargeResponses),
+        ),
         (
             "Stored fragments being loaded",
             2 * admission.stored_fragments.get_capacity(),

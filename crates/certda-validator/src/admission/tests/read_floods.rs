@@ -57,8 +57,10 @@ fn spawn_read_flood(
             let mut ticks = interval(Duration::from_millis(20));
             loop {
                 ticks.tick().await;
-                let frame = Reservation::new(frame_bytes);
-                (admission.reserve_anonymous_frame(&connection, &frame)).await;
+                let frame = admission
+                    .admit_anonymous_frame(&connection, frame_bytes)
+                    .await
+                    .unwrap();
                 assert!(!connection.is_evicted());
                 counts.frame_count.fetch_add(1, Ordering::Relaxed);
                 let (admission, connection, counts) =
