@@ -33,6 +33,16 @@ def parse_elements(source: str, name: str) -> list[int]:
     return [value * pow(BLST_RADIX, -1, P) % P for value in values]
 
 
+def compute_square_root(square: list[int]) -> list[int]:
+    """Both polynomials are monic, with the constant coefficient first."""
+    degree = len(square) // 2
+    root = [0] * degree + [1]
+    for index in reversed(range(degree)):
+        known = sum(root[i] * root[degree + index - i] for i in range(index + 1, degree))
+        root[index] = (square[degree + index] - known) * pow(2, -1, P) % P
+    return root
+
+
 def generate_lines(source: str, limb_bits: int, limb_count: int) -> Iterator[str]:
     base, radix_bits = 1 << limb_bits, limb_bits * limb_count
     radix = 1 << radix_bits
@@ -63,6 +73,7 @@ def generate_lines(source: str, limb_bits: int, limb_count: int) -> Iterator[str
     for name, value in [
         ("ONE", 1),
         ("BETA", BETA),
+        ("BETA_SQUARED", BETA**2),
         ("ISOGENOUS_A", a),
         ("ISOGENOUS_B", b),
         ("ISOGENOUS_3B", 3 * b),
@@ -70,13 +81,12 @@ def generate_lines(source: str, limb_bits: int, limb_count: int) -> Iterator[str
         ("ROOT_OF_MINUS_Z", pow(P - SSWU_Z, (P + 1) // 4, P)),
     ]:
         yield f"pub const {name}: Limbs = {format_element(value)};"
-    for name, blst_name, omitted_coefficients in [
-        ("X_NUMERATOR", "x_num", []),
-        ("X_DENOMINATOR", "x_den", [1]),
-        ("Y_NUMERATOR", "y_num", []),
-        ("Y_DENOMINATOR", "y_den", [1]),
+    x_denominator = [*parse_elements(source, "isogeny_map_x_den"), 1]
+    for name, values in [
+        ("X_NUMERATOR", parse_elements(source, "isogeny_map_x_num")),
+        ("Y_NUMERATOR", parse_elements(source, "isogeny_map_y_num")),
+        ("KERNEL_POLYNOMIAL", compute_square_root(x_denominator)),
     ]:
-        values = parse_elements(source, f"isogeny_map_{blst_name}") + omitted_coefficients
         yield f"pub const {name}: [Limbs; {len(values)}] = ["
         yield from (f"    {format_element(value)}," for value in values)
         yield "];"

@@ -2,7 +2,8 @@
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
-use crate::{Backend, PairingFactor, Point, SignedMessage, WeightedPoint};
+use crate::element::Element;
+use crate::{Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::{SecretKey, Signature};
 use blst::{BLST_ERROR, MultiPoint, blst_fp, blst_fp12, blst_p1, blst_scalar};
 use std::ptr::null;
@@ -26,24 +27,19 @@ impl Backend for Blst {
         "blst"
     }
 
-    fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {
-        self.map_to_group(&expand_messages(messages, domain))
-    }
-
     fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point> {
         convert_to_affine(&inputs.iter().map(map_input).collect::<Vec<_>>())
     }
 
     fn sign_messages(
         &self,
-        messages: &[&[u8]],
+        messages: &[HintedMessage],
         domain: &[u8],
         key: &SecretKey,
     ) -> Vec<SignedMessage> {
-        let inputs = expand_messages(messages, domain);
-        convert_signed_messages(
-            (inputs.iter().map(|input| sign_input(input, key.into()))).collect(),
-        )
+        // blst's map takes no hint.
+        let inputs = (messages.iter()).map(|(message, _)| expand_message(message, domain));
+        convert_signed_messages(inputs.map(|input| sign_input(&input, key.into())).collect())
     }
 
     fn decompress_points(&self, encodings: &[[u8; 48]]) -> Vec<Result<Point, BLST_ERROR>> {
@@ -83,23 +79,20 @@ impl Backend for Blst {
 }
 
 /// RFC 9380's `expand_message_xmd` with SHA-256, for two field elements.
-pub fn expand_messages(messages: &[&[u8]], domain: &[u8]) -> Vec<[u8; 128]> {
-    let expand_message = |message: &&[u8]| {
-        let mut bytes = [0; 128];
-        // SAFETY: each pointer comes with its slice's length.
-        unsafe {
-            blst::blst_expand_message_xmd(
-                bytes.as_mut_ptr(),
-                bytes.len(),
-                message.as_ptr(),
-                message.len(),
-                domain.as_ptr(),
-                domain.len(),
-            );
-        }
-        bytes
-    };
-    messages.iter().map(expand_message).collect()
+pub fn expand_message(message: &[u8], domain: &[u8]) -> [u8; 128] {
+    let mut bytes = [0; 128];
+    // SAFETY: each pointer comes with its slice's length.
+    unsafe {
+        blst::blst_expand_message_xmd(
+            bytes.as_mut_ptr(),
+            bytes.len(),
+            message.as_ptr(),
+            message.len(),
+            domain.as_ptr(),
+            domain.len(),
+        );
+    }
+    bytes
 }
 
 /// Returns the hash and its signature.
@@ -112,30 +105,11 @@ pub fn sign_input(input: &[u8; 128], key: &blst_scalar) -> [blst_p1; 2] {
 }
 
 pub fn map_input(input: &[u8; 128]) -> blst_p1 {
-    let [first, second] = [&input[..64], &input[64..]].map(reduce_integer);
+    let [first, second] = [&input[..64], &input[64..]].map(|half| Element::reduce_bytes(half).0);
     let mut point = blst_p1::default();
     // SAFETY: all pointers are references.
     unsafe { blst::blst_map_to_g1(&mut point, &first, &second) };
     point
-}
-
-/// Reduces a big-endian integer of 64 bytes modulo `p`.
-fn reduce_integer(bytes: &[u8]) -> blst_fp {
-    let [high, low] = [&bytes[..32], &bytes[32..]].map(|half| {
-        let (mut padded, mut element) = ([0; 48], blst_fp::default());
-        padded[16..].copy_from_slice(half);
-        // SAFETY: blst reads exactly 48 bytes.
-        unsafe { blst::blst_fp_from_bendian(&mut element, padded.as_ptr()) };
-        element
-    });
-    let [mut factor, mut product, mut sum] = [blst_fp::default(); 3];
-    // SAFETY: blst reads exactly six words, and the other pointers are references.
-    unsafe {
-        blst::blst_fp_from_uint64(&mut factor, [0, 0, 0, 0, 1, 0].as_ptr());
-        blst::blst_fp_mul(&mut product, &high, &factor);
-        blst::blst_fp_add(&mut sum, &product, &low);
-    }
-    sum
 }
 
 pub fn decompress_point(encoding: &[u8; 48]) -> Result<Point, BLST_ERROR> {

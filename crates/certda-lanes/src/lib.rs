@@ -6,12 +6,21 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+mod element;
 mod fallback;
+#[cfg_attr(
+    not(target_arch = "x86_64"),
+    expect(dead_code, reason = "only lanes apply hints")
+)]
+mod hint;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod key_digits;
 mod lines;
 mod self_test;
 
+pub use hint::{HintedMessage, RootHint, compute_root_hint};
 pub use lines::{Lines, PairingFactor};
 
 use blst::min_sig::SecretKey;
@@ -56,16 +65,20 @@ pub trait Backend: Sync {
     fn get_name(&self) -> &'static str;
 
     /// Hashes to G1 as RFC 9380 does for the suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
-    fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point>;
+    fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {
+        let inputs = (messages.iter()).map(|message| fallback::expand_message(message, domain));
+        self.map_to_group(&Vec::from_iter(inputs))
+    }
 
     /// Maps the outputs of RFC 9380's `expand_message` to G1. No known message leads to the
     /// exceptional cases of the map, so they can be tested only through this step.
     fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point>;
 
-    /// Hashes each message, and multiplies the hash by `key` in constant time.
+    /// Hashes each message, and multiplies the hash by `key` in constant time. A hint changes only
+    /// the time that this takes.
     fn sign_messages(
         &self,
-        messages: &[&[u8]],
+        messages: &[HintedMessage],
         domain: &[u8],
         key: &SecretKey,
     ) -> Vec<SignedMessage>;

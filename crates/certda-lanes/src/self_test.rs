@@ -1,8 +1,9 @@
 //! A known-answer test of every operation, in every lane. It takes about a millisecond.
 
-use crate::{Backend, Lines};
+use crate::{Backend, Lines, compute_root_hint};
 use blst::min_sig::{SecretKey, Signature};
 
+const DOMAIN: &[u8] = b"self-test";
 /// Eight messages fill the lanes, and the other two take the layout for short batches.
 const MESSAGE_COUNT: u8 = 10;
 /// The result of [`compute_checksum`] with blst.
@@ -18,7 +19,15 @@ pub fn run_self_test(backend: &dyn Backend) -> bool {
 fn compute_checksum(backend: &dyn Backend) -> Option<[u8; 32]> {
     let key = SecretKey::key_gen(&[1; 32], &[]).ok()?;
     let bytes: Vec<u8> = (0..MESSAGE_COUNT).collect();
-    let signed = backend.sign_messages(&bytes.chunks(1).collect::<Vec<_>>(), b"self-test", &key);
+    // The first vector has no hints, and the last one has.
+    let create_hint =
+        |message: &[u8]| (message[0] >= 8).then(|| compute_root_hint(message, DOMAIN));
+    let messages = Vec::from_iter(
+        bytes
+            .chunks(1)
+            .map(|message| (message, create_hint(message))),
+    );
+    let signed = backend.sign_messages(&messages, DOMAIN, &key);
     let encodings: Vec<_> = (signed.iter())
         .map(|signed| Signature::from(signed.signature).compress())
         .collect();

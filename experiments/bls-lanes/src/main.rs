@@ -1,5 +1,5 @@
 //! Prints thread CPU time in microseconds for each item. Every case runs once in each round, so
-//! that all see the same noise.
+//! that all see the same noise. An argument selects the cases whose name contains it.
 
 mod signers;
 
@@ -55,6 +55,9 @@ fn main() {
     let key = &SecretKey::key_gen(&[7; 32], &[]).expect("the seed has 32 bytes");
     let buffers: Vec<_> = (0..=u8::MAX).map(|byte| [byte; 120]).collect();
     let messages = &Vec::from_iter(buffers.iter().map(|buffer| buffer.as_slice()));
+    let unhinted = &Vec::from_iter(messages.iter().map(|message| (*message, None)));
+    let compute_hint = |message: &[u8]| certda_lanes::compute_root_hint(message, DOMAIN);
+    let hinted = &Vec::from_iter(messages.iter().map(|m| (*m, Some(compute_hint(m)))));
     let points = &signers::sign_singly(messages, DOMAIN, key);
     let sign_in_blst = |n| signers::sign_with_key_in_blst(lanes, &messages[..n], DOMAIN, key);
     assert_eq!(&sign_in_blst(messages.len()), points);
@@ -73,6 +76,9 @@ fn main() {
         create_case("sign, singly in blst".into(), |n| {
             signers::sign_singly(&messages[..n], DOMAIN, key)
         }),
+        create_case("signing hint, blst".into(), |n| {
+            Vec::from_iter(messages[..n].iter().copied().map(compute_hint))
+        }),
         create_case("sign, key inside blst".into(), sign_in_blst),
     ];
     let avx2 = detect_avx2_backend().expect("the CPU lacks AVX2");
@@ -84,7 +90,10 @@ fn main() {
                 backend.multiply_pairings(&factors[..n])
             }),
             create_case(format!("sign, {name}"), move |n| {
-                backend.sign_messages(&messages[..n], DOMAIN, key)
+                backend.sign_messages(&unhinted[..n], DOMAIN, key)
+            }),
+            create_case(format!("sign with hints, {name}"), move |n| {
+                backend.sign_messages(&hinted[..n], DOMAIN, key)
             }),
             create_case(format!("hash, {name}"), move |n| {
                 backend.hash_messages(&messages[..n], DOMAIN)
@@ -103,6 +112,8 @@ fn main() {
             }),
         ]);
     }
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    cases.retain(|case| case.0.contains(&filter));
     cases.sort_by(|left, right| left.0.cmp(&right.0));
     print_times(&cases);
 }

@@ -105,6 +105,13 @@ fn mask_limb(column: __m256i) -> __m256i {
     _mm256_and_si256(column, splat_word(LIMB_MASK))
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+fn permute_lanes(words: __m256i, indexes: [i64; LANE_COUNT]) -> __m256i {
+    let halves = indexes.map(|index| (2 * index + ((2 * index + 1) << 32)).cast_unsigned());
+    _mm256_permutevar8x32_epi32(words, load_lanes(halves))
+}
+
 /// The lanes whose highest bit is set.
 #[inline]
 #[target_feature(enable = "avx2")]
@@ -172,6 +179,28 @@ impl Sum {
         };
         self.add(OFFSET)
     }
+
+    /// Lane `i` of the result is lane `indexes[i]` times `factors[i]`. Limbs must be below 2^31.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn gather(mut self, indexes: [i64; LANE_COUNT], factors: [i64; LANE_COUNT]) -> Sum {
+        let factors = load_lanes(factors.map(i64::cast_unsigned));
+        for_each_limb!(I, {
+            self.0[I] = _mm256_mul_epi32(permute_lanes(self.0[I], indexes), factors);
+        });
+        self
+    }
+
+    /// Lane `i` of the result is lane `indexes[i]` if it is in the public `mask`, and else zero.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn select_lanes(mut self, indexes: [i64; LANE_COUNT], mask: LaneMask) -> Sum {
+        let selector = load_lanes([0, 1, 2, 3].map(|lane| u64::from(mask >> lane & 1) * u64::MAX));
+        for_each_limb!(I, {
+            self.0[I] = _mm256_and_si256(permute_lanes(self.0[I], indexes), selector);
+        });
+        self
+    }
 }
 
 impl Fp {
@@ -237,6 +266,13 @@ impl Fp {
         Sum(columns)
     }
 
+    /// A product for [`Sum::gather`].
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn mul_for_gather(&self, other: &Fp) -> Sum {
+        self.mul(other).times(1)
+    }
+
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn mul(&self, other: &Fp) -> Fp {
@@ -271,6 +307,13 @@ impl Fp {
             reduce_row!(columns);
         });
         Sum(columns).carry()
+    }
+
+    /// Lane `i` of the result is lane `indexes[i]`.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn permute(&self, indexes: [i64; LANE_COUNT]) -> Fp {
+        Fp(self.times(1).select_lanes(indexes, LaneMask::MAX).0)
     }
 
     #[inline]

@@ -156,6 +156,16 @@ impl Sum {
         });
         self
     }
+
+    /// Lane `i` of the result is lane `indexes[i]` if it is in the public `mask`, and else zero.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn select_lanes(mut self, indexes: [i64; LANE_COUNT], mask: LaneMask) -> Sum {
+        for_each_limb!(i, {
+            self.0[i] = _mm512_maskz_permutexvar_epi64(mask, load_lanes(indexes), self.0[i]);
+        });
+        self
+    }
 }
 
 impl Fp {
@@ -212,6 +222,13 @@ impl Fp {
         let mut columns = [_mm512_setzero_si512(); 16];
         add_product!(columns, self, other);
         reduce_columns!(columns)
+    }
+
+    /// A product for [`Sum::gather`] with factors that add up to at most 37: `37 * 31 * 2^52 < 2^63`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn mul_for_gather(&self, other: &Fp) -> Sum {
+        self.mul_without_carry(other)
     }
 
     #[inline(never)]

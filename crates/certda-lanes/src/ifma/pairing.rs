@@ -3,8 +3,8 @@
 use super::constants::{FROM_BLST, ONE};
 use super::extension::Fp12;
 use super::field::{Fp, LANE_COUNT};
-use super::multiplication::CURVE_PARAMETER;
 use crate::Point;
+use crate::key_digits::CURVE_PARAMETER;
 use crate::lines::{LINE_COUNT, PairingFactor, is_squared_before};
 use blst::blst_fp12;
 

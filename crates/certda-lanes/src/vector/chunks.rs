@@ -1,65 +1,102 @@
-//! The operations on at most `LANE_COUNT` inputs, in the layout `P`.
+//! Hashing, signing and subgroup checks of a batch: splits it into vectors, and chooses their layout.
 
-use super::digits::{Digits, KEY_DIGIT_COUNT};
+use super::MAX_NARROW_COUNT;
 use super::field::LANE_COUNT;
-use super::hash;
-use super::multiplication::{Points, Table, clear_cofactor, get_subgroup_mask, sum_multiples};
+use super::hash::map_to_curve;
+use super::jacobian::JacobianPoints;
+use super::narrow::{NARROW_COUNT, NarrowPoints};
 use super::wide::WidePoints;
-use crate::Point;
-use blst::blst_p1;
+use crate::fallback::{self, convert_signed_messages, convert_to_affine};
+use crate::hint::MapInput;
+use crate::key_digits::KeyDigits;
+use crate::{Point, SignedMessage};
+use blst::{blst_p1, blst_scalar};
 use macro_rules_attribute::apply;
 
-/// Calls `visit` with the first `count` of `points` in the layout `P`, and the number in each call.
+/// Yields the first `count` of `points` in the narrow layout, with the number in each vector.
 #[apply(enable_features)]
-fn visit_vectors<P: Points>(points: &WidePoints, count: usize, mut visit: impl FnMut(P, usize)) {
-    for first_lane in (0..count).step_by(P::COUNT) {
-        // SAFETY: this function has the target features.
-        let vector = unsafe { P::from_wide(points, first_lane) };
-        visit(vector, P::COUNT.min(count - first_lane));
+fn split_points(points: &WidePoints, count: usize) -> impl Iterator<Item = (NarrowPoints, usize)> {
+    (0..count).step_by(NARROW_COUNT).map(move |first_lane| {
+        let vector = NarrowPoints::from_wide(points, first_lane);
+        (vector, NARROW_COUNT.min(count - first_lane))
+    })
+}
+
+#[apply(enable_features)]
+fn export_narrow(points: NarrowPoints) -> [blst_p1; LANE_COUNT] {
+    JacobianPoints::from_wide(&points.to_wide()).export()
+}
+
+#[apply(enable_features)]
+pub fn map_inputs(inputs: &[[u8; 128]]) -> Vec<Point> {
+    let mut hashes = Vec::with_capacity(inputs.len());
+    for chunk in inputs.chunks(LANE_COUNT) {
+        let points = map_to_curve(&Vec::from_iter(chunk.iter().map(MapInput::from)));
+        if chunk.len() > MAX_NARROW_COUNT {
+            let points = JacobianPoints::from_wide(&points).clear_cofactor();
+            hashes.extend(&points.export()[..chunk.len()]);
+            continue;
+        }
+        for (points, count) in split_points(&points, chunk.len()) {
+            hashes.extend(&export_narrow(points.clear_cofactor())[..count]);
+        }
     }
-}
-
-#[apply(enable_features)]
-fn export_points(points: &impl Points) -> [blst_p1; LANE_COUNT] {
-    // SAFETY: this function has the target features.
-    unsafe { points.to_wide() }.export()
-}
-
-#[apply(enable_features)]
-pub fn map_chunk<P: Points>(inputs: &[[u8; 128]], output: &mut Vec<blst_p1>) {
-    let points = hash::map_to_curve(inputs);
-    visit_vectors(&points, inputs.len(), |points: P, count| {
-        output.extend(&export_points(&clear_cofactor(&points))[..count]);
-    });
+    convert_to_affine(&hashes)
 }
 
 /// On Intel CPUs without the flag `MCDT_NO`, a vector multiplication may take a cycle longer for
 /// some operands unless MXCSR is `0x1fbf`: its default, with all exception flags set.
-pub fn set_constant_time_mxcsr() {
+fn set_constant_time_mxcsr() {
     // SAFETY: the control bits keep the default that Rust requires, and the flags may change.
     unsafe { std::arch::asm!("ldmxcsr [{}]", "lfence", in(reg) &0x1fbf_u32, options(nostack)) };
 }
 
+/// Never inlined, so that its frame lies in the stack that the caller zeroizes.
+#[inline(never)]
 #[apply(enable_features)]
-pub fn sign_chunk<P: Points>(
-    inputs: &[[u8; 128]],
-    key: &Digits<KEY_DIGIT_COUNT>,
-    output: &mut Vec<[blst_p1; 2]>,
-) {
-    let points = hash::map_to_curve(inputs);
-    visit_vectors(&points, inputs.len(), |points: P, count| {
-        let hashes = clear_cofactor(&points);
-        let signatures = sum_multiples(&[(Table::new(&hashes), key)]);
-        let (hashes, signatures) = (export_points(&hashes), export_points(&signatures));
-        output.extend((0..count).map(|index| [hashes[index], signatures[index]]));
-    });
+pub fn sign_inputs(inputs: &[MapInput], key: &blst_scalar) -> Vec<SignedMessage> {
+    set_constant_time_mxcsr();
+    let digits = KeyDigits::new(&key.b);
+    // The capacity is exact: a reallocation would leave projective coordinates behind.
+    let mut pairs = Vec::with_capacity(inputs.len());
+    for chunk in inputs.chunks(LANE_COUNT) {
+        let points = map_to_curve(chunk);
+        if chunk.len() > MAX_NARROW_COUNT {
+            let hashes = JacobianPoints::from_wide(&points).clear_cofactor();
+            let (signatures, hashes) = (hashes.multiply_by_key(&digits).export(), hashes.export());
+            pairs.extend((0..chunk.len()).map(|lane| match signatures[lane].z.l {
+                // Only for a hash at infinity, or one of fewer than 64 keys that anyone can guess.
+                z if z.iter().fold(0, |union, word| union | word) == 0 => {
+                    fallback::sign_input(&chunk[lane].bytes, key)
+                }
+                _ => [hashes[lane], signatures[lane]],
+            }));
+            continue;
+        }
+        for (points, count) in split_points(&points, chunk.len()) {
+            let hashes = points.clear_cofactor();
+            let signatures = export_narrow(hashes.multiply_by_key(&digits));
+            let hashes = export_narrow(hashes);
+            pairs.extend((0..count).map(|lane| [hashes[lane], signatures[lane]]));
+        }
+    }
+    convert_signed_messages(pairs)
 }
 
 #[apply(enable_features)]
-pub fn check_chunk<P: Points>(points: &[Point], output: &mut Vec<bool>) {
-    let imported = WidePoints::import(points.iter().copied());
-    visit_vectors(&imported, points.len(), |points: P, count| {
-        let mask = get_subgroup_mask(&points);
-        output.extend((0..count).map(|index| mask >> index & 1 == 1));
-    });
+pub fn check_points(points: &[Point]) -> Vec<bool> {
+    let mut results = Vec::with_capacity(points.len());
+    for chunk in points.chunks(LANE_COUNT) {
+        let imported = WidePoints::import(chunk.iter().copied());
+        let mut append_mask = |mask, count| results.extend((0..count).map(|i| mask >> i & 1 == 1));
+        if chunk.len() > MAX_NARROW_COUNT {
+            let finite_mask = JacobianPoints::from_wide(&imported).get_subgroup_mask();
+            append_mask(finite_mask | imported.z.get_zero_mask(), chunk.len());
+            continue;
+        }
+        for (points, count) in split_points(&imported, chunk.len()) {
+            append_mask(points.get_subgroup_mask(), count);
+        }
+    }
+    results
 }

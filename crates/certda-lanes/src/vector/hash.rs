@@ -4,20 +4,45 @@ use super::constants::*;
 use super::field::{Fp, LANE_COUNT, Limbs};
 use super::roots::raise_to_root_exponent;
 use super::wide::WidePoints;
+use crate::hint::MapInput;
 use macro_rules_attribute::apply;
 
 const HALF_LANE_COUNT: usize = LANE_COUNT / 2;
 
-/// Maps up to `LANE_COUNT` outputs of `expand_message` to the curve. The cofactor is not cleared.
+/// Maps up to `LANE_COUNT` inputs to the curve. The cofactor is not cleared.
 #[apply(enable_features)]
-pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
+pub fn map_to_curve(inputs: &[MapInput]) -> WidePoints {
+    // The square roots take the same time for one lane as for all.
+    let [first, second] = match inputs.iter().all(|input| input.points.is_some()) {
+        true => import_hinted_points(inputs),
+        false => compute_points(inputs),
+    };
+    apply_isogeny(&first.add_on_isogenous_curve(&second))
+}
+
+#[apply(enable_features)]
+fn import_hinted_points(inputs: &[MapInput]) -> [WidePoints; 2] {
+    std::array::from_fn(|half| {
+        let [x, y, z] = std::array::from_fn(|coordinate| {
+            let mut words = [[0; 6]; LANE_COUNT];
+            for (words, points) in words.iter_mut().zip(inputs.iter().flat_map(|i| &i.points)) {
+                *words = points[half][coordinate].l;
+            }
+            Fp::from_words(&words, &Fp::splat(&FROM_BLST))
+        });
+        WidePoints { x, y, z }
+    })
+}
+
+#[apply(enable_features)]
+fn compute_points(inputs: &[MapInput]) -> [WidePoints; 2] {
     let mut integers = [[[0; 64]; LANE_COUNT]; 2];
     for (lane, input) in inputs.iter().enumerate() {
-        integers[0][lane].copy_from_slice(&input[..64]);
-        integers[1][lane].copy_from_slice(&input[64..]);
+        integers[0][lane].copy_from_slice(&input.bytes[..64]);
+        integers[1][lane].copy_from_slice(&input.bytes[64..]);
     }
     let [mut first, second] = integers;
-    let [first, second] = if inputs.len() <= HALF_LANE_COUNT {
+    if inputs.len() <= HALF_LANE_COUNT {
         // Both integers of every input fit into one vector, which halves the square roots.
         first[HALF_LANE_COUNT..].copy_from_slice(&second[..HALF_LANE_COUNT]);
         let [both] = map_to_isogenous_curve([reduce_integers(&first)]);
@@ -25,8 +50,7 @@ pub fn map_to_curve(inputs: &[[u8; 128]]) -> WidePoints {
         [both, WidePoints { x, y, z }]
     } else {
         map_to_isogenous_curve([reduce_integers(&first), reduce_integers(&second)])
-    };
-    apply_isogeny(&first.add_on_isogenous_curve(&second))
+    }
 }
 
 /// Reduces big-endian `integers` modulo `p`.
@@ -99,26 +123,29 @@ fn map_to_isogenous_curve<const COUNT: usize>(inputs: [Fp; COUNT]) -> [WidePoint
     })
 }
 
-/// A point of the kernel gives `(0, 0, 0)`. So do its multiples, and it is exported as infinity.
+/// The denominators of `x` and `y` are the square and the cube of the kernel's polynomial. A point
+/// of the kernel gives `z = 0`.
 #[apply(enable_features)]
 fn apply_isogeny(points: &WidePoints) -> WidePoints {
-    let mut z_powers = [Fp::splat(&ONE); Y_NUMERATOR.len()];
+    let mut z_powers = [points.z; Y_NUMERATOR.len() - 1];
     for index in 1..z_powers.len() {
-        z_powers[index] = z_powers[index - 1].mul(&points.z);
+        z_powers[index] = match index % 2 {
+            0 => z_powers[index - 1].mul(&points.z),
+            _ => z_powers[index / 2].square(),
+        };
     }
     let evaluate_polynomial = |coefficients: &[Limbs]| {
-        let mut value = Fp::zero();
-        for (coefficient, z_power) in coefficients.iter().rev().zip(&z_powers) {
+        let mut value = Fp::splat(&coefficients[coefficients.len() - 1]);
+        for (coefficient, z_power) in coefficients.iter().rev().skip(1).zip(&z_powers) {
             value = Fp::sum_products(&value, &points.x, &Fp::splat(coefficient), z_power);
         }
         value
     };
-    let x_denominator = evaluate_polynomial(&X_DENOMINATOR);
-    let y_denominator = evaluate_polynomial(&Y_DENOMINATOR);
+    let kernel = evaluate_polynomial(&KERNEL_POLYNOMIAL);
     WidePoints {
-        x: evaluate_polynomial(&X_NUMERATOR).mul(&y_denominator),
-        y: (evaluate_polynomial(&Y_NUMERATOR).mul(&points.y)).mul(&x_denominator),
-        z: x_denominator.mul(&y_denominator).mul(&points.z),
+        x: evaluate_polynomial(&X_NUMERATOR).mul(&kernel),
+        y: evaluate_polynomial(&Y_NUMERATOR).mul(&points.y),
+        z: kernel.square().mul(&kernel.mul(&points.z)),
     }
 }
 

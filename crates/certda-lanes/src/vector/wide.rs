@@ -1,13 +1,11 @@
-//! One point in each lane: the layout with the least work for each point.
+//! One point in each lane.
 //!
 //! Coordinates are homogeneous projective. The formulas are those of Renes, Costello and Batina
 //! (eprint 2015/1060), which have no exceptional case on a curve of odd order.
 
-use super::constants::{BETA, FROM_BLST, ISOGENOUS_3B, ISOGENOUS_A, ONE};
+use super::constants::{FROM_BLST, ISOGENOUS_3B, ISOGENOUS_A, ONE};
 use super::field::{Fp, LANE_COUNT, LaneMask};
-use super::multiplication::Points;
 use crate::Point;
-use blst::blst_p1;
 use macro_rules_attribute::apply;
 
 #[derive(Clone, Copy)]
@@ -34,23 +32,10 @@ impl WidePoints {
         }
     }
 
-    /// Converts to blst's Jacobian coordinates.
-    #[apply(enable_features)]
-    pub fn export(&self) -> [blst_p1; LANE_COUNT] {
-        let x = self.x.mul(&self.z).export();
-        let y = self.y.mul(&self.z.square()).export();
-        let z = self.z.export();
-        std::array::from_fn(|lane| blst_p1 {
-            x: x[lane],
-            y: y[lane],
-            z: z[lane],
-        })
-    }
-
     /// Returns `x1 x2, y1 y2, z1 z2, x1 y2 + x2 y1, y1 z2 + y2 z1, x1 z2 + x2 z1`.
     #[inline]
     #[apply(enable_features)]
-    fn compute_cross_terms(&self, other: &Self) -> [Fp; 6] {
+    pub fn compute_cross_terms(&self, other: &Self) -> [Fp; 6] {
         let xx = self.x.mul(&other.x);
         let yy = self.y.mul(&other.y);
         let zz = self.z.mul(&other.z);
@@ -76,79 +61,6 @@ impl WidePoints {
             x: Fp::sum_products(&xy, &difference, &yz, &first.negate()),
             y: Fp::sum_products(&sum, &difference, &second, &first),
             z: Fp::sum_products(&yz, &sum, &second, &xy),
-        }
-    }
-}
-
-impl Points for WidePoints {
-    const COUNT: usize = LANE_COUNT;
-
-    unsafe fn from_wide(points: &WidePoints, _first_lane: usize) -> Self {
-        *points
-    }
-
-    unsafe fn to_wide(&self) -> WidePoints {
-        *self
-    }
-
-    #[apply(enable_features)]
-    unsafe fn identity() -> Self {
-        Self {
-            x: Fp::zero(),
-            y: Fp::splat(&ONE),
-            z: Fp::zero(),
-        }
-    }
-
-    #[apply(enable_features)]
-    unsafe fn double(&self) -> Self {
-        let (yy, zz) = (self.y.square(), self.z.square());
-        let (xy, yz) = (self.x.mul(&self.y), self.y.mul(&self.z));
-        let difference = yy.times(1).add(zz.times(-36)).add_offset().carry();
-        let sum = yy.times(1).add(zz.times(12)).carry();
-        let yy8 = yy.times(8).carry();
-        Self {
-            x: xy.times(2).carry().mul(&difference),
-            y: Fp::sum_products(&difference, &sum, &zz.times(12).carry(), &yy8),
-            z: yy8.mul(&yz),
-        }
-    }
-
-    #[apply(enable_features)]
-    unsafe fn add(&self, other: &Self) -> Self {
-        let [xx, yy, zz, xy, yz, xz] = self.compute_cross_terms(other);
-        let difference = yy.times(1).add(zz.times(-12)).add_offset().carry();
-        let sum = yy.times(1).add(zz.times(12)).carry();
-        let (xz12, xx3) = (xz.times(12).carry(), xx.times(3).carry());
-        // `yz` is below `130p`, so its negation needs two offsets.
-        let negated_yz = yz.times(-1).add_offset().add_offset().carry();
-        Self {
-            x: Fp::sum_products(&xy, &difference, &negated_yz, &xz12),
-            y: Fp::sum_products(&sum, &difference, &xx3, &xz12),
-            z: Fp::sum_products(&yz, &sum, &xx3, &xy),
-        }
-    }
-
-    #[apply(enable_features)]
-    unsafe fn multiply_by_lambda(&self) -> Self {
-        let x = self.x.mul(&Fp::splat(&BETA));
-        Self { x, ..*self }
-    }
-
-    #[inline]
-    #[apply(enable_features)]
-    unsafe fn negate_lanes(&self, mask: LaneMask) -> Self {
-        let y = self.y.blend(mask, &self.y.negate());
-        Self { y, ..*self }
-    }
-
-    #[inline]
-    #[apply(enable_features)]
-    unsafe fn blend(&self, mask: LaneMask, other: &Self) -> Self {
-        Self {
-            x: self.x.blend(mask, &other.x),
-            y: self.y.blend(mask, &other.y),
-            z: self.z.blend(mask, &other.z),
         }
     }
 }

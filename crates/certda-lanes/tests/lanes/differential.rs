@@ -3,7 +3,7 @@
 use crate::inputs::*;
 use blst::min_sig::{SecretKey, Signature};
 use blst::{blst_fp, blst_fp12, blst_p1, blst_p2_affine};
-use certda_lanes::{Backend, Lines, Point, SignedMessage, WeightedPoint};
+use certda_lanes::{Backend, Lines, Point, SignedMessage, WeightedPoint, compute_root_hint};
 use fastrand::Rng;
 
 /// Covers both layouts, with and without a full vector before them.
@@ -28,7 +28,20 @@ fn compare_signatures(backend: &dyn Backend, key: &SecretKey, count: usize, rand
             signature: sign_point(hash, key),
         })
         .collect();
-    let actual = backend.sign_messages(&messages, DOMAIN, key);
+    // No hints, right ones, or a mixture with absent, random and slightly wrong ones.
+    let variants = [0..1, 1..2, 0..4][random.usize(..3)].clone();
+    let add_hint = |message| {
+        let mut hint = compute_root_hint(message, DOMAIN);
+        match random.u8(variants.clone()) {
+            0 => return (message, None),
+            1 => {}
+            2 => hint = generate_bytes(random),
+            _ => hint[0] ^= 1 << random.u8(5..8),
+        }
+        (message, Some(hint))
+    };
+    let hinted_messages: Vec<_> = messages.iter().copied().map(add_hint).collect();
+    let actual = backend.sign_messages(&hinted_messages, DOMAIN, key);
     assert_eq!(actual, expected, "key {}", hex::encode(key.to_bytes()));
     assert_eq!(backend.hash_messages(&messages, DOMAIN), hashes);
 }
@@ -78,6 +91,13 @@ pub fn exceptional_keys_sign_as_in_blst(backend: &dyn Backend) {
     let random = &mut Rng::with_seed(1);
     for digits in (small_keys.map(|key| format!("{key:x}"))).chain(large_keys.map(String::from)) {
         compare_signatures(backend, &parse_key(&digits), 10, random);
+    }
+    // The keys `a + b lambda` with short `a` and `b`. Only among them are the operands of the last
+    // addition equal.
+    for (a, b) in (-10..=10).flat_map(|a| (-10..=10).map(move |b| (a, b))) {
+        if let Some(key) = create_short_key(a, b) {
+            compare_signatures(backend, &key, 4, random);
+        }
     }
 }
 

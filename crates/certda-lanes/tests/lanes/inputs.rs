@@ -1,7 +1,7 @@
 //! Random and exceptional inputs, and reference results from blst's plainest functions.
 
 use blst::min_sig::{SecretKey, Signature};
-use blst::{blst_p1, blst_scalar};
+use blst::{blst_fr, blst_p1, blst_scalar};
 use certda_lanes::Point;
 use fastrand::Rng;
 use std::ptr::null;
@@ -29,6 +29,30 @@ pub fn generate_key(random: &mut Rng) -> SecretKey {
 
 pub fn parse_key(digits: &str) -> SecretKey {
     SecretKey::from_bytes(&parse_hex::<32>(digits)).expect("the key is below the group order")
+}
+
+/// The key `a - b z^2`, unless it is zero.
+pub fn create_short_key(a: i8, b: i8) -> Option<SecretKey> {
+    let convert_integer = |magnitude: u128, is_negative| {
+        let (mut element, mut signed) = (blst_fr::default(), blst_fr::default());
+        let words = [magnitude as u64, (magnitude >> 64) as u64, 0, 0];
+        // SAFETY: blst reads four words, and the other pointers are references.
+        unsafe {
+            blst::blst_fr_from_uint64(&mut element, words.as_ptr());
+            blst::blst_fr_cneg(&mut signed, &element, is_negative);
+        }
+        signed
+    };
+    let [a, b] = [a, b].map(|part| convert_integer(part.unsigned_abs().into(), part < 0));
+    let ([mut product, mut sum], mut scalar) = ([blst_fr::default(); 2], blst_scalar::default());
+    // SAFETY: all pointers are references.
+    unsafe {
+        blst::blst_fr_mul(&mut product, &b, &convert_integer(Z_SQUARED, true));
+        blst::blst_fr_add(&mut sum, &a, &product);
+        blst::blst_scalar_from_fr(&mut scalar, &sum);
+    }
+    scalar.b.reverse();
+    SecretKey::from_bytes(&scalar.b).ok()
 }
 
 /// A random point on the curve, which is outside G1 except with negligible probability.

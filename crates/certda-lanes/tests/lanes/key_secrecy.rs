@@ -33,7 +33,7 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
     let random = &mut Rng::with_seed(5);
     let keys = [generate_key(random), generate_key(random)];
     for length in BATCH_LENGTHS {
-        let messages = vec![b"message".as_slice(); length];
+        let messages = vec![(b"message".as_slice(), None); length];
         let stacks = keys.each_ref().map(|key| {
             let mut stack = vec![0; INSPECTED_STACK_WORDS];
             take_unused_stack(&mut stack);
@@ -88,7 +88,7 @@ fn measure_t_statistic(operation: impl Fn(&SecretKey)) -> f64 {
 
 pub fn signing_time_does_not_depend_on_the_key(backend: &dyn Backend) {
     for length in BATCH_LENGTHS {
-        let messages = vec![b"message".as_slice(); length];
+        let messages = vec![(b"message".as_slice(), None); length];
         let sign_batch = |key: &_| drop(black_box(backend.sign_messages(&messages, DOMAIN, key)));
         let statistic = measure_t_statistic(sign_batch);
         // The control shows that this machine's noise does not hide a leak of about a microsecond.
