@@ -95,7 +95,7 @@ fn check_intent(intent: Intent) {
     });
 }
 
-fn check_proposal(timestamp: Timestamp, Proposal { body, fragment }: Proposal) {
+fn check_proposal(timestamp: Timestamp, Proposal { body, fragment, .. }: Proposal) {
     (fragment.iter()).for_each(|fragment| FIXTURE.check_fragment(fragment));
     let proposal = match body {
         ProposalBody::Blob(proposal) => return FIXTURE.check_blob_proposal(&proposal),
@@ -125,7 +125,11 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     };
     let create_proposal = |body| {
         let fragment = Some(fragment.clone());
-        Proposal { body, fragment }
+        Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        }
     };
     let requests = [
         authenticate(Principal::App(FIXTURE.grant.clone())),

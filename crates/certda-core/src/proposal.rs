@@ -1,8 +1,9 @@
 //! An app's requests for votes.
 
 use crate::{
-    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, Intent,
-    KeyTable, Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp, Verified,
+    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, HashHint,
+    Intent, KeyTable, Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp,
+    Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -281,6 +282,8 @@ impl ProposalBody {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub body: ProposalBody,
+    /// For the message of the vote. Only `Propose` uses it.
+    pub hash_hint: Option<HashHint>,
     /// May be omitted if the validator has it; otherwise it answers [`Refusal::MissingFragment`].
     pub fragment: Option<Fragment>,
 }

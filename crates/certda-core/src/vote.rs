@@ -3,8 +3,8 @@
 use crate::bls::{Bisection, G1Point, Residual, find_invalid_items, hash_message};
 use crate::encoding::define_byte_array;
 use crate::{
-    BlsSecretKey, BlsSignature, Certificate, Network, SignerBitmap, Statement, Subject, Timestamp,
-    ValidatorIndex, Verified,
+    BlsSecretKey, BlsSignature, Certificate, HashHint, Network, SignerBitmap, Statement, Subject,
+    Timestamp, ValidatorIndex, Verified,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -51,12 +51,17 @@ pub struct SignedVote {
     pub vote: Vote,
 }
 
-/// Hashes and signs results of [`Statement::encode_vote_message`]. Even for one message, this is
-/// faster than [`VoteMessage::new`] and [`VoteMessage::sign`].
-pub fn sign_votes(key: &BlsSecretKey, messages: &[impl AsRef<[u8]>]) -> Vec<SignedVote> {
-    let messages: Vec<_> = messages.iter().map(AsRef::as_ref).collect();
+/// Hashes and signs results of [`Statement::encode_vote_message`], each with its untrusted hint. Even
+/// for one message, this is faster than [`VoteMessage::new`] and [`VoteMessage::sign`].
+pub fn sign_votes(
+    key: &BlsSecretKey,
+    messages: &[(impl AsRef<[u8]>, Option<HashHint>)],
+) -> Vec<SignedVote> {
+    let messages: Vec<_> = (messages.iter())
+        .map(|(bytes, hint)| (bytes.as_ref(), hint.map(|hint| hint.0)))
+        .collect();
     (key.sign_messages(&messages).into_iter().zip(messages))
-        .map(|((point, signature), bytes)| SignedVote {
+        .map(|((point, signature), (bytes, _))| SignedVote {
             message: VoteMessage {
                 point,
                 digest: blake3::hash(bytes),

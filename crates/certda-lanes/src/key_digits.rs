@@ -62,6 +62,7 @@ const fn multiply_by_unit([mut a, mut b]: [i8; 2], unit: Unit) -> [i8; 2] {
 
 /// For the residue of `a + b lambda`, at `a + 8b`: the bytes of its digit's `a`, `b`, `multiple` and
 /// `rotation`.
+#[expect(clippy::cast_possible_truncation, reason = "the indexes are below 11")]
 const RESIDUE_DIGITS: [u32; 64] = {
     let (mut digits, mut entry, mut index) = ([0; 64], [1, 0], 0);
     while index < TABLE_LENGTH {
@@ -128,7 +129,8 @@ impl KeyDigits {
 fn select_digit(residue: i8) -> [i8; 4] {
     // `black_box` hides that one mask is set, so that the loop does not become a lookup.
     let masks: [u32; 64] = black_box(std::array::from_fn(|index| {
-        ((index as i32 ^ i32::from(residue)).wrapping_sub(1) >> 31).cast_unsigned()
+        ((i32::from(index.to_le_bytes()[0]) ^ i32::from(residue)).wrapping_sub(1) >> 31)
+            .cast_unsigned()
     }));
     let selected = (masks.iter().zip(&RESIDUE_DIGITS)).map(|(mask, digit)| mask & digit);
     let word = selected.fold(0, |union, digit| union | digit);

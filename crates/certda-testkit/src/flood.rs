@@ -200,6 +200,7 @@ impl Flooder {
                     Request::Propose(Proposal {
                         body: ProposalBody::Blob(proposal.clone()),
                         fragment: Some(blob.get_fragment(validator)),
+                        hash_hint: None,
                     })
                 };
                 return Ok(network

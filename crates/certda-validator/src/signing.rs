@@ -4,7 +4,7 @@
 //! There is no signing task: the request that fills a batch, or is the first to see the commit
 //! start, signs for all of that batch. So batches run on all worker threads.
 
-use certda_core::{BlsSecretKey, SIGNING_BATCH_LENGTH, SignedVote, sign_votes};
+use certda_core::{BlsSecretKey, HashHint, SIGNING_BATCH_LENGTH, SignedVote, sign_votes};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -18,7 +18,7 @@ pub(crate) struct VoteSigner {
 #[derive(Default)]
 struct Batch {
     number: u64,
-    messages: Vec<Vec<u8>>,
+    messages: Vec<(Vec<u8>, Option<HashHint>)>,
     senders: Vec<oneshot::Sender<SignedVote>>,
 }
 
@@ -32,11 +32,16 @@ impl VoteSigner {
     }
 
     /// Signs `message` when its batch is full or `deadline` completes, whichever is first.
-    pub async fn sign_vote(&self, message: Vec<u8>, deadline: impl Future) -> SignedVote {
+    pub async fn sign_vote(
+        &self,
+        message: Vec<u8>,
+        hint: Option<HashHint>,
+        deadline: impl Future,
+    ) -> SignedVote {
         let (sender, receiver) = oneshot::channel();
         let batch_number = {
             let mut batch = self.open_batch.lock();
-            batch.messages.push(message);
+            batch.messages.push((message, hint));
             batch.senders.push(sender);
             let number = batch.number;
             if batch.messages.len() == SIGNING_BATCH_LENGTH {
@@ -84,13 +89,17 @@ mod tests {
     }
 
     fn assert_vote_is_for(signed: &SignedVote, signer: &VoteSigner, message: u8) {
-        assert_eq!(signed.vote, sign_votes(&signer.key, &[[message]])[0].vote);
+        assert_eq!(
+            signed.vote,
+            sign_votes(&signer.key, &[([message], None)])[0].vote
+        );
     }
 
     #[tokio::test]
     async fn full_batches_are_signed_at_once_and_the_rest_at_the_deadline() {
         let (signer, deadline) = (create_signer(), Notify::new());
-        let mut votes = join_all((0..19).map(|n| signer.sign_vote(vec![n], deadline.notified())));
+        let mut votes =
+            join_all((0..19).map(|n| signer.sign_vote(vec![n], None, deadline.notified())));
         assert!((&mut votes).now_or_never().is_none());
         assert_eq!(signer.batch_count.get(), 2);
         deadline.notify_waiters();
@@ -103,9 +112,11 @@ mod tests {
     #[test]
     fn a_vote_waits_for_no_other_request_even_after_a_cancelled_one() {
         let signer = create_signer();
-        let cancelled = signer.sign_vote(vec![1], pending::<()>()).now_or_never();
+        let cancelled = signer
+            .sign_vote(vec![1], None, pending::<()>())
+            .now_or_never();
         assert!(cancelled.is_none());
-        let signed = signer.sign_vote(vec![2], ready(())).now_or_never();
+        let signed = signer.sign_vote(vec![2], None, ready(())).now_or_never();
         assert_vote_is_for(&signed.unwrap(), &signer, 2);
     }
 }

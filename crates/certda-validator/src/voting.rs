@@ -5,8 +5,8 @@ use crate::promises::Promise;
 use crate::tuning::{PREDECESSOR_TIMEOUT, PROPOSAL_QUEUE_TIMEOUT};
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobId, BlobProposal, Fragment, Intent, KeyTable, Proposal, ProposalBody, Record,
-    Refusal, SignedVote, StateProposal, Statement, Subject, Timestamp, Verified, Vote,
+    AppState, BlobId, BlobProposal, Fragment, HashHint, Intent, KeyTable, Proposal, ProposalBody,
+    Record, Refusal, SignedVote, StateProposal, Statement, Subject, Timestamp, Verified, Vote,
     check_vote_window,
 };
 use certda_net::JobClass;
@@ -41,9 +41,11 @@ impl Validator {
             ProposalBody::Blob(_) => UploadKind::Blob,
             ProposalBody::State(_) => UploadKind::State,
         };
+        let hash_hint = proposal.hash_hint;
         let position = (self.record_vote(connection, account, kind, proposal)).await?;
-        let SignedVote { message, vote } =
-            self.sign_after_sync(position, &subject, timestamp).await?;
+        let SignedVote { message, vote } = self
+            .sign_after_sync(position, &subject, timestamp, hash_hint)
+            .await?;
         account.cache_message(subject, timestamp, message);
         (self.metrics.vote_seconds).observe(arrived_at.elapsed().as_secs_f64());
         Ok(vote)
@@ -108,7 +110,7 @@ impl Validator {
         connection: &ConnectionAccount,
         account: &AppAccount,
         kind: UploadKind,
-        Proposal { body, fragment }: Proposal,
+        Proposal { body, fragment, .. }: Proposal,
     ) -> impl Future<Output = Result<LogPosition, Refusal>> {
         let (subject, timestamp) = (body.subject(), body.timestamp());
         let upload = Upload {
@@ -201,11 +203,12 @@ impl Validator {
         position: LogPosition,
         statement: &impl Statement,
         timestamp: Timestamp,
+        hash_hint: Option<HashHint>,
     ) -> Result<SignedVote, Refusal> {
         let (commit_start, synced) = self.log.sync_with_start(position);
         let message =
             statement.encode_vote_message(self.network.id(), self.network.epoch(), timestamp);
-        let signing = self.signer.sign_vote(message, commit_start);
+        let signing = self.signer.sign_vote(message, hash_hint, commit_start);
         self.wait_for_vote_sync(synced, timestamp, signing).await
     }
 

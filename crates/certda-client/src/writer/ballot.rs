@@ -9,9 +9,9 @@ use super::error::{Interruption, WriteError};
 use super::exchange::{Exchange, Fragments};
 use super::observations::compute_grace_period;
 use certda_core::{
-    BlobId, BlobProposal, Certificate, EncodedBlob, Proposal, ProposalBody, Refusal, Request,
-    Response, StateHeader, StateProposal, Subject, Timestamp, ValidatorIndex, Verified,
-    VoteAggregator, to_milliseconds,
+    BlobId, BlobProposal, Certificate, EncodedBlob, HashHint, Proposal, ProposalBody, Refusal,
+    Request, Response, StateHeader, StateProposal, Statement, Subject, Timestamp, ValidatorIndex,
+    Verified, VoteAggregator, to_milliseconds,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -46,7 +46,20 @@ pub(super) fn create_blob_proposal(
     Proposal {
         body: ProposalBody::Blob(proposal),
         fragment: None,
+        hash_hint: None,
     }
+}
+
+/// The hint takes the writer 30 us, and saves each validator the same square roots.
+fn create_vote_request(context: &Context, body: ProposalBody) -> Request {
+    let network = &context.client.network;
+    let message =
+        (body.subject()).encode_vote_message(network.id(), network.epoch(), body.timestamp());
+    Request::Propose(Proposal {
+        body,
+        hash_hint: Some(HashHint::compute(&message)),
+        fragment: None,
+    })
 }
 
 /// Returns at the quorum, and leaves the remaining uploads and the submission to a task.
@@ -61,7 +74,10 @@ pub(super) async fn certify_blob(
         context,
         create_fragments(blob),
         move |context, timestamp| {
-            Request::Propose(create_blob_proposal(context, blob_id, timestamp))
+            create_vote_request(
+                context,
+                create_blob_proposal(context, blob_id, timestamp).body,
+            )
         },
     );
     let mut ballot = Ballot::new(exchange, Subject::Blob { app_id, blob_id });
@@ -84,10 +100,7 @@ pub(super) async fn certify_header(
     let create_request = move |context: &Context, timestamp| {
         let (key, network_id) = (&context.key, context.network_id());
         let proposal = StateProposal::sign(key, network_id, header, timestamp, is_replacement);
-        Request::Propose(Proposal {
-            body: ProposalBody::State(proposal),
-            fragment: None,
-        })
+        create_vote_request(context, ProposalBody::State(proposal))
     };
     let exchange =
         Exchange::new(context, fragments, create_request).in_chain(header.sequence, None);

@@ -302,6 +302,7 @@ pub fn sign_without_intents(cluster: &Cluster, block_numbers: Range<u8>, receive
             let request = Request::Propose(Proposal {
                 body: ProposalBody::State(state.clone()),
                 fragment: Some(blob.get_fragment(ValidatorIndex(index.try_into().unwrap()))),
+                hash_hint: None,
             });
             let answer = (cluster.get_validator(index)).handle_request(network, &request, now);
             assert_matches!(answer, Some(Ok(_)));

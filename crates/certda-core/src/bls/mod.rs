@@ -13,6 +13,7 @@ pub(crate) use curve::{G1Point, G2Point};
 pub(crate) use pairing::{Pair, PreparedG2Point, Residual};
 
 use crate::encoding::define_byte_array;
+use certda_lanes::HintedMessage;
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -31,6 +32,18 @@ define_byte_array!(
     /// batched certificate check. A wrong one is ignored.
     SignatureHint, 48
 );
+
+define_byte_array!(
+    /// The square roots of a message's hash to the curve, which are a quarter of a vote. The signer
+    /// checks them, and ignores wrong ones.
+    HashHint, 48
+);
+
+impl HashHint {
+    pub fn compute(message: &[u8]) -> Self {
+        Self(certda_lanes::compute_root_hint(message, SIGNATURE_DOMAIN))
+    }
+}
 
 impl BlsSignature {
     /// `None` unless this is a finite point on the curve.
@@ -99,7 +112,7 @@ impl BlsSecretKey {
     }
 
     /// Returns the hash and the signature of each message.
-    pub(crate) fn sign_messages(&self, messages: &[&[u8]]) -> Vec<(G1Point, G1Point)> {
+    pub(crate) fn sign_messages(&self, messages: &[HintedMessage]) -> Vec<(G1Point, G1Point)> {
         let backend = certda_lanes::get_backend();
         (backend
             .sign_messages(messages, SIGNATURE_DOMAIN, &self.0)

@@ -38,7 +38,7 @@ impl Term {
         }
         let mut digits = [[[0; LANE_COUNT]; DIGIT_COUNT]; 2];
         for (lane, (weight, _)) in terms.iter().enumerate() {
-            for (half, digits) in [*weight as u64, (weight >> 64) as u64]
+            for (half, digits) in [weight & u128::from(u64::MAX), weight >> 64]
                 .iter()
                 .zip(&mut digits)
             {

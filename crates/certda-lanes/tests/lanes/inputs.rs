@@ -35,7 +35,12 @@ pub fn parse_key(digits: &str) -> SecretKey {
 pub fn create_short_key(a: i8, b: i8) -> Option<SecretKey> {
     let convert_integer = |magnitude: u128, is_negative| {
         let (mut element, mut signed) = (blst_fr::default(), blst_fr::default());
-        let words = [magnitude as u64, (magnitude >> 64) as u64, 0, 0];
+        let words = [
+            (magnitude & 0xffff_ffff_ffff_ffff) as u64,
+            (magnitude >> 64) as u64,
+            0,
+            0,
+        ];
         // SAFETY: blst reads four words, and the other pointers are references.
         unsafe {
             blst::blst_fr_from_uint64(&mut element, words.as_ptr());

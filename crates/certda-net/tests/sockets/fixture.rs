@@ -282,6 +282,7 @@ pub fn list_uploads(credential: &Credential, fragment: Option<Fragment>) -> [Req
     let create_proposal = |body| Proposal {
         body,
         fragment: fragment.clone(),
+        hash_hint: None,
     };
     [
         Request::Prepare {

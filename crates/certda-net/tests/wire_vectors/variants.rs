@@ -15,6 +15,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::Propose(Proposal {
             body: blob_body.clone(),
             fragment: Some(create_fragment()),
+            hash_hint: Some(HashHint([0xf3; 48])),
         }),
         Request::SubmitCertificate {
             certificate: create_certificate(),
@@ -78,6 +79,7 @@ pub fn list_requests() -> Vec<Request> {
             proposal: Proposal {
                 body: state_body.clone(),
                 fragment: None,
+                hash_hint: None,
             },
             timestamp: LATER_TIMESTAMP,
             receipts: Some(Receipts {
@@ -100,6 +102,7 @@ pub fn list_requests() -> Vec<Request> {
                 proposal: Proposal {
                     body: state_body,
                     fragment: None,
+                    hash_hint: None,
                 },
                 timestamp: LATER_TIMESTAMP,
                 receipts: None,
@@ -137,6 +140,7 @@ pub fn list_requests() -> Vec<Request> {
         Request::StoreBlob(Proposal {
             body: blob_body,
             fragment: Some(create_fragment()),
+            hash_hint: None,
         }),
         Request::GetIntents { app_id: APP_ID },
         Request::ReportInvalidEncoding { blob_id: BLOB_ID },

@@ -171,6 +171,7 @@ impl DishonestApp {
             Request::Propose(Proposal {
                 body: body.clone(),
                 fragment,
+                hash_hint: None,
             })
         };
         let get_vote = |(validator, response)| match response {

@@ -161,7 +161,11 @@ impl ScriptedApp {
         target: ValidatorIndex,
     ) -> Option<Result<Response, CallError>> {
         let fragment = Some(self.get_fragment(draft, target));
-        let request = Request::Propose(Proposal { body, fragment });
+        let request = Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        });
         let response = self.client.transport.call(target, &request);
         timeout(RESPONSE_TIMEOUT, response).await.ok()
     }
@@ -177,6 +181,7 @@ impl ScriptedApp {
             Request::Propose(Proposal {
                 body: body.clone(),
                 fragment: Some(self.get_fragment(draft, target)),
+                hash_hint: None,
             })
         };
         let responses = self.call_targets(targets, create_request).await;

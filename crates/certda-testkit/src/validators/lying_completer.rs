@@ -85,6 +85,7 @@ async fn create_completion(adversary: &ByzantineValidator) -> Option<Completion>
         proposal: Proposal {
             body,
             fragment: None,
+            hash_hint: None,
         },
         timestamp,
         receipts: None,

@@ -95,6 +95,7 @@ async fn proposals_without_fragments_load_few_stored_fragments_at_once() {
         let request = Request::Propose(Proposal {
             body: ProposalBody::Blob(proposal),
             fragment: None,
+            hash_hint: None,
         });
         client.transport.add_credential(credential);
         client.transport.call(TARGET, &request).await

@@ -279,6 +279,7 @@ impl Validator {
             proposal: Proposal {
                 body: body.clone(),
                 fragment: None,
+                hash_hint: None,
             },
             timestamp: body.timestamp().max(now),
             receipts: None,

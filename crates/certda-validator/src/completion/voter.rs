@@ -62,7 +62,8 @@ impl Validator {
         let completer = self.completion.get_completer(peer)?;
         drop(completer.certificate_order.lock().await);
         self.check_can_vote()?;
-        let (Proposal { body, fragment }, timestamp) = (completion.proposal, completion.timestamp);
+        let (Proposal { body, fragment, .. }, timestamp) =
+            (completion.proposal, completion.timestamp);
         let (subject, signed_at) = (body.subject(), body.timestamp());
         let is_blob = subject.state_header().is_none();
         let arrived_at = self.environment.now();
@@ -248,10 +249,14 @@ impl Validator {
             });
         }
         if is_receipt || (is_ahead && !has_receipts) {
-            let signed = self.sign_after_sync(position, &receipt, timestamp).await?;
+            let signed = self
+                .sign_after_sync(position, &receipt, timestamp, None)
+                .await?;
             return Ok(Response::Receipt(signed.vote));
         }
-        let signed = self.sign_after_sync(position, &subject, timestamp).await?;
+        let signed = self
+            .sign_after_sync(position, &subject, timestamp, None)
+            .await?;
         Ok(Response::Vote(signed.vote))
     }
 

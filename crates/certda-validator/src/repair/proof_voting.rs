@@ -142,7 +142,9 @@ impl Validator {
             }
             self.log.append(&mut apps, &records)?
         };
-        let signed = self.sign_after_sync(position, &subject, timestamp).await?;
+        let signed = self
+            .sign_after_sync(position, &subject, timestamp, None)
+            .await?;
         Ok(Response::Vote(signed.vote))
     }
 

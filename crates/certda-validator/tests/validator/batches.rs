@@ -33,7 +33,15 @@ async fn propose_header(fixture: &Fixture, app: &App, header: StateHeader) -> Jo
     let proposal = StateProposal::sign(&app.key, network_id, header, timestamp, false);
     let body = ProposalBody::State(proposal);
     let fragment = Some(app.encode_blob(100).get_fragment(VALIDATOR));
-    send_request(&app.session, Request::Propose(Proposal { body, fragment })).await
+    send_request(
+        &app.session,
+        Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        }),
+    )
+    .await
 }
 
 async fn propose_successor(

@@ -438,14 +438,22 @@ impl App {
             timestamp,
         );
         let body = ProposalBody::Blob(proposal);
-        Request::StoreBlob(Proposal { body, fragment })
+        Request::StoreBlob(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        })
     }
 
     /// Without a fragment.
     pub fn create_state_request(&self, header: StateHeader, timestamp: Timestamp) -> Request {
         let proposal = StateProposal::sign(&self.key, self.network.id(), header, timestamp, false);
         let (body, fragment) = (ProposalBody::State(proposal), None);
-        Request::Propose(Proposal { body, fragment })
+        Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        })
     }
 
     pub async fn propose_fragment(
@@ -457,7 +465,15 @@ impl App {
         let proposal = BlobProposal::sign(&self.key, self.network.id(), blob_id, timestamp);
         let body = ProposalBody::Blob(proposal);
         let fragment = Some(fragment);
-        send_request(&self.session, Request::Propose(Proposal { body, fragment })).await
+        send_request(
+            &self.session,
+            Request::Propose(Proposal {
+                body,
+                fragment,
+                hash_hint: None,
+            }),
+        )
+        .await
     }
 }
 

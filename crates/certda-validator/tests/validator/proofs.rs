@@ -308,6 +308,7 @@ async fn a_state_on_the_stored_blob_of_a_proof_cannot_exceed_the_blob_limit() {
     let proposal = Proposal {
         body: ProposalBody::State(state),
         fragment: None,
+        hash_hint: None,
     };
     let completion = Request::Complete(Box::new(Completion {
         grant: fixture.open_disk_copy().apps[&app_id]

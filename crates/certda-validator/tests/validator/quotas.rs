@@ -36,7 +36,15 @@ async fn propose_stored_blob(
 ) -> JoinHandle<Response> {
     let proposal = BlobProposal::sign(&app.key, fixture.network.id(), blob_id, fixture.host.now());
     let (body, fragment) = (ProposalBody::Blob(proposal), None);
-    send_request(&app.session, Request::Propose(Proposal { body, fragment })).await
+    send_request(
+        &app.session,
+        Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        }),
+    )
+    .await
 }
 
 fn is_vote(response: &Response) -> bool {
@@ -64,7 +72,11 @@ async fn a_blob_and_its_state_cost_one_request() {
         };
         let signed = SignedHeader::sign(&app.key, fixture.network.id(), header, fixture.host.now());
         let (body, fragment) = (ProposalBody::State(signed.into()), None);
-        let state_request = Request::Propose(Proposal { body, fragment });
+        let state_request = Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        });
         let mut vote_count = 0;
         while is_vote(&match vote_count % (1 + state_count) {
             0 => post_blob(&fixture, &app, 1).await,
@@ -297,6 +309,7 @@ async fn a_smaller_attached_fragment_does_not_pay_for_the_read_of_a_recent_one()
     let request = Request::Propose(Proposal {
         body: ProposalBody::Blob(proposal),
         fragment: Some(app.encode_blob(0).get_fragment(VALIDATOR)),
+        hash_hint: None,
     });
     // Twice the quota for 120 + 100 s, less the upload, is 11 fragments, and one more causes the debt.
     for _ in 0..12 {

@@ -111,6 +111,7 @@ async fn count_pending_header_votes() -> usize {
             proposal: Proposal {
                 body: ProposalBody::State(proposal.clone()),
                 fragment: Some(blob.get_fragment(VALIDATOR)),
+                hash_hint: None,
             },
             timestamp: fixture.host.now(),
             receipts: None,

@@ -47,6 +47,7 @@ async fn store_blob_is_answered_once_the_fragment_and_its_vote_are_synced() {
     let request = Request::StoreBlob(Proposal {
         body: ProposalBody::Blob(proposal),
         fragment: Some(blob.get_fragment(VALIDATOR)),
+        hash_hint: None,
     });
     fixture.host.hold_jobs(JobClass::Commit);
     let response = send_request(&app.session, request).await;
@@ -75,7 +76,11 @@ async fn store_blob_refuses_a_state_and_an_invalid_signature() {
         let fragment = Some(blob.get_fragment(VALIDATOR));
         call(
             &app.session,
-            Request::StoreBlob(Proposal { body, fragment }),
+            Request::StoreBlob(Proposal {
+                body,
+                fragment,
+                hash_hint: None,
+            }),
         )
     };
     let state = StateProposal::sign(&app.key, network_id, app.create_first_header(), now, false);

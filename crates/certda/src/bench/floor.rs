@@ -4,9 +4,9 @@ use super::report::round_figure;
 use crate::resources::get_thread_cpu_time;
 use anyhow::{Context, Result, ensure};
 use certda_core::{
-    BatchItem, BlobId, Certificate, Ed25519SecretKey, MIN_VALIDATOR_COUNT, Network, Parameters,
-    StateHeader, StateRoot, Statement, Subject, Timestamp, ValidatorKeys, VoteAggregator,
-    VoteMessage, sign_votes, verify_certificates,
+    BatchItem, BlobId, Certificate, Ed25519SecretKey, HashHint, MIN_VALIDATOR_COUNT, Network,
+    Parameters, StateHeader, StateRoot, Statement, Subject, Timestamp, ValidatorKeys,
+    VoteAggregator, VoteMessage, sign_votes, verify_certificates,
 };
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize};
@@ -58,12 +58,16 @@ pub fn measure_floor(fragment_bytes: usize) -> Result<CryptographyFloor> {
                 .subject
                 .encode_vote_message(network.id(), network.epoch(), Timestamp(0))
         })
+        .map(|message| {
+            let hint = HashHint::compute(&message);
+            (message, Some(hint))
+        })
         .collect();
     let vote_us = measure_batch(|| {
         black_box(sign_votes(&keys[0].vote_key, &messages));
         true
     })?;
-    let proposal = &messages[0];
+    let proposal = &messages[0].0;
     let (public_key, signature) = (app_key.public_key(), app_key.sign(proposal));
     let app_signature_us = measure_batch(|| {
         (0..BATCH_LENGTH).all(|_| public_key.is_valid_signature(black_box(proposal), &signature))

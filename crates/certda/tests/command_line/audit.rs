@@ -61,6 +61,7 @@ pub async fn post_invalid_block(workspace: &Workspace) {
                 SignedHeader::sign(&key, network.id(), header, timestamp).into(),
             ),
             fragment: Some(fragments[index.to_usize()].clone()),
+            hash_hint: None,
         });
         client.transport.call(validator, &request)
     };

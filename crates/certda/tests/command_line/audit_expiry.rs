@@ -290,6 +290,7 @@ fn post_backdated_successor(workspace: &Workspace) -> Timestamp {
             Request::Propose(Proposal {
                 body: ProposalBody::State(proposal),
                 fragment: Some(blob.get_fragment(validator)),
+                hash_hint: None,
             })
         });
         let Ok(Response::Vote(vote)) = response else {

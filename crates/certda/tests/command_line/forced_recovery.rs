@@ -112,6 +112,7 @@ fn propose_header(
                 SignedHeader::sign(key, client.network.id(), header, now).into(),
             ),
             fragment: Some(blob.get_fragment(validator)),
+            hash_hint: None,
         })
     })
 }

@@ -40,6 +40,7 @@ fn post_without_submission(workspace: &Workspace, vote_count: u16) -> bool {
             Request::Propose(Proposal {
                 body: ProposalBody::State(proposal),
                 fragment: Some(blob.get_fragment(validator)),
+                hash_hint: None,
             })
         });
         let Ok(Response::Vote(vote)) = response else {

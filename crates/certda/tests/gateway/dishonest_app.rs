@@ -29,6 +29,7 @@ pub async fn upload_one_fragment(network: &TestNetwork, size: usize) -> BlobId {
     let request = Request::Propose(Proposal {
         body: ProposalBody::Blob(proposal),
         fragment: Some(blob.get_fragment(ValidatorIndex(0))),
+        hash_hint: None,
     });
     (client.transport.call(ValidatorIndex(0), &request).await).unwrap();
     blob_id
@@ -50,6 +51,7 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
         let request = Request::Propose(Proposal {
             body: body.clone(),
             fragment: Some(fragments[codec.assign_fragment(blob_id, validator).to_usize()].clone()),
+            hash_hint: None,
         });
         match client.transport.call(validator, &request).await {
             Ok(Response::Vote(vote)) => votes.add_vote(validator, &vote),
@@ -112,6 +114,7 @@ async fn a_blocked_app_frees_its_write_memory() {
         let request = Request::Propose(Proposal {
             body: ProposalBody::State(header.into()),
             fragment: Some(rival_blob.get_fragment(validator)),
+            hash_hint: None,
         });
         client.transport.call(validator, &request)
     });

@@ -31,7 +31,11 @@ impl Fixture {
         let fragment = None;
         Box::new(Completion {
             grant: self.app.grant.clone(),
-            proposal: Proposal { body, fragment },
+            proposal: Proposal {
+                body,
+                fragment,
+                hash_hint: None,
+            },
             timestamp: self.app.world.read_true_time(),
             receipts: None,
         })

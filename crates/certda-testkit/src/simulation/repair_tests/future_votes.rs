@@ -168,7 +168,11 @@ async fn a_future_header_gets_no_vote_on_the_receipts_of_its_blob() {
         let (body, fragment) = (body.clone(), None);
         Request::Complete(Box::new(Completion {
             grant: app.grant.clone(),
-            proposal: Proposal { body, fragment },
+            proposal: Proposal {
+                body,
+                fragment,
+                hash_hint: None,
+            },
             timestamp,
             receipts,
         }))

@@ -26,6 +26,7 @@ pub(super) async fn send_completion(
         proposal: Proposal {
             body: body.clone(),
             fragment: Some(app.get_fragment(draft, voter)),
+            hash_hint: None,
         },
         timestamp,
         receipts: None,
@@ -259,6 +260,7 @@ async fn a_late_vote_needs_valid_receipts_for_its_blob_and_timestamp() {
             proposal: Proposal {
                 body: app.sign_blob(&draft, signed_at),
                 fragment: Some(app.get_fragment(&draft, TARGET)),
+                hash_hint: None,
             },
             timestamp: signed_at,
             receipts: Some(receipts),

@@ -236,7 +236,11 @@ async fn a_proposal_without_a_fragment_gets_no_vote_on_a_damaged_recent_one() {
             false => app.sign_blob(&draft, world.read_true_time()),
         };
         let fragment = None;
-        let request = Request::Propose(Proposal { body, fragment });
+        let request = Request::Propose(Proposal {
+            body,
+            fragment,
+            hash_hint: None,
+        });
         let response = app.client.transport.call(TARGET, &request).await;
         let expected = CallError::Refused(Refusal::MissingFragment { blob_id });
         assert_eq!(response, Err(expected));

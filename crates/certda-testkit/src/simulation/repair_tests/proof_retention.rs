@@ -37,6 +37,7 @@ fn create_state_completion(app: &ScriptedApp, draft: &Draft) -> Box<Completion> 
         proposal: Proposal {
             body: app.sign_header(draft, timestamp - Duration::from_secs(3)),
             fragment: None,
+            hash_hint: None,
         },
         timestamp,
         receipts: None,

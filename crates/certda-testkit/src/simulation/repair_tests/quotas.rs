@@ -51,6 +51,7 @@ pub(super) fn create_completion(
         proposal: Proposal {
             body: body.clone(),
             fragment: Some(app.get_fragment(draft, voter)),
+            hash_hint: None,
         },
         // After the vote window, this asks for a receipt.
         timestamp: check_vote_window(parameters, signed_at, now).map_or(now, |()| signed_at),
