@@ -11,6 +11,7 @@ mod payload;
 mod reads;
 mod report;
 mod sizes;
+mod trace;
 mod usage;
 mod worker;
 mod worker_process;

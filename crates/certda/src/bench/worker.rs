@@ -2,6 +2,7 @@
 
 use super::payload::Payload;
 use super::reads::{ReadSource, run_read_load};
+use super::trace::{AppTrace, WriteRecord, write_trace_file};
 use super::worker_process::{receive_message, send_reply};
 use super::workload::Schedule;
 use super::writes::run_app_load;
@@ -35,6 +36,13 @@ pub(super) struct Shard {
     pub shard_count: usize,
     /// Bounds the payload bytes of the writes in progress, and separately of the reads.
     pub backlog_bytes: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct App {
+    pub writer: Writer,
+    pub schedule: Schedule,
+    pub trace: Option<Arc<AppTrace>>,
 }
 
 /// Why a request failed: a stable reason and a message.
@@ -72,12 +80,13 @@ impl Backlog {
 pub(super) struct Worker {
     pub shard: Shard,
     pub start: Instant,
-    pub start_unix_seconds: u64,
+    pub start_unix_time: Duration,
     pub tasks: TaskTracker,
     pub write_backlog: Backlog,
     pub read_backlog: Backlog,
     pub read_source: ReadSource,
     pub measurements: Mutex<Measurements>,
+    pub write_records: Mutex<Vec<WriteRecord>>,
     payload_cpu_time: Mutex<Duration>,
 }
 
@@ -160,16 +169,28 @@ pub fn run_worker() -> Result<()> {
     Ok(())
 }
 
-async fn connect_shard(shard: &Shard) -> Result<(Vec<(Writer, Schedule)>, Client)> {
+async fn connect_shard(shard: &Shard) -> Result<(Vec<App>, Client)> {
     let workload = &shard.workload;
     let network = read_network_file(&workload.network_file)?;
     let create_client = || Client::new(network.clone()).with_timeout(workload.timeout);
+    let shared_client = workload.shares_connections.then(create_client);
     let connect_app = async |(app_index, schedule)| {
         let directory = get_app_directory(&workload.apps_directory, app_index);
-        let writer = open_writer(create_client(), &directory, workload.fast_quorum).await?;
+        let client = shared_client.clone().unwrap_or_else(create_client);
+        let trace =
+            (workload.trace_directory.is_some()).then(|| Arc::new(AppTrace::new(app_index)));
+        let client = match &trace {
+            Some(trace) => trace.wrap_client(client),
+            None => client,
+        };
+        let writer = open_writer(client, &directory, workload.fast_quorum).await?;
         let result = writer.synchronize().await;
         result.with_context(|| format!("cannot connect app {app_index}"))?;
-        anyhow::Ok((writer, schedule))
+        anyhow::Ok(App {
+            writer,
+            schedule,
+            trace,
+        })
     };
     let schedules = workload.list_schedules().skip(shard.shard_index);
     let apps = stream::iter(schedules.step_by(shard.shard_count))
@@ -185,31 +206,32 @@ async fn connect_shard(shard: &Shard) -> Result<(Vec<(Writer, Schedule)>, Client
 
 async fn run_shard(
     shard: Shard,
-    apps: &[(Writer, Schedule)],
+    apps: &[App],
     reader_client: Client,
     start: Timestamp,
 ) -> Result<Measurements> {
     let worker = Arc::new(Worker {
         start: to_instant(start),
-        start_unix_seconds: start.0 / 1000,
+        start_unix_time: Duration::from_millis(start.0),
         tasks: TaskTracker::new(),
         write_backlog: Backlog::new(&shard, apps.len())?,
         read_backlog: Backlog::new(&shard, 1)?,
         read_source: ReadSource::new(reader_client, &shard),
         measurements: Mutex::default(),
+        write_records: Mutex::default(),
         payload_cpu_time: Mutex::default(),
         shard,
     });
     let (cpu_time_before, _) = certda_net::get_process_usage();
-    for (writer, schedule) in apps {
+    for app in apps {
         worker
             .tasks
-            .spawn(run_app_load(worker.clone(), writer.clone(), *schedule));
+            .spawn(run_app_load(worker.clone(), app.clone()));
     }
     worker.tasks.spawn(run_read_load(worker.clone()));
     worker.tasks.close();
     worker.tasks.wait().await;
-    let flush_writers = join_all(apps.iter().map(|(writer, _)| writer.flush()));
+    let flush_writers = join_all(apps.iter().map(|app| app.writer.flush()));
     // Past overload, the uploads that remain are not worth another timeout.
     let _ = tokio::time::timeout(STATUS_TIMEOUT, flush_writers).await;
 
@@ -217,5 +239,14 @@ async fn run_shard(
     let client_cpu_time = cpu_time.saturating_sub(*worker.payload_cpu_time.lock());
     let mut measurements = std::mem::take(&mut *worker.measurements.lock());
     measurements.client_cpu_us += u64::try_from(client_cpu_time.as_micros())?;
+    let Shard {
+        workload,
+        shard_index,
+        ..
+    } = &worker.shard;
+    if let Some(directory) = &workload.trace_directory {
+        let file_name = format!("writes-{}.jsonl", workload.first_app + shard_index);
+        write_trace_file(&directory.join(file_name), &worker.write_records.lock())?;
+    }
     Ok(measurements)
 }

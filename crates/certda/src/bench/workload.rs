@@ -46,6 +46,10 @@ pub struct Workload {
     pub read_rate: Option<f64>,
     /// The fraction of open-loop reads that go to a hot blob.
     pub hot_read_fraction: f64,
+    /// The apps of a process share one connection to each validator, as those of a gateway do.
+    pub shares_connections: bool,
+    /// Each process writes the requests and responses of its certified writes to a file here.
+    pub trace_directory: Option<PathBuf>,
 }
 
 /// Requests at a fixed rate.
@@ -120,6 +124,8 @@ mod tests {
             read_back_fraction: None,
             read_rate: None,
             hot_read_fraction: 0.0,
+            shares_connections: false,
+            trace_directory: None,
         }
     }
 

@@ -3,8 +3,8 @@
 use super::Mode;
 use super::payload::Payload;
 use super::reads::{CertifiedBlock, describe_read_error, handle_certified_block};
-use super::worker::{Failure, Worker};
-use super::workload::Schedule;
+use super::trace::WriteTimes;
+use super::worker::{App, Failure, Worker};
 use bytes::Bytes;
 use certda_client::{WriteError, Writer};
 use certda_core::{Certificate, StateRoot, Verified};
@@ -17,10 +17,10 @@ use tokio::time::{Instant, sleep_until};
 const GENERATION_LEAD_TIME: Duration = Duration::from_millis(200);
 
 /// Starts each write at its scheduled time, whether or not earlier ones have ended.
-pub(super) async fn run_app_load(worker: Arc<Worker>, writer: Writer, schedule: Schedule) {
+pub(super) async fn run_app_load(worker: Arc<Worker>, app: App) {
     let workload = &worker.shard.workload;
     let mut random = fastrand::Rng::new();
-    for offset in schedule.list_offsets(workload.duration) {
+    for offset in app.schedule.list_offsets(workload.duration) {
         let scheduled_time = worker.start + offset;
         sleep_until(scheduled_time - GENERATION_LEAD_TIME).await;
         let payload = Payload {
@@ -36,7 +36,7 @@ pub(super) async fn run_app_load(worker: Arc<Worker>, writer: Writer, schedule: 
         };
         match worker.apply_timeout(scheduled_time, prepare).await {
             Ok((permit, bytes)) => {
-                let write = run_write(worker.clone(), writer.clone(), offset, payload, bytes);
+                let write = run_write(worker.clone(), app.clone(), offset, payload, bytes);
                 worker.tasks.spawn(async move {
                     write.await;
                     drop(permit);
@@ -49,21 +49,35 @@ pub(super) async fn run_app_load(worker: Arc<Worker>, writer: Writer, schedule: 
 
 async fn run_write(
     worker: Arc<Worker>,
-    writer: Writer,
+    app: App,
     offset: Duration,
     payload: Payload,
     bytes: Bytes,
 ) {
     let scheduled_time = worker.start + offset;
     sleep_until(scheduled_time).await;
+    let called_at = Instant::now();
     let write = async {
         let mode = worker.shard.workload.mode;
-        let result = post_block(&writer, mode, bytes, payload.state_root()).await;
+        let result = post_block(&app.writer, mode, bytes, payload.state_root()).await;
         result.map_err(|error| describe_write_error(&error))
     };
     match worker.apply_timeout(scheduled_time, write).await {
         Ok(certificate) => {
             record_write(&worker, offset, Ok(scheduled_time.elapsed()));
+            if let Some(trace) = app.trace {
+                let times = WriteTimes {
+                    scheduled_unix_time: worker.start_unix_time + offset,
+                    scheduled_at: scheduled_time,
+                    called_at,
+                    returned_at: Instant::now(),
+                };
+                let (blob_id, task_worker) = (certificate.subject.blob_id(), worker.clone());
+                worker.tasks.spawn(async move {
+                    let record = trace.build_record(blob_id, times).await;
+                    task_worker.write_records.lock().push(record);
+                });
+            }
             let mut measurements = worker.measurements.lock();
             measurements.certified_bytes += payload.size as u64;
             measurements.last_certified_offset = worker.start.elapsed();
@@ -97,7 +111,8 @@ async fn post_block(
 fn record_write(worker: &Worker, offset: Duration, result: Result<Duration, Failure>) {
     let latency = worker.count_failure("write", result);
     let interval_seconds = worker.shard.workload.get_timeline_interval_seconds();
-    let second = worker.start_unix_seconds + offset.as_secs() / interval_seconds * interval_seconds;
+    let second =
+        worker.start_unix_time.as_secs() + offset.as_secs() / interval_seconds * interval_seconds;
     let mut measurements = worker.measurements.lock();
     measurements.writes.record(latency);
     measurements

@@ -73,6 +73,12 @@ pub struct BenchArguments {
     /// The number of worker processes, raised if the descriptor limit needs more [default: cores]
     #[arg(long, value_name = "N", value_parser = create_count_parser(1, MAX_PROCESS_COUNT))]
     processes: Option<usize>,
+    /// Let the apps of each process share one connection to each validator, as a gateway's do
+    #[arg(long)]
+    shared_connections: bool,
+    /// Record the times of every request of every certified write in this directory. It costs CPU
+    #[arg(long, value_name = "DIR")]
+    trace: Option<PathBuf>,
     /// Start at this Unix time in milliseconds, together with other hosts
     #[arg(long, value_name = "UNIX_MS")]
     start_at: Option<u64>,
@@ -141,6 +147,14 @@ async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<
             "--start-at is {start}, which is not within a day after the current time, {now}"
         )));
     }
+    if let Some(directory) = &arguments.trace {
+        std::fs::create_dir_all(directory).with_context(|| {
+            format!(
+                "cannot create the --trace directory {}",
+                directory.display()
+            )
+        })?;
+    }
     let workload = Workload {
         network_file: options.get_network_path()?.to_owned(),
         apps_directory: arguments.apps_dir.context("--apps-dir is required")?,
@@ -157,6 +171,8 @@ async fn run_load(options: &GlobalOptions, arguments: BenchArguments) -> Result<
         read_back_fraction: arguments.read_back,
         read_rate: arguments.read_rate,
         hot_read_fraction: arguments.hot_reads,
+        shares_connections: arguments.shared_connections,
+        trace_directory: arguments.trace,
     };
     let bench = Bench::connect(workload, arguments.processes).await?;
     let start = start.unwrap_or_else(|| bench.get_earliest_start());

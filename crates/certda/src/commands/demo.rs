@@ -215,6 +215,8 @@ fn create_workload(
         read_back_fraction: None,
         read_rate: None,
         hot_read_fraction: 0.0,
+        shares_connections: false,
+        trace_directory: None,
     }
 }
 

@@ -41,6 +41,42 @@ fn both_modes_certify_and_read_back_every_block() {
 }
 
 #[test]
+fn trace_has_every_write_of_apps_that_share_connections() {
+    let workspace = Workspace::with_localnet("");
+    for (mode, upload_phase) in [("block", "prepare"), ("two-step", "blob_vote")] {
+        let report = workspace.run_json(&format!(
+            "bench --apps-dir net/apps --apps 3 --size 512KiB --rate 2 --duration 1s --zipf \
+             --mode {mode} --processes 1 --shared-connections --trace {mode}"
+        ));
+        let text =
+            std::fs::read_to_string(workspace.resolve_path(mode).join("writes-0.jsonl")).unwrap();
+        assert_eq!(report["offered"], text.lines().count());
+        assert!(!text.is_empty());
+        for line in text.lines() {
+            let record: Value = serde_json::from_str(line).unwrap();
+            let get_time = |value: &Value| value.as_u64().unwrap_or(u64::MAX);
+            // Returns when the phase began, and when 3 of the 4 validators had accepted.
+            let get_interval = |phase: &str| {
+                let requests = record["phases"][phase].as_array().unwrap();
+                let mut times: Vec<_> = requests.iter().map(|own| get_time(&own[2])).collect();
+                times.sort_unstable();
+                [get_time(&requests[0][1]), times[2]]
+            };
+            let times = [
+                [
+                    get_time(&record["called_us"]),
+                    get_time(&record["jobs"][0][0]),
+                ],
+                get_interval(upload_phase),
+                get_interval("vote"),
+                [get_time(&record["returned_us"]); 2],
+            ];
+            assert!(times.as_flattened().is_sorted(), "{record}");
+        }
+    }
+}
+
+#[test]
 fn results_of_two_hosts_merge() {
     let workspace = Workspace::with_localnet("");
     let start_ms = get_system_environment().now().0 + 15_000;
