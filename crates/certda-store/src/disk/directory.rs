@@ -110,7 +110,9 @@ impl DirectoryDisk {
             .map_err(describe_error("open", &path))?;
         // A file system without O_DIRECT refuses the flag, and the file stays buffered.
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        if get_direct_alignment(&file) <= BLOCK_BYTES {
+            let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        }
         Ok(Box::new(DirectFile {
             file,
             path,
@@ -119,16 +121,44 @@ impl DirectoryDisk {
     }
 }
 
+/// What `O_DIRECT` requires of offsets and buffers, or 0 if the kernel does not say.
+#[cfg(target_os = "linux")]
+fn get_direct_alignment(file: &File) -> usize {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).map_or(0, |status| {
+        status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize
+    })
+}
+
+/// The entries of the directory `path`, without that which a file system has at its root.
+fn list_entries(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    let mut entries: Vec<fs::DirEntry> = fs::read_dir(path)?.collect::<io::Result<_>>()?;
+    entries.retain(|entry| entry.file_name() != "lost+found");
+    Ok(entries)
+}
+
+/// Keeps `path` itself, which may be a mount point or a link to another disk.
+fn remove_entries(path: &Path) -> io::Result<()> {
+    for entry in list_entries(path)? {
+        match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path())?,
+            false => fs::remove_file(entry.path())?,
+        }
+    }
+    File::open(path)?.sync_all()
+}
+
 impl Disk for DirectoryDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names: Vec<String> = fs::read_dir(&self.path)
-            .and_then(|entries| {
-                entries
-                    .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-                    .collect()
-            })
-            .map_err(describe_error("list", &self.path))?;
-        names.retain(|name| name != "lost+found");
+        let entries = list_entries(&self.path).map_err(describe_error("list", &self.path))?;
+        let is_empty_index = |entry: &fs::DirEntry| {
+            entry.file_name() == INDEX_DIRECTORY
+                && list_entries(&entry.path()).is_ok_and(|entries| entries.is_empty())
+        };
+        let mut names: Vec<String> = (entries.iter())
+            .filter(|entry| !is_empty_index(entry))
+            .map(|entry| entry.file_name().to_string_lossy().into_owned())
+            .collect();
         names.sort();
         Ok(names)
     }
@@ -174,8 +204,8 @@ impl Disk for DirectoryDisk {
 
     fn remove_index(&self) -> io::Result<()> {
         let path = self.path.join(INDEX_DIRECTORY);
-        allow_missing(fs::remove_dir_all(&path)).map_err(describe_error("remove", &path))?;
-        self.sync_directory()
+        allow_missing(remove_entries(&path)).map_err(describe_error("empty", &path))?;
+        Ok(())
     }
 }
 

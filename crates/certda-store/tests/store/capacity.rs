@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_store::{Disk, MemoryDisk, Store, StoreError};
-use std::{path::PathBuf, process::Command, time::Duration};
+use std::time::Duration;
 
 /// Commits blocks until the disk is full, and returns how many fit.
 fn fill_disk(store: &Store, chain: &[Block]) -> usize {
@@ -448,23 +448,12 @@ fn a_full_disk_that_lost_the_index_of_a_long_log_opens() {
 }
 
 /// Unmounts its path when it is dropped.
-struct Mount(PathBuf);
-
-impl Drop for Mount {
-    fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
-    }
-}
-
 #[test]
 #[ignore = "mounts a tmpfs; .ci/privileged runs it"]
 fn a_file_system_with_no_free_byte_opens_without_an_index() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    let mut command = Command::new("mount");
-    command.args(["-t", "tmpfs", "-o", "size=16m", "tmpfs"]);
-    assert!(command.arg(path).status().unwrap().success());
-    let _mount = Mount(path.into());
+    let _mount = crate::mounts::Mount::new(&["-t", "tmpfs", "-o", "size=16m", "tmpfs"], path);
     let data_parent = tempfile::tempdir_in(path).unwrap();
     let network = create_network_with_retention(4, Some(Duration::from_secs(60)));
     let fixture = Fixture::new(network, Medium::Directory(data_parent));

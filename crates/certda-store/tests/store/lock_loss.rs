@@ -140,7 +140,7 @@ fn a_truncated_or_deleted_tail_is_a_loss() {
     }
 }
 
-fn assert_rebuilt(fixture: &Fixture, chain: &[Block]) {
+pub fn assert_rebuilt(fixture: &Fixture, chain: &[Block]) {
     let opened = fixture.open_store();
     assert!(opened.lock_loss.unwrap().contains("index"));
     let records: Vec<Record> = chain.iter().flat_map(Block::to_records).collect();

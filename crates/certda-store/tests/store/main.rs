@@ -14,6 +14,7 @@ mod index_errors;
 mod lock_loss;
 mod migration;
 mod model;
+mod mounts;
 mod portable_disk;
 mod preallocation;
 mod relocation;

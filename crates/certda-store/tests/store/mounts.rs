@@ -1,0 +1,78 @@
+//! Data directories on the file systems and mount points of real servers.
+
+use crate::fixture::*;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+pub struct Mount(PathBuf);
+
+impl Mount {
+    pub fn new(arguments: &[&str], path: &Path) -> Self {
+        run_command(Command::new("mount").args(arguments).arg(path));
+        Self(path.into())
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+fn run_command(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+/// Initializes `data_parent`, and reads a block back after a restart and after the loss of the index.
+fn check_store(data_parent: tempfile::TempDir) {
+    let fixture = Fixture::new(
+        create_network_with_retention(4, None),
+        Medium::Directory(data_parent),
+    );
+    let chain = create_chain(&fixture.network, 1, 3, 10_000);
+    commit_blocks(&fixture.open_intact(), &chain);
+    drop(fixture.open_intact());
+    fixture.open_disk().remove_index().unwrap();
+    crate::lock_loss::assert_rebuilt(&fixture, &chain);
+}
+
+#[test]
+fn an_index_stays_on_the_disk_that_its_link_names() {
+    let (data_parent, volume) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let link = data_parent.path().join("data/index");
+    std::fs::create_dir(link.parent().unwrap()).unwrap();
+    std::fs::create_dir(volume.path().join("lost+found")).unwrap();
+    std::os::unix::fs::symlink(volume.path(), &link).unwrap();
+    check_store(data_parent);
+    assert!(volume.path().join("tables").is_dir());
+    assert!(volume.path().join("lost+found").is_dir());
+}
+
+#[test]
+#[ignore = "mounts a tmpfs; .ci/privileged runs it"]
+fn an_index_on_a_mount_point_is_rebuilt() {
+    let data_parent = tempfile::tempdir().unwrap();
+    let path = data_parent.path().join("data/index");
+    std::fs::create_dir_all(&path).unwrap();
+    let _mount = Mount::new(&["-t", "tmpfs", "tmpfs"], &path);
+    check_store(data_parent);
+}
+
+#[test]
+#[ignore = "mounts XFS from a loop device; .ci/privileged runs it"]
+fn a_disk_with_sectors_of_8_kib_holds_a_store() {
+    let (image, directory) = (
+        tempfile::NamedTempFile::new().unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    image.as_file().set_len(1 << 30).unwrap();
+    let options = ["--find", "--show", "--sector-size", "8192"];
+    let device = run_command(Command::new("losetup").args(options).arg(image.path()));
+    run_command(Command::new("mkfs.xfs").args(["-b", "size=8192", "-s", "size=8192", &device]));
+    let _mount = Mount::new(&[&device], directory.path());
+    // This takes effect when the file system is unmounted.
+    run_command(Command::new("losetup").args(["--detach", &device]));
+    check_store(tempfile::tempdir_in(directory.path()).unwrap());
+}
