@@ -102,6 +102,7 @@ at its own time. [docs/](../docs) describes the present.
 | [process-control.md](process-control.md) | Controlling and ending processes |
 | [health-reporting.md](health-reporting.md) | Reporting whether writes succeed |
 | [containers.md](containers.md) | Containers and the release binary |
+| [deployment.md](deployment.md) | Proxies, limits and mount points |
 
 ## Testing
 

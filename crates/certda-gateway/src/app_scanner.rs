@@ -12,12 +12,13 @@ use crate::token_file::{Token, read_gateway_token};
 use crate::{APP_TOKEN_FILE, GatewayConfig, StartError};
 use certda_client::{APP_GRANT_FILE, FileError, NO_TOKEN, WriteError, Writer};
 use certda_core::AppId;
-use certda_net::JobClass;
+use certda_net::{JobClass, get_system_environment};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Notify;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -71,10 +72,10 @@ impl AppScanner {
         Ok(scanner)
     }
 
-    pub async fn run_scans(mut self) {
+    pub async fn run_scans(mut self, scan_requests: Arc<Notify>) {
         self.is_first_scan = false;
         loop {
-            tokio::time::sleep(SCAN_INTERVAL).await;
+            let _ = tokio::time::timeout(SCAN_INTERVAL, scan_requests.notified()).await;
             let (listing, listing_error) = self.read_files().await;
             let errors = self.apply_listing(&listing).await;
             self.log_warnings(&listing, listing_error, &errors);
@@ -86,13 +87,13 @@ impl AppScanner {
         let (context, token_file) = (self.context.clone(), self.token_file.clone());
         let sources = self.sources.clone();
         let held_paths = self.held_directories.keys().cloned().collect();
-        let job = tokio::task::spawn_blocking(move || {
+        let job = get_system_environment().run_job(JobClass::Commit, move || {
             if let Some(token) = token_file.as_deref().map(read_gateway_token) {
                 *context.access.gateway_token.write() = token;
             }
             sources.list_directories(held_paths)
         });
-        (job.await).expect("listing the app directories does not panic")
+        job.await
     }
 
     /// Returns an error for each directory that is not held.

@@ -27,6 +27,12 @@ impl DownloadContent for Bytes {
     }
 }
 
+/// Lets a cache keep a response that stays true for ever.
+pub fn mark_immutable(response: impl IntoResponse) -> Response {
+    let headers = [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+    (headers, response).into_response()
+}
+
 pub fn create_download_response(content: impl DownloadContent) -> Response {
     let range = 0..content.get_size();
     create_attachment_response(content.into_body(range))
@@ -73,8 +79,7 @@ pub fn create_blob_response(
             (StatusCode::PARTIAL_CONTENT, headers, download).into_response()
         }
     };
-    let headers = [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
-    (headers, blob_headers, response).into_response()
+    mark_immutable((blob_headers, response))
 }
 
 /// The requested range, clamped to `size`. `None` selects the whole blob: RFC 9110 lets a server

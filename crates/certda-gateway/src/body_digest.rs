@@ -3,8 +3,9 @@
 
 use crate::error::{ApiError, Reason};
 use axum::http::{HeaderMap, HeaderName, header};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
 use bytes::Bytes;
+use certda_net::{JobClass, get_system_environment};
 use crc::{CRC_32_ISCSI, CRC_32_ISO_HDLC, CRC_64_NVME, Crc, Table};
 use md5::Md5;
 use sha1::Sha1;
@@ -53,7 +54,7 @@ impl DeclaredDigest {
     fn is_equal_to(&self, digest: &[u8]) -> bool {
         // The `Digest` field has a CRC in hex without its leading zeros.
         let padded_text = format!("{:0>1$}", self.text, 2 * digest.len());
-        self.text == BASE64_STANDARD.encode(digest)
+        self.text.trim_end_matches('=') == BASE64_STANDARD_NO_PAD.encode(digest)
             || (!self.text.is_empty() && padded_text.eq_ignore_ascii_case(&hex::encode(digest)))
     }
 }
@@ -117,6 +118,10 @@ fn split_members<'a>(field_name: &'a str, value: &'a str) -> Option<Vec<(&'a str
 
 fn find_algorithm(name: &str) -> Option<&'static str> {
     let normalize_name = |name: &str| name.trim().replace('-', "").to_ascii_lowercase();
+    // The registered name of SHA-1 in RFC 3230 and 9530.
+    if normalize_name(name) == "sha" {
+        return Some("sha-1");
+    }
     let mut algorithms = ALGORITHMS.into_iter().map(|(algorithm, _)| algorithm);
     algorithms.find(|algorithm| normalize_name(algorithm) == normalize_name(name))
 }
@@ -141,5 +146,7 @@ pub async fn check_digests(body: Bytes, digests: Vec<DeclaredDigest>) -> Result<
         }
         Ok(body)
     };
-    tokio::task::spawn_blocking(check).await?
+    get_system_environment()
+        .run_job(JobClass::Compute, check)
+        .await
 }

@@ -1,6 +1,6 @@
 //! What an operator chooses, and why a gateway may refuse to start.
 
-use crate::{AppSources, BearerToken};
+use crate::{AppSources, BearerToken, TrustedProxy};
 use certda_client::WriteError;
 use certda_core::{AppId, NetworkId};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -21,6 +21,8 @@ pub struct GatewayConfig {
     pub token: Option<BearerToken>,
     /// Replaces `token` at every scan, so a rotation needs no restart.
     pub token_file: Option<PathBuf>,
+    /// The proxies whose `X-Forwarded-For` names the client that a read is charged to.
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// See [`Writer::with_fast_quorum`](certda_client::Writer::with_fast_quorum). Applies to every app.
     pub fast_quorum: Option<usize>,
     /// The app that posts Alt-DA payloads. A gateway that holds exactly one app defaults to it.
@@ -42,6 +44,7 @@ impl Default for GatewayConfig {
             apps: AppSources::default(),
             token: None,
             token_file: None,
+            trusted_proxies: Vec::new(),
             fast_quorum: None,
             alt_da_app: None,
             alt_da_layer: DEFAULT_ALT_DA_LAYER,

@@ -1,9 +1,9 @@
 //! Error responses: a status, a stable reason code and a message.
 
-use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use certda_client::{ReadError, WriteError};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -86,7 +86,8 @@ impl Reason {
 pub struct ApiError {
     pub reason: Reason,
     pub message: String,
-    /// With `sequence_gap`: the sequence that the app must post next.
+    /// With `sequence_gap`: the sequence that the app must post next. With `expired`, for a state or
+    /// a block: the first later sequence that may be retained.
     #[serde(skip_serializing_if = "Option::is_none")]
     next_sequence: Option<u64>,
     /// With `invalid_encoding`: the path of the proof.
@@ -97,7 +98,42 @@ pub struct ApiError {
     pub is_retryable: bool,
 }
 
-/// The body of every error response, apart from Alt-DA's status 418.
+/// An error as the headers of a response without a body.
+#[derive(Clone)]
+pub struct ErrorHeaders(pub [(&'static str, String); 2]);
+
+pub const REASON_HEADER: &str = "certda-error-reason";
+pub const MESSAGE_HEADER: &str = "certda-error-message";
+/// A default nginx refuses a response whose headers exceed 4 KiB.
+const MAX_MESSAGE_HEADER_BYTES: usize = 1024;
+
+impl ApiError {
+    pub fn with_next_sequence(self, next_sequence: u64) -> Self {
+        Self {
+            message: format!(
+                "{}; the next sequence that may be retained is {next_sequence}",
+                self.message
+            ),
+            next_sequence: Some(next_sequence),
+            ..self
+        }
+    }
+
+    fn create_headers(&self) -> ErrorHeaders {
+        let reason = serde_json::json!(self.reason);
+        let message = self.message.bytes().flat_map(u8::escape_ascii);
+        let message = message.take(MAX_MESSAGE_HEADER_BYTES).map(char::from);
+        ErrorHeaders([
+            (
+                REASON_HEADER,
+                reason.as_str().unwrap_or_default().to_owned(),
+            ),
+            (MESSAGE_HEADER, message.collect()),
+        ])
+    }
+}
+
+/// The body of every error response, apart from those of Alt-DA's reads.
 #[derive(Serialize, ToSchema)]
 pub struct ErrorBody {
     error: ApiError,
@@ -106,7 +142,8 @@ pub struct ErrorBody {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = self.reason.get_status_code();
-        let mut response = (status, Json(ErrorBody { error: self })).into_response();
+        let headers = Extension(self.create_headers());
+        let mut response = (status, headers, Json(ErrorBody { error: self })).into_response();
         let (name, values): (_, &[_]) = match status {
             StatusCode::UNAUTHORIZED => (
                 header::WWW_AUTHENTICATE,

@@ -19,6 +19,7 @@ mod config;
 mod context;
 mod download;
 mod error;
+mod half_close;
 mod held_apps;
 mod lookup_shares;
 mod memory;
@@ -34,6 +35,7 @@ mod server;
 mod status;
 mod token_file;
 mod transfer_deadline;
+mod trusted_proxies;
 mod waiting_writes;
 mod write_budget;
 mod write_steps;
@@ -46,5 +48,6 @@ pub use server::Gateway;
 pub use token_file::BearerToken;
 
 // The parsers of request headers and paths, for the fuzz targets.
+pub use trusted_proxies::TrustedProxy;
 #[doc(hidden)]
 pub use {blob_response::create_blob_response, routes::parse_commitment};

@@ -67,6 +67,29 @@ impl GatewayLimits {
         products.into_iter().fold(0, u64::saturating_add)
     }
 
+    /// 4 GiB, or less for a process that may use only `limit_bytes`, and at least the minimum for `network`.
+    pub fn compute_default_memory_bytes(&self, network: &Network, limit_bytes: Option<u64>) -> u64 {
+        // The kernel's socket buffers count against the limit too.
+        let usable_bytes = limit_bytes.map_or(u64::MAX, |bytes| bytes - bytes / 4);
+        let min_memory_bytes = self.compute_min_memory_bytes(network);
+        if usable_bytes < min_memory_bytes {
+            tracing::warn!(
+                limit_bytes,
+                min_memory_bytes,
+                "the process's memory limit is too low for a full load; raise it, or lower --max-connections"
+            );
+        }
+        DEFAULT_MEMORY_BYTES.min(usable_bytes).max(min_memory_bytes)
+    }
+
+    fn compute_min_memory_bytes(&self, network: &Network) -> u64 {
+        let limits = Self {
+            max_buffered_bytes: network.parameters().max_blob_bytes,
+            ..*self
+        };
+        limits.compute_memory_bytes(network)
+    }
+
     /// Sets the highest `max_buffered_bytes` that keeps to `max_memory_bytes`. The default is
     /// 4 GiB, or the minimum for `network` if that is higher.
     pub fn fit_to_memory(
@@ -79,9 +102,9 @@ impl GatewayLimits {
             ..self
         };
         let mut fitting_bytes = network.parameters().max_blob_bytes;
-        let min_memory_bytes = with_budget(fitting_bytes).compute_memory_bytes(network);
+        let min_memory_bytes = self.compute_min_memory_bytes(network);
         let max_memory_bytes =
-            max_memory_bytes.unwrap_or(DEFAULT_MEMORY_BYTES.max(min_memory_bytes));
+            max_memory_bytes.unwrap_or_else(|| self.compute_default_memory_bytes(network, None));
         if max_memory_bytes < min_memory_bytes {
             return Err(StartError::MemoryTooSmall {
                 max_memory_bytes,

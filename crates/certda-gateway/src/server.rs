@@ -2,10 +2,12 @@
 
 use crate::app_scanner::AppScanner;
 use crate::context::GatewayContext;
+use crate::half_close::HalfClose;
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::transfer_deadline::DeadlineStream;
-use crate::{GatewayConfig, GatewayLimits, StartError};
+use crate::trusted_proxies::find_client_address;
+use crate::{GatewayConfig, GatewayLimits, StartError, TrustedProxy};
 use axum::Router;
 use axum::serve::Listener;
 use certda_client::{Client, Writer};
@@ -17,18 +19,21 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Bounds a connection's read buffer, and with it the size of a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+/// Proxies and tracing add to a client's own.
+const MAX_HEADER_COUNT: usize = 256;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
@@ -41,6 +46,8 @@ pub struct Gateway {
     scanner: AppScanner,
     listener: TcpListener,
     address: SocketAddr,
+    trusted_proxies: Arc<[TrustedProxy]>,
+    scan_requests: Arc<Notify>,
 }
 
 impl Gateway {
@@ -57,6 +64,8 @@ impl Gateway {
             scanner,
             listener,
             address,
+            trusted_proxies: config.trusted_proxies.into(),
+            scan_requests: Arc::default(),
         })
     }
 
@@ -70,13 +79,19 @@ impl Gateway {
         self.context.apps.list_app_ids()
     }
 
+    /// Returns a function that makes the gateway read its app directories and token files at once.
+    pub fn create_scan_trigger(&self) -> impl Fn() + Send + use<> {
+        let scan_requests = self.scan_requests.clone();
+        move || scan_requests.notify_one()
+    }
+
     /// Serves until `shutdown` completes. Then answers the requests in progress, waits for the
     /// writes of clients that have disconnected, and flushes every writer.
     pub async fn serve(mut self, shutdown: impl Future<Output = ()>) {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
-        background_tasks.spawn(self.scanner.run_scans());
+        background_tasks.spawn(self.scanner.run_scans(self.scan_requests));
 
         let router = create_router(context.clone());
         let client_timeout = context.limits.client_timeout;
@@ -94,8 +109,8 @@ impl Gateway {
                 (socket, address) = Listener::accept(&mut self.listener), if has_room => {
                     context.metrics.open_connections.inc();
                     let (router, token) = (router.clone(), shutdown_token.clone());
-                    let source = ConnectionOwner::from_source(address.ip());
-                    connections.spawn(serve_connection(socket, source, router, client_timeout, token));
+                    let proxies = self.trusted_proxies.clone();
+                    connections.spawn(serve_connection(socket, address.ip(), proxies, router, client_timeout, token));
                 }
             }
         }
@@ -152,22 +167,27 @@ fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
 
 async fn serve_connection(
     mut socket: TcpStream,
-    source: ConnectionOwner,
+    peer: IpAddr,
+    trusted_proxies: Arc<[TrustedProxy]>,
     router: Router,
     client_timeout: Duration,
     shutdown_token: CancellationToken,
 ) {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(source);
-        router.call(request)
+    let half_close = HalfClose::default();
+    let service = service_fn(|mut request: Request<Incoming>| {
+        let client = find_client_address(&trusted_proxies, peer, request.headers());
+        (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
+        router.call(half_close.observe_request(request))
     });
     let result = {
-        let stream = TokioIo::new(DeadlineStream::new(&mut socket, client_timeout));
+        let stream =
+            TokioIo::new(half_close.wrap_stream(DeadlineStream::new(&mut socket, client_timeout)));
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(client_timeout)
+                .max_headers(MAX_HEADER_COUNT)
                 .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
                 .serve_connection(stream, service)
         );

@@ -1,7 +1,9 @@
 //! The resource limits and usage of this process.
 
+use parking_lot::RwLock;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use std::thread;
 use std::time::Duration;
 
 /// Raises the soft limit on open descriptors to the hard limit, and returns the limit now in force.
@@ -15,6 +17,29 @@ pub fn raise_descriptor_limit() -> u64 {
         tracing::warn!(%error, ?maximum, "cannot raise the soft limit on open descriptors");
     }
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Lowers `thread_count` to half of the threads that this process can start, but not below 1.
+///
+/// A runtime does not notice a worker that failed to start. The limits of the user and of each control
+/// group count other processes too, so only an attempt shows what is left.
+pub fn fit_worker_count(thread_count: usize) -> usize {
+    let release = RwLock::new(());
+    let started_count = thread::scope(|scope| {
+        let guard = release.write();
+        let start = || thread::Builder::new().spawn_scoped(scope, || drop(release.read()));
+        let threads = Vec::from_iter((0..2 * thread_count).map_while(|_| start().ok()));
+        drop(guard);
+        threads
+            .into_iter()
+            .filter_map(|thread| thread.join().ok())
+            .count()
+    });
+    let worker_count = (started_count / 2).max(1);
+    if worker_count < thread_count {
+        tracing::warn!(worker_count, "a limit on threads lowers the worker count");
+    }
+    worker_count
 }
 
 /// The CPU time, user and kernel, and the resident bytes. The latter are zero without `/proc`.

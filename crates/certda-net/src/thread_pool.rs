@@ -4,8 +4,8 @@ use parking_lot::{Mutex, MutexGuard};
 use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::OnceLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Once, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -71,12 +71,15 @@ impl ThreadPool {
         }
         let builder = thread::Builder::new().name(self.name.to_owned());
         if let Err(error) = builder.spawn(|| self.run_worker()) {
-            tracing::error!(%error, pool = self.name, "cannot start a thread");
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| tracing::warn!(%error, pool = self.name, "cannot start a thread, so jobs share fewer threads"));
             let mut state = self.state.lock();
             state.thread_count -= 1;
-            // With no thread, the job's caller would wait for ever.
-            if state.thread_count == 0 {
-                std::process::abort();
+            // With no thread, the jobs' callers would wait for ever.
+            while state.thread_count == 0
+                && let Some(job) = state.jobs.pop_front()
+            {
+                MutexGuard::unlocked(&mut state, || run_job(job));
             }
         }
     }
@@ -88,11 +91,7 @@ impl ThreadPool {
             tracing::warn!(%error, pool = self.name, "cannot lower the thread's priority");
         }
         while let Some(job) = self.wait_for_job() {
-            // The panic hook has printed the message. The job's caller would wait for ever.
-            if catch_unwind(AssertUnwindSafe(job)).is_err() {
-                std::process::abort();
-            }
-            crate::deferred_polling::report_finished_job();
+            run_job(job);
         }
     }
 
@@ -117,6 +116,14 @@ impl ThreadPool {
             }
         }
     }
+}
+
+fn run_job(job: Job) {
+    // The panic hook has printed the message. The job's caller would wait for ever.
+    if catch_unwind(AssertUnwindSafe(job)).is_err() {
+        std::process::abort();
+    }
+    crate::deferred_polling::report_finished_job();
 }
 
 /// Raises the nice value, which on Linux belongs to the calling thread.

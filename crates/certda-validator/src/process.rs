@@ -55,6 +55,8 @@ pub fn run_wrapped_validator(
     let mut terminate = signal(SignalKind::terminate()).map_err(StartError::Runtime)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(StartError::Runtime)?;
 
+    let _hangup_handler = signal(SignalKind::hangup()).map_err(StartError::Runtime)?;
+
     // With a handler, a write past `RLIMIT_FSIZE` fails instead of ending the process.
     let file_size_signal = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
     let _file_size_handler = signal(file_size_signal).map_err(StartError::Runtime)?;
@@ -157,6 +159,7 @@ fn get_default_address(advertised_address: &str) -> Result<SocketAddr, StartErro
 fn build_runtime(worker_threads: Option<usize>) -> std::io::Result<Runtime> {
     let thread_count =
         worker_threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    let thread_count = certda_net::fit_worker_count(thread_count);
     let mut builder = match thread_count {
         0 | 1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),

@@ -6,6 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::time::Duration;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate};
 
 pub fn get_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
@@ -24,6 +25,20 @@ pub fn get_available_memory_bytes() -> Result<u64> {
         limits.total_memory.saturating_sub(limits.rss)
     });
     Ok(system.available_memory().min(group_bytes))
+}
+
+/// The lowest memory limit of the process's control groups and of the machine.
+pub fn get_memory_limit_bytes() -> Option<u64> {
+    let (mut system, id) = (
+        sysinfo::System::new().ok()?,
+        sysinfo::get_current_pid().ok()?,
+    );
+    let (processes, kind) = (
+        ProcessesToUpdate::Some(&[id]),
+        ProcessRefreshKind::nothing(),
+    );
+    system.refresh_processes_specifics(processes, false, kind);
+    Some(system.process(id)?.cgroup_limits()?.total_memory)
 }
 
 pub fn get_available_disk_bytes(directory: &Path) -> Result<u64> {

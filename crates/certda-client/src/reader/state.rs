@@ -48,6 +48,16 @@ impl Reader {
         .await
     }
 
+    /// The first sequence from `from` whose state is not known to have expired. Its block may have.
+    pub async fn skip_expired_states(&self, app_id: AppId, from: u64) -> Result<u64, ReadError> {
+        let read = |attempt| self.read_states(app_id, from, 1, attempt);
+        match retry_read(self.client.timeout, read).await {
+            Ok(StateRange::Expired { last_sequence, .. }) => Ok(last_sequence.saturating_add(1)),
+            Ok(StateRange::Certified(_)) | Err(ReadError::NotFound) => Ok(from),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn read_state(
         &self,
         app_id: AppId,

@@ -10,7 +10,7 @@ use super::alt_da_commitment::{
 use super::schemas::Binary;
 use super::writes::post_blob;
 use super::{ApiPath, ApiQuery, SharedContext};
-use crate::blob_response::create_download_response;
+use crate::blob_response::{create_download_response, mark_immutable};
 use crate::context::{GatewayContext, InvalidCertificate};
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::extract::{Path, Query, Request, State};
@@ -154,7 +154,7 @@ pub async fn get_payload(
         .run_blob_read(source, certificate.subject.blob_id(), read)
         .await
     {
-        Ok(download) => Ok(create_download_response(download)),
+        Ok(download) => Ok(mark_immutable(create_download_response(download))),
         Err(error) => match error.reason {
             Reason::InvalidEncoding => {
                 create_drop_response(&context, DROP_INVALID_ENCODING, error.message).await

@@ -3,8 +3,12 @@
 //! The client appends `/get/0x...` or `/put` to that URL as text. A rollup node stops on status 404
 //! and takes any body with status 200 as the payload, so no such request may reach another route.
 
-use crate::error::{ApiError, Reason};
+use crate::error::{ApiError, ErrorHeaders, Reason};
+use axum::body::Body;
 use axum::extract::Request;
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 
 /// Runs before routing. Rewrites the path to the canonical one, or refuses the request.
 pub async fn normalize_alt_da_path(mut request: Request) -> Result<Request, ApiError> {
@@ -31,4 +35,22 @@ pub async fn normalize_alt_da_path(mut request: Request) -> Result<Request, ApiE
     let target = path + &query.unwrap_or_default();
     *request.uri_mut() = target.parse().map_err(|_| refuse())?;
     Ok(request)
+}
+
+/// The OP Stack's client does not close the error response of a read, so each one that has a body
+/// would cost the rollup node a descriptor. A drop verdict is no [`ApiError`], and keeps its body.
+pub async fn move_read_errors_to_headers(request: Request, next: Next) -> Response {
+    let target = request.uri().path_and_query();
+    let is_alt_da_read = target.is_some_and(|target| target.as_str().contains("/get/"));
+    let mut response = next.run(request).await;
+    match response.extensions_mut().remove() {
+        Some(ErrorHeaders(headers)) if is_alt_da_read => {
+            response.headers_mut().remove(header::CONTENT_TYPE);
+            response
+                .headers_mut()
+                .insert(header::CONTENT_LENGTH, 0.into());
+            (headers, response.map(|_| Body::empty())).into_response()
+        }
+        _ => response,
+    }
 }

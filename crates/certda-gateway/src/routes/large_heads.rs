@@ -10,6 +10,8 @@ use tokio::sync::Semaphore;
 
 /// A request keeps the buffer with its head, and its connection fills another with the next request.
 const MAX_SMALL_HEAD_BYTES: usize = 8 << 10;
+/// What a field takes besides its name and value, as HTTP/2 counts it.
+const FIELD_OVERHEAD_BYTES: usize = 32;
 /// Each takes up to about 330 KiB, of the gateway's base memory.
 const MAX_LARGE_HEAD_COUNT: usize = 64;
 
@@ -35,7 +37,7 @@ pub async fn limit_large_heads(
 ) -> Response {
     let fields = request.headers().iter();
     let field_bytes: usize = fields
-        .map(|(name, value)| name.as_str().len() + value.len())
+        .map(|(name, value)| name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES)
         .sum();
     if request.uri().to_string().len() + field_bytes <= MAX_SMALL_HEAD_BYTES {
         return next.run(request).await;

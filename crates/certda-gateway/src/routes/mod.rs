@@ -89,6 +89,9 @@ pub fn create_router(context: Arc<GatewayContext>) -> Router {
             Arc::new(large_heads::LargeHeadLimits::default()),
             large_heads::limit_large_heads,
         ))
+        .layer(middleware::from_fn(
+            alt_da_path::move_read_errors_to_headers,
+        ))
         .layer(middleware::from_fn(headers::add_response_headers))
 }
 

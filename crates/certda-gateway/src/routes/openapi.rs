@@ -2,6 +2,7 @@
 
 use super::create_api_router;
 use super::headers::{CROSS_ORIGIN_HEADERS, DEFAULT_HEADERS};
+use crate::error::{MESSAGE_HEADER, REASON_HEADER};
 use utoipa::openapi::header::{Header, HeaderBuilder};
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -76,6 +77,9 @@ fn complete_operation(path: &str, operation: &mut Operation, is_read: bool) {
     }
     for (status, response) in responses {
         if let RefOr::T(response) = response {
+            if path.starts_with("/get/") && !["200", "418"].contains(&status.as_str()) {
+                declare_error_headers(response);
+            }
             declare_headers(path, status, response, is_read, is_blob_read);
         }
     }
@@ -128,6 +132,14 @@ fn declare_headers(
     let cross_origin_headers = CROSS_ORIGIN_HEADERS.into_iter().filter(|_| is_read);
     for (name, _) in DEFAULT_HEADERS.into_iter().chain(cross_origin_headers) {
         (response.headers).insert(name.to_string(), create_header(None).into());
+    }
+}
+
+fn declare_error_headers(response: &mut Response) {
+    response.content.clear();
+    for (name, field) in [(REASON_HEADER, "reason"), (MESSAGE_HEADER, "message")] {
+        let header = create_header(Some(&format!("The error's `{field}`.")));
+        response.headers.insert(name.to_owned(), header.into());
     }
 }
 

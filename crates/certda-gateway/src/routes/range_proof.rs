@@ -3,7 +3,7 @@
 use super::reads::ReadFailures;
 use super::schemas::{Binary, StatePath};
 use super::{ApiPath, ApiQuery, SharedContext};
-use crate::blob_response::create_download_response;
+use crate::blob_response::{create_download_response, mark_immutable};
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::Extension;
@@ -71,7 +71,7 @@ pub async fn get_range_proof(
     };
     let environment = &context.client.environment;
     match environment.run_job(JobClass::Compute, job).await {
-        Ok(download) => Ok(create_download_response(download)),
+        Ok(download) => Ok(mark_immutable(create_download_response(download))),
         Err(RangeProofError::Opening(OpeningError::Range(error))) => {
             let content_range = TypedHeader(ContentRange::unsatisfied_bytes(size));
             let error = Reason::RangeNotSatisfiable.with_message(error);

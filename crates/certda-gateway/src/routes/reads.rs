@@ -5,7 +5,8 @@ use super::schemas::{
     encode_certificate_hex,
 };
 use super::{ApiPath, ApiQuery, SharedContext};
-use crate::blob_response::{create_blob_response, create_download_response};
+use crate::blob_response::{create_blob_response, create_download_response, mark_immutable};
+use crate::context::GatewayContext;
 use crate::download::Download;
 use crate::error::{ApiError, ErrorBody, Reason};
 use axum::extract::{Path, Query, State};
@@ -14,13 +15,15 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use axum_extra::extract::WithRejection;
 use certda_client::{ReadError, Reader};
-use certda_core::{Artifact, BlobId};
+use certda_core::{AppId, Artifact, BlobId};
 use certda_net::ConnectionOwner;
 use serde::Deserialize;
 use std::time::Duration;
 use utoipa::{IntoParams, IntoResponses};
 
 const MAX_WAIT: Duration = Duration::from_secs(60);
+/// A proxy such as nginx counts a server as failed after 60 s without a response.
+const MAX_SERVED_WAIT: Duration = Duration::from_secs(50);
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only describes responses")]
@@ -70,7 +73,7 @@ pub struct BlobPath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct WaitQuery {
-    /// How long to wait for the state to exist, such as `10s` or `500ms`. At most `60s`.
+    /// How long to wait for the state to exist, such as `10s` or `500ms`. At most `60s`; a wait ends after 50 s.
     #[serde(default, deserialize_with = "certda_core::deserialize_duration")]
     #[param(value_type = Option<String>)]
     wait: Duration,
@@ -79,10 +82,27 @@ pub struct WaitQuery {
 impl WaitQuery {
     fn get_wait(&self) -> Result<Duration, ApiError> {
         match self.wait {
-            wait if wait <= MAX_WAIT => Ok(wait),
+            wait if wait <= MAX_WAIT => Ok(wait.min(MAX_SERVED_WAIT)),
             wait => Err(Reason::InvalidRequest
                 .with_message(format!("wait is {wait:?}, and the limit is {MAX_WAIT:?}"))),
         }
+    }
+}
+
+/// Tells the reader of an expired `sequence` where to continue.
+async fn describe_expiry<T>(
+    context: &GatewayContext,
+    app_id: AppId,
+    sequence: u64,
+    result: Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    match result {
+        Err(error) if error.reason == Reason::Expired => {
+            let from = sequence.saturating_add(1);
+            let skip = async |reader: Reader| reader.skip_expired_states(app_id, from).await;
+            Err(error.with_next_sequence(context.run_lookup(skip).await.unwrap_or(from)))
+        }
+        result => result,
     }
 }
 
@@ -123,12 +143,12 @@ pub async fn get_block(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     // Two steps, so that a client that polls for a future block reserves no blob memory.
-    let certificate = context
-        .find_state(app_id, sequence, query.get_wait()?)
-        .await?;
+    let result = (context.find_state(app_id, sequence, query.get_wait()?)).await;
+    let certificate = describe_expiry(&context, app_id, sequence, result).await?;
     let read = async |reader: Reader| reader.get_certified_blob(&certificate).await;
     let blob_id = certificate.subject.blob_id();
-    let download = context.run_blob_read(source, blob_id, read).await?;
+    let result = context.run_blob_read(source, blob_id, read).await;
+    let download = describe_expiry(&context, app_id, sequence, result).await?;
     let response = create_blob_response(&headers, blob_id, download);
     let certificate_hex = encode_certificate_hex(&context, &certificate);
     Ok(([("certda-certificate", certificate_hex)], response).into_response())
@@ -156,13 +176,13 @@ pub async fn get_invalid_encoding_proof(
         Err(ReadError::InvalidEncoding { proof, .. }) => {
             let artifact = Artifact::InvalidEncodingProof(proof.into_inner());
             let bytes = artifact.to_bytes(context.client.network.id());
-            Ok(create_download_response(Download {
+            Ok(mark_immutable(create_download_response(Download {
                 bytes: bytes.into(),
                 reservation,
                 budget: context.read_budget.clone(),
                 // Another read may use other fragments.
                 origin: None,
-            }))
+            })))
         }
         Err(error) => Err(error.into()),
         Ok(_) => Err(Reason::NotFound.with_message(format!(
@@ -180,11 +200,10 @@ pub async fn get_state(
     State(context): SharedContext,
     WithRejection(Path(StatePath { app_id, sequence }), _): ApiPath<StatePath>,
     WithRejection(Query(query), _): ApiQuery<WaitQuery>,
-) -> Result<Json<StateCertificate>, ApiError> {
-    let certificate = context
-        .find_state(app_id, sequence, query.get_wait()?)
-        .await?;
-    describe_state_certificate(&context, &certificate)
+) -> Result<Response, ApiError> {
+    let result = (context.find_state(app_id, sequence, query.get_wait()?)).await;
+    let certificate = describe_expiry(&context, app_id, sequence, result).await?;
+    describe_state_certificate(&context, &certificate).map(mark_immutable)
 }
 
 /// Retrieves the certificate of an app's latest state
@@ -198,4 +217,16 @@ pub async fn get_head(
 ) -> Result<Json<StateCertificate>, ApiError> {
     let certificate = context.look_up_state(app_id, None).await?;
     describe_state_certificate(&context, &certificate)
+}
+
+#[test]
+fn the_longest_wait_ends_well_before_a_default_proxy_timeout() {
+    let get_seconds = |wait| {
+        WaitQuery { wait }
+            .get_wait()
+            .map(|wait| wait.as_secs())
+            .ok()
+    };
+    let waits = [10, 60, 61].map(Duration::from_secs);
+    assert_eq!(waits.map(get_seconds), [Some(10), Some(50), None]);
 }

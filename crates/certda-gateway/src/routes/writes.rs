@@ -18,6 +18,7 @@ use axum::http::HeaderMap;
 use axum_extra::extract::WithRejection;
 use certda_client::StatePost;
 use certda_core::{AppId, Artifact, Certificate, Network, StateRoot, Verified};
+use certda_net::JobClass;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
@@ -187,7 +188,7 @@ async fn write_state(
     let size = bytes.len() as u64;
     // The job frees the body's memory before the wait.
     let parse = move || parse_state_body(&network, &bytes);
-    let (blob, state_root) = tokio::task::spawn_blocking(parse).await??;
+    let (blob, state_root) = (context.client.environment.run_job(JobClass::Compute, parse)).await?;
     context.wait_for_turn(app, sequence).await?;
     let write = async move { post.post_state(&blob, state_root).await };
     context.spawn_write(size, signal.run_write(write)).await

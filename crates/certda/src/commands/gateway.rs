@@ -5,13 +5,13 @@ use crate::input::{is_standard_stream, read_text};
 use crate::log_queue::enable_log_queue;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use crate::resources::get_descriptor_limit;
+use crate::resources::{get_descriptor_limit, get_memory_limit_bytes};
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result};
 use certda_core::{AppId, NetworkId};
 use certda_gateway::{
     APP_TOKEN_FILE, AppSources, BearerToken, DEFAULT_ALT_DA_LAYER, DEFAULT_LISTEN_ADDRESS, Gateway,
-    GatewayConfig, GatewayLimits, StartError,
+    GatewayConfig, GatewayLimits, StartError, TrustedProxy,
 };
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -37,6 +37,9 @@ pub struct GatewayArguments {
     /// A file with a token that authorizes the writes of every app; a change applies within seconds [default: the value of CERTDA_GATEWAY_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Take the client's address from the X-Forwarded-For header of this proxy or network; repeatable
+    #[arg(long, value_name = "ADDR[/PREFIX]", value_delimiter = ',')]
+    trusted_proxy: Vec<TrustedProxy>,
     /// Write in two round trips once this many validators answer, from a quorum to all [default: all]
     #[arg(long, value_name = "N")]
     fast_quorum: Option<usize>,
@@ -53,7 +56,7 @@ pub struct GatewayArguments {
     /// Refuse to start on another network. Alt-DA needs it to answer 418 for an invalid commitment of version 0
     #[arg(long, value_name = "ID")]
     network_id: Option<NetworkId>,
-    /// The total memory to keep to [default: 4GiB, or the network's minimum if that is higher]
+    /// The total memory to keep to [default: 4GiB or 3/4 of the container's limit, but at least the network's minimum]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_memory: Option<u64>,
     /// The blob bytes in flight, for writes and for reads each [default: what fits --max-memory]
@@ -80,7 +83,12 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
     };
     match arguments.max_buffered {
         Some(max_buffered_bytes) => limits.max_buffered_bytes = max_buffered_bytes,
-        None => limits = limits.fit_to_memory(&client.network, arguments.max_memory)?,
+        None => {
+            let max_memory_bytes = (arguments.max_memory).unwrap_or_else(|| {
+                limits.compute_default_memory_bytes(&client.network, get_memory_limit_bytes())
+            });
+            limits = limits.fit_to_memory(&client.network, Some(max_memory_bytes))?;
+        }
     }
     let max_memory_bytes = limits.compute_memory_bytes(&client.network);
     certda_net::limit_retained_memory();
@@ -94,6 +102,7 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         // A pipe can be read only once.
         token_file: (arguments.token_file)
             .filter(|path| !is_standard_stream(path) && path.is_file()),
+        trusted_proxies: arguments.trusted_proxy,
         fast_quorum: arguments.fast_quorum,
         alt_da_app: arguments.alt_da_app,
         alt_da_layer: arguments.alt_da_layer,
@@ -103,6 +112,7 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
     };
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     // With a handler, a log write past `RLIMIT_FSIZE` fails instead of ending every app's gateway.
     let _file_size_handler = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let gateway = Gateway::bind(client, config)
@@ -127,6 +137,13 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         "max_buffered_bytes": limits.max_buffered_bytes,
     });
     print_result(options.json, &summary)?;
+    let request_scan = gateway.create_scan_trigger();
+    tokio::spawn(async move {
+        while hangup.recv().await.is_some() {
+            tracing::info!("reading the app directories and token files again");
+            request_scan();
+        }
+    });
     gateway
         .serve(async {
             tokio::select! {
@@ -143,6 +160,10 @@ fn read_token(token_file: Option<&Path>) -> Result<Option<BearerToken>> {
     let token = match (token_file, std::env::var_os(TOKEN_VARIABLE)) {
         (Some(path), _) => {
             BearerToken::parse(&read_text(path)?).with_context(|| path.display().to_string())?
+        }
+        (None, Some(text)) if text.is_empty() => {
+            tracing::warn!("{TOKEN_VARIABLE} is empty, so the gateway has no token of its own");
+            return Ok(None);
         }
         (None, Some(text)) => {
             BearerToken::parse(&text.to_string_lossy()).context(TOKEN_VARIABLE)?

@@ -32,10 +32,11 @@ use crate::log_queue::LogWriter;
 use crate::logging::{LogFormat, initialize_logging};
 use crate::options::GlobalOptions;
 use crate::output::{replace_control_characters, write_standard_output};
+use crate::resources::get_core_count;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use std::io::Write;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 
 const EXIT_CODE_HELP: &str = "Exit codes: 0 success; 1 other error; 2 usage; 3 unavailable, \
     pending or outcome unknown; 4 not found or expired; 5 invalid certificate, proof or encoding; \
@@ -176,19 +177,19 @@ fn run_command(options: &GlobalOptions, command: Command) -> Result<()> {
 
 /// Runs `command` on a new multi-threaded runtime.
 pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    run_on_runtime(Runtime::new()?, command)
+    run_on_runtime(get_core_count(), command)
 }
 
 /// For a command that makes one call, which takes less time than starting a thread for each core.
 fn block_on_small_runtime(command: impl Future<Output = Result<()>>) -> Result<()> {
     const MAX_THREAD_COUNT: usize = 4;
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(core_count.min(MAX_THREAD_COUNT));
-    run_on_runtime(builder.enable_all().build()?, command)
+    run_on_runtime(get_core_count().min(MAX_THREAD_COUNT), command)
 }
 
-fn run_on_runtime(runtime: Runtime, command: impl Future<Output = Result<()>>) -> Result<()> {
+fn run_on_runtime(thread_count: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(certda_net::fit_worker_count(thread_count));
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command);
     // A pending DNS lookup must not delay the exit, and `exit_process` tolerates running threads.
     runtime.shutdown_background();

@@ -140,5 +140,6 @@ fn describe_network(network: &Network) -> Value {
         "vote_window_ms": to_milliseconds(parameters.vote_window),
         "clock_allowance_ms": to_milliseconds(parameters.clock_allowance),
         "retention_ms": parameters.retention.map(to_milliseconds),
+        "is_retention_unlimited": parameters.retention.is_none(),
     })
 }

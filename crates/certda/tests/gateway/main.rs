@@ -7,6 +7,7 @@ mod api;
 mod app_list;
 mod apps;
 mod cancellation;
+mod deployment;
 mod dishonest_app;
 mod failover;
 #[expect(dead_code, reason = "shared with the tests of the other commands")]

@@ -289,7 +289,15 @@ pub async fn expect_json(request: RequestBuilder) -> Value {
 
 /// Returns the `error` object.
 pub async fn expect_error(request: RequestBuilder, status: u16, reason: &str) -> Value {
-    let body: Value = expect_status(request, status).await.json().await.unwrap();
+    let response = expect_status(request, status).await;
+    let body: Value = if response.url().as_str().contains("/get/") {
+        let get_header = |name| response.headers()[name].to_str().unwrap().to_owned();
+        let [reason, message] = ["certda-error-reason", "certda-error-message"].map(get_header);
+        assert_eq!(response.bytes().await.unwrap(), "");
+        serde_json::json!({"error": {"reason": reason, "message": message}})
+    } else {
+        response.json().await.unwrap()
+    };
     assert_eq!(body["error"]["reason"], reason, "{body}");
     body["error"].clone()
 }
