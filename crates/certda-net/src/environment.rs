@@ -1,5 +1,6 @@
 //! The clock, randomness and threads that protocol code may use.
 
+use crate::CpuTimes;
 use certda_core::Timestamp;
 use futures::future::BoxFuture;
 use std::sync::Arc;
@@ -31,6 +32,9 @@ pub trait Environment: Send + Sync + 'static {
     /// A hint that until `deadline` only a finished job needs to wake the async threads, so that
     /// the messages which arrive meanwhile share one wake-up.
     fn defer_polling(&self, _deadline: tokio::time::Instant) {}
+    fn read_cpu_times(&self) -> CpuTimes {
+        CpuTimes::default()
+    }
     /// The process's CPU time, user and kernel, and its resident bytes.
     fn get_process_usage(&self) -> (Duration, u64) {
         (Duration::ZERO, 0)

@@ -1,17 +1,18 @@
 //! The server's end of one connection.
 //!
-//! One task reads the frames, polls the requests' futures and writes the responses, so a request
-//! costs no spawn and no channel, and responses that are ready together share one write.
+//! One task reads the frames, polls the futures of the requests that wait, and writes the responses.
+//! So a request costs no spawn, and responses that are ready together share one write.
 
 use crate::channel::{Channel, SendQueue};
 use crate::connection_table::Registration;
 use crate::header_check::AppTable;
 use crate::heartbeat::HeartbeatSender;
+use crate::responder::{FinishedRequest, Origin, Outbox};
 use crate::{
     ClientProgress, FrameDecoder, FrameEvent, Permit, RequestHeader, ResponseHeader, ServerLimits,
-    Session, classify_request, encode_frame,
+    Session, classify_request, encode_frame, poll_once,
 };
-use certda_core::{AppId, Refusal, Request, Response};
+use certda_core::{Refusal, Request, Response};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -44,28 +45,6 @@ enum Input {
     Closed,
 }
 
-struct RequestInFlight {
-    header: RequestHeader,
-    /// The app that the request authenticates.
-    authenticated_app: Option<AppId>,
-    permit: Option<Permit>,
-    response: BoxFuture<'static, Response>,
-}
-
-impl Future for RequestInFlight {
-    type Output = (RequestHeader, Option<AppId>, Response, Option<Permit>);
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let response = ready!(self.response.poll_unpin(context));
-        Poll::Ready((
-            self.header,
-            self.authenticated_app,
-            response,
-            self.permit.take(),
-        ))
-    }
-}
-
 /// Tracks whether one direction of the connection is stalled by the client.
 #[derive(Default)]
 struct Progress {
@@ -93,7 +72,10 @@ pub(crate) struct ServerConnection {
     decoder: FrameDecoder<RequestHeader>,
     apps: AppTable,
     input: Input,
-    requests: FuturesUnordered<RequestInFlight>,
+    /// The requests whose responses are not in `responses` yet.
+    unanswered_count: usize,
+    waiting_requests: FuturesUnordered<BoxFuture<'static, ()>>,
+    outbox: Arc<Outbox>,
     responses: SendQueue,
     read_bytes: u64,
     read_progress: Progress,
@@ -118,7 +100,9 @@ impl ServerConnection {
             decoder: FrameDecoder::default(),
             apps: AppTable::default(),
             input: Input::Header,
-            requests: FuturesUnordered::new(),
+            unanswered_count: 0,
+            waiting_requests: FuturesUnordered::new(),
+            outbox: Arc::default(),
             responses: SendQueue::default(),
             read_bytes: 0,
             read_progress: Progress::default(),
@@ -129,10 +113,11 @@ impl ServerConnection {
 
     pub async fn serve(mut self: Box<Self>) -> io::Result<()> {
         let result = poll_fn(|context| self.poll_connection(context)).await;
-        let mut requests = std::mem::take(&mut self.requests);
+        let mut requests = std::mem::take(&mut self.waiting_requests);
         if result.is_ok() {
             return Box::pin(self.close_gracefully()).await;
         }
+        self.outbox.close();
         drop(self);
         while requests.next().await.is_some() {}
         result
@@ -159,13 +144,13 @@ impl ServerConnection {
             self.input = Input::Closed;
         }
         let (read_bytes, written_bytes) = (self.read_bytes, self.channel.written_bytes());
+        self.collect_responses(None);
         self.read_requests(context)?;
         let was_saturated = self.is_saturated();
-        while let Poll::Ready(Some((header, authenticated_app, response, permit))) =
-            self.requests.poll_next_unpin(context)
-        {
-            self.finish_request(header, authenticated_app, &response, permit);
-        }
+        while !self.waiting_requests.is_empty()
+            && self.waiting_requests.poll_next_unpin(context).is_ready()
+        {}
+        self.collect_responses(Some(context.waker()));
         let is_flushed = self
             .channel
             .poll_flush(context, &mut self.responses)?
@@ -173,7 +158,7 @@ impl ServerConnection {
         if was_saturated && !self.is_saturated() {
             context.waker().wake_by_ref();
         }
-        let is_idle = is_flushed && self.requests.is_empty();
+        let is_idle = is_flushed && self.unanswered_count == 0;
         if is_idle && matches!(self.input, Input::Closed) {
             return Poll::Ready(Ok(()));
         }
@@ -196,7 +181,7 @@ impl ServerConnection {
     }
 
     fn send_due_heartbeat(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        let has_requests = !self.requests.is_empty() || !matches!(self.input, Input::Header);
+        let has_requests = self.unanswered_count > 0 || !matches!(self.input, Input::Header);
         let (channel, queue) = (&mut self.channel, &mut self.responses);
         if (self.heartbeat_sender).queue_due_heartbeat(context, channel, has_requests, queue)
             && !channel.write_batch(queue)?
@@ -215,7 +200,7 @@ impl ServerConnection {
     /// Whether the next frame has to wait for earlier requests.
     fn is_saturated(&self) -> bool {
         matches!(self.input, Input::Header)
-            && (self.requests.len() + self.responses.frame_count()
+            && (self.unanswered_count + self.responses.frame_count()
                 >= self.limits.max_requests_in_flight
                 || self.responses.byte_count() > MAX_QUEUED_RESPONSE_BYTES)
     }
@@ -232,14 +217,13 @@ impl ServerConnection {
                     let header = *header;
                     let admission = admission.poll_unpin(context);
                     admission.map(|result| match result {
-                        Ok(permit) => {
-                            if header.payload_bytes as usize > MAX_GROWING_PAYLOAD_BYTES {
-                                self.decoder.reserve_payload(usize::MAX);
-                            }
-                            self.input = Input::Payload(permit);
-                        }
+                        Ok(permit) => self.start_payload(header, permit),
                         Err(refusal) => {
-                            self.queue_response(header, &Response::Refused(refusal), None);
+                            if !header.is_one_way {
+                                let header = ResponseHeader::new(header.request_id);
+                                let frame = encode_frame(header, &Response::Refused(refusal));
+                                self.responses.push_frame(frame, None);
+                            }
                             self.input = Input::Closed;
                         }
                     })
@@ -272,11 +256,14 @@ impl ServerConnection {
         let consumed_bytes = plaintext.len() - rest.len();
         match event.map_err(io::Error::other)? {
             Some(FrameEvent::Header(header)) => {
-                let admission = self
-                    .session
-                    .clone()
-                    .admit_frame(self.apps.resolve_header(&header));
-                self.input = Input::Admission(header, admission);
+                let metadata = self.apps.resolve_header(&header);
+                match self.session.admit_frame_now(&metadata) {
+                    Some(permit) => self.start_payload(header, permit),
+                    None => {
+                        let admission = self.session.clone().admit_frame(metadata);
+                        self.input = Input::Admission(header, admission);
+                    }
+                }
             }
             Some(FrameEvent::Payload(header, payload)) => {
                 let request = self.apps.decode_request(&header, &payload);
@@ -290,6 +277,13 @@ impl ServerConnection {
         Poll::Ready(Ok(()))
     }
 
+    fn start_payload(&mut self, header: RequestHeader, permit: Permit) {
+        if header.payload_bytes as usize > MAX_GROWING_PAYLOAD_BYTES {
+            self.decoder.reserve_payload(usize::MAX);
+        }
+        self.input = Input::Payload(permit);
+    }
+
     fn start_request(&mut self, header: RequestHeader, request: Result<Request, Refusal>) {
         self.read_progress = Progress::default();
         let permit = match std::mem::replace(&mut self.input, Input::Header) {
@@ -300,50 +294,40 @@ impl ServerConnection {
             Ok(request @ Request::Authenticate(_)) => classify_request(request).1,
             _ => None,
         };
-        let mut response = match request {
-            Ok(request) => self
-                .session
-                .clone()
-                .handle_request(request, header.is_one_way),
-            Err(refusal) => self.session.clone().handle_malformed_frame(refusal),
+        let responder = self.outbox.create_responder(Origin {
+            header,
+            authenticated_app,
+            permit,
+        });
+        self.unanswered_count += 1;
+        let session = self.session.clone();
+        let remainder = match request {
+            Ok(request) => session.start_request(request, responder),
+            Err(refusal) => {
+                let response = session.handle_malformed_frame(refusal);
+                Some(
+                    response
+                        .map(|response| responder.send_response(response))
+                        .boxed(),
+                )
+            }
         };
         // `FuturesUnordered` does not promise a first poll before the next frame. It polls the
         // future again, with a real waker, before this task sleeps.
-        match response.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(response) => {
-                self.finish_request(header, authenticated_app, &response, permit)
+        self.waiting_requests.extend(remainder.and_then(poll_once));
+        self.collect_responses(None);
+    }
+
+    /// Queues the finished requests' responses. The next one wakes `waker`, if there is one.
+    fn collect_responses(&mut self, waker: Option<&Waker>) {
+        for FinishedRequest { origin, frame } in self.outbox.take_responses(waker) {
+            self.unanswered_count -= 1;
+            if let Some(app_id) = origin.authenticated_app {
+                self.apps.insert_app(origin.header.app_index, app_id);
             }
-            Poll::Pending => self.requests.push(RequestInFlight {
-                header,
-                authenticated_app,
-                permit,
-                response,
-            }),
-        }
-    }
-
-    fn finish_request(
-        &mut self,
-        header: RequestHeader,
-        authenticated_app: Option<AppId>,
-        response: &Response,
-        permit: Option<Permit>,
-    ) {
-        if let (Some(app_id), Response::Done) = (authenticated_app, response) {
-            self.apps.insert_app(header.app_index, app_id);
-        }
-        self.queue_response(header, response, permit);
-    }
-
-    fn queue_response(
-        &mut self,
-        header: RequestHeader,
-        response: &Response,
-        permit: Option<Permit>,
-    ) {
-        if !header.is_one_way {
-            let frame = encode_frame(ResponseHeader::new(header.request_id), response);
-            self.responses.push_frame(frame, permit);
+            if let Some(frame) = frame {
+                self.responses.push_frame(frame, origin.permit);
+            }
         }
     }
 

@@ -1,11 +1,11 @@
 //! A validator's view of its connections.
 
-use crate::{CURRENT_EPOCH, Eviction, RequestClass, classify_request};
+use crate::{CURRENT_EPOCH, Eviction, RequestClass, Responder, classify_request};
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 /// Resources reserved for one request. Dropped once its response is written to the socket.
 pub type Permit = Box<dyn Send + Sync>;
@@ -62,6 +62,13 @@ impl ConnectionOwner {
     }
 }
 
+/// Runs `remainder` up to its first wait, and returns it unless it has finished. It wakes nobody
+/// until it is polled again.
+pub fn poll_once(mut remainder: BoxFuture<'static, ()>) -> Option<BoxFuture<'static, ()>> {
+    let poll = (remainder.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
+    poll.is_pending().then_some(remainder)
+}
+
 pub trait Service: Send + Sync + 'static {
     fn open_session(self: Arc<Self>, source: IpAddr, binding: ChannelBinding) -> Arc<dyn Session>;
 
@@ -78,13 +85,29 @@ pub trait Session: Send + Sync + 'static {
         metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>>;
 
-    /// Called in arrival order. The server polls the future once before it reads the next frame,
-    /// and to completion even if the connection closes.
+    /// Spares [`Self::admit_frame`] its future, if the frame has nothing to wait for.
+    fn admit_frame_now(&self, _metadata: &RequestMetadata) -> Option<Permit> {
+        None
+    }
+
+    /// Called in arrival order. The caller polls the future once before the next call, and to
+    /// completion even if the connection closes.
     fn handle_request(
         self: Arc<Self>,
         request: Request,
         is_one_way: bool,
     ) -> BoxFuture<'static, Response>;
+
+    /// [`Self::handle_request`] for a caller that is told of the response, and so needs a future only
+    /// for work that has to wait. The server calls this one.
+    fn start_request(
+        self: Arc<Self>,
+        request: Request,
+        responder: Responder,
+    ) -> Option<BoxFuture<'static, ()>> {
+        let response = self.handle_request(request, responder.is_one_way());
+        Some(Box::pin(async { responder.send_response(response.await) }))
+    }
 
     /// Called instead of `handle_request` for padding, a payload that does not decode or contradicts
     /// its header, and a request of another epoch.

@@ -2,7 +2,7 @@
 
 use crate::randomness::fill_random_bytes;
 use crate::thread_pool::ThreadPool;
-use crate::{Environment, JobClass, SharedEnvironment};
+use crate::{CpuTimes, Environment, JobClass, SharedEnvironment};
 use certda_core::{Timestamp, to_milliseconds};
 use futures::future::{BoxFuture, FutureExt};
 use std::panic::AssertUnwindSafe;
@@ -99,6 +99,10 @@ impl Environment for SystemEnvironment {
 
     fn defer_polling(&self, deadline: tokio::time::Instant) {
         crate::deferred_polling::set_deadline(deadline.into_std());
+    }
+
+    fn read_cpu_times(&self) -> CpuTimes {
+        crate::cpu_times::read_cpu_times()
     }
 
     fn get_process_usage(&self) -> (Duration, u64) {

@@ -33,36 +33,44 @@ pub(crate) fn to_refusal(error: CertificateError) -> Refusal {
 }
 
 impl Validator {
-    /// Queues an app's certificate. Unless it `is_one_way`, waits until it is verified and synced.
+    /// Waits until an app's certificate is verified and synced.
     pub(crate) async fn accept_certificate(
         &self,
-        account: Arc<AppAccount>,
+        account: &Arc<AppAccount>,
         certificate: Certificate,
         signature_hint: Option<SignatureHint>,
-        is_one_way: bool,
+    ) -> Result<(), Refusal> {
+        let (reply, result) = oneshot::channel();
+        self.submit_certificate(account, certificate, signature_hint, Some(reply))?;
+        result.await.map_err(|_| Refusal::ShuttingDown)??;
+        self.log.write(&[]).await
+    }
+
+    /// Queues an app's certificate for a batch. `reply` gets the result once it is appended.
+    pub(crate) fn submit_certificate(
+        &self,
+        account: &Arc<AppAccount>,
+        certificate: Certificate,
+        signature_hint: Option<SignatureHint>,
+        reply: Option<oneshot::Sender<Result<(), Refusal>>>,
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
         self.admission.load.record_submission();
-        let (reply, result) = (!is_one_way).then(oneshot::channel).unzip();
-        if self.log.lock_apps().get_state(account.app_id).head.as_ref() != Some(&certificate) {
-            if is_one_way {
-                let age = self.environment.now().duration_since(certificate.timestamp);
-                (self.admission.write_lag).record_submission(account.app_id, age);
-            }
-            self.certificates.submitted.push_submission(Submission {
-                item: account.create_batch_item(certificate, signature_hint),
-                account: account.clone(),
-                reply,
-            })?;
-            account.has_new_predecessor.notify_waiters();
-            if let Some(result) = result {
-                result.await.map_err(|_| Refusal::ShuttingDown)??;
-            }
+        if self.log.lock_apps().get_state(account.app_id).head.as_ref() == Some(&certificate) {
+            let _ = reply.map(|reply| reply.send(Ok(())));
+            return Ok(());
         }
-        match is_one_way {
-            true => Ok(()),
-            false => self.log.write(&[]).await,
+        if reply.is_none() {
+            let age = self.environment.now().duration_since(certificate.timestamp);
+            (self.admission.write_lag).record_submission(account.app_id, age);
         }
+        self.certificates.submitted.push_submission(Submission {
+            item: account.create_batch_item(certificate, signature_hint),
+            account: account.clone(),
+            reply,
+        })?;
+        account.has_new_predecessor.notify_waiters();
+        Ok(())
     }
 
     /// A peer has no quota on the disk, so a certificate that adds nothing is neither verified nor stored.

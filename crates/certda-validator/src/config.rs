@@ -4,14 +4,11 @@ use bytesize::ByteSize;
 use certda_client::{FileError, read_text_file};
 use certda_core::parse_toml;
 use certda_net::DEFAULT_MAX_CONNECTIONS;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
-
-/// Certificates reach readers late by up to the commit interval.
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,13 +55,10 @@ impl ValidatorConfig {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The time from one sync to the next while several requests share each. A longer one saves
-    /// CPU, and adds up to itself to the latency under load. See journal/write-path.md.
-    #[serde(
-        serialize_with = "humantime_serde::serialize",
-        deserialize_with = "certda_core::deserialize_duration"
-    )]
-    pub commit_interval: Duration,
+    /// A setting of earlier releases, which has no effect.
+    #[doc(hidden)]
+    #[serde(skip_serializing)]
+    pub commit_interval: IgnoredAny,
     /// Incoming connections, if the descriptor limit allows as many. Each may take 56 KiB.
     pub max_connections: NonZeroUsize,
     /// For all readers together.
@@ -86,12 +80,6 @@ pub struct Limits {
 
 impl Limits {
     fn check_ranges(&self) -> Result<(), String> {
-        let commit_interval = self.commit_interval;
-        if commit_interval > MAX_COMMIT_INTERVAL {
-            return Err(format!(
-                "limits.commit_interval is {commit_interval:?}, expected at most {MAX_COMMIT_INTERVAL:?}"
-            ));
-        }
         // An operator may mean "unlimited" by 0, but it would stop that work.
         for (name, rate) in [
             ("read_bytes_per_second", self.read_bytes_per_second),
@@ -109,7 +97,7 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            commit_interval: Duration::from_millis(2),
+            commit_interval: IgnoredAny,
             max_connections: const { NonZeroUsize::new(DEFAULT_MAX_CONNECTIONS).unwrap() },
             read_requests_per_second: const { NonZeroU64::new(20_000).unwrap() },
             read_bytes_per_second: ByteSize::gib(2),
@@ -138,14 +126,8 @@ mod tests {
     }
 
     #[test]
-    fn long_commit_interval_is_refused() {
-        let cause = read_error(
-            "network = 'n'\nkey = 'k'\ndata_directory = 'd'\nlimits.commit_interval = '8s'",
-        );
-        assert_eq!(
-            cause,
-            "limits.commit_interval is 8s, expected at most 100ms"
-        );
+    fn the_commit_interval_of_earlier_releases_is_accepted() {
+        parse_toml::<Limits>("commit_interval = '32ms'").unwrap();
     }
 
     #[test]

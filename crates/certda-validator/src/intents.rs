@@ -3,16 +3,15 @@
 //! An intent arrives on the app's authenticated connection and yields no certificate, so its
 //! signature is left to whoever relies on it. Its round is checked, since that refuses other writers.
 
-use crate::admission::{AppAccount, ConnectionAccount, UploadKind};
+use crate::admission::AppAccount;
+use crate::answers::AnswerKind;
 use crate::validator::Validator;
-use crate::voting::Upload;
+use crate::voting::{StartedWrite, VerifiedRequest};
 use certda_core::{
-    AppState, Certificate, Fragment, Intent, IntentKind, Mark, Record, Refusal, RoundPromise,
-    Subject, WriterRound,
+    AppState, Certificate, Intent, IntentKind, Mark, Record, Refusal, RoundPromise, WriterRound,
 };
 use certda_store::LogPosition;
 use std::sync::Arc;
-use tokio::time::Instant;
 
 impl Validator {
     pub(crate) async fn promise_round(
@@ -35,57 +34,11 @@ impl Validator {
         Ok(promise)
     }
 
-    /// Stores `fragment` with the prepared `intent`. That is no vote for the blob, so it adds no
-    /// unverified proposal to the unresolved ones.
-    pub(crate) async fn prepare_intent(
-        &self,
-        connection: &ConnectionAccount,
-        account: &AppAccount,
-        intent: &Intent,
-        fragment: Option<Fragment>,
-    ) -> Result<(), Refusal> {
-        let arrived_at = Instant::now();
-        let IntentKind::Prepared {
-            timestamp,
-            fast_quorum,
-            ..
-        } = intent.kind
-        else {
-            let cause = "the intent of Prepare is confirmed, expected a prepared one".to_owned();
-            return Err(Refusal::MalformedRequest { cause });
-        };
-        let range = self.network.thresholds().fast_quorum_range();
-        if !range.contains(&fast_quorum.into()) {
-            let cause = format!("fast_quorum is {fast_quorum}, expected {range:?}");
-            return Err(Refusal::MalformedRequest { cause });
-        }
-        let (app_id, blob_id) = (account.app_id, intent.header.blob_id);
-        let upload = Upload {
-            kind: UploadKind::Blob,
-            subject: Subject::Blob { app_id, blob_id },
-            timestamp,
-            fragment,
-        };
-        let verify = || account.verify_round(intent.round, self.network.id());
-        let position = self.record_upload(
-            connection,
-            account,
-            upload,
-            verify,
-            |(), state, records, refusal| {
-                refusal.map_or(Ok(()), Err)?;
-                records.extend(state.handle_intent(intent)?.record);
-                Ok(())
-            },
-        );
-        (self.sync_upload(position.await?, timestamp, arrived_at)).await
-    }
-
-    pub(crate) async fn confirm_intent(
-        &self,
-        account: &AppAccount,
-        intent: &Intent,
-    ) -> Result<(), Refusal> {
+    pub(crate) fn start_confirmation(
+        self: &Arc<Self>,
+        account: &Arc<AppAccount>,
+        intent: Intent,
+    ) -> StartedWrite {
         let IntentKind::Confirmed { timestamp, .. } = intent.kind else {
             let cause = "the intent of ConfirmIntent is not of the kind Confirmed".to_owned();
             return Err(Refusal::MalformedRequest { cause });
@@ -96,12 +49,8 @@ impl Validator {
         if timestamp > validator_time + self.network.parameters().clock_allowance {
             return Err(Refusal::OutsideVoteWindow { validator_time });
         }
-        let decide = |state: &AppState, records: &mut Vec<Record>| {
-            records.extend(state.handle_intent(intent)?.record);
-            Ok(())
-        };
-        let position = self.wait_for_predecessor(account, decide).await?;
-        self.sync_decision(position).await
+        let decision = self.decide_request(account, VerifiedRequest::Intent(intent), None, || None);
+        Ok((AnswerKind::Decision, decision?))
     }
 
     /// Adopts `head` first, if the own one does not reach `mark`.
@@ -130,7 +79,7 @@ impl Validator {
         };
         let position = match (self.record_decision(&account, None, decide), head) {
             (Err(Refusal::MissingPredecessor { .. }), Some(head)) => {
-                (self.accept_certificate(account.clone(), head, None, false)).await?;
+                self.accept_certificate(&account, head, None).await?;
                 self.record_decision(&account, None, decide)?
             }
             (decision, _) => decision?,

@@ -1,14 +1,16 @@
 //! The certda validator: voting, admission, catch-up and repair.
 //!
-//! A proposal passes through `session` (who sent it), `admission` (its quota), `voting` (the
-//! decision) and `log` (the sync). Everything but `process` and `monitoring` reaches the outside
+//! A proposal passes through `session` (who sent it), `uploads` (its quota and checks), `voting` (the
+//! decision), `group_commit` (the sync) and `answers`. Everything but `process` and `monitoring` reaches the outside
 //! only through `certda_net`'s traits and `certda_store::Disk`.
 
 mod accounts;
 mod admission;
+mod answers;
 mod app_summaries;
 mod app_usage;
 mod attestations;
+mod batch_interval;
 mod catch_up;
 mod certificates;
 mod clock_monitor;
@@ -35,11 +37,11 @@ mod reads;
 mod repair;
 mod scrubber;
 mod session;
-mod signing;
 mod status;
 mod submission_queue;
 mod survivor_inventory;
 mod tuning;
+mod uploads;
 mod validator;
 mod voting;
 

@@ -3,19 +3,17 @@
 use crate::group_commit::GroupCommit;
 use crate::validator::to_refusal;
 use certda_core::{AppId, AppState, Record, Refusal, apply_to_apps};
-use certda_net::SharedEnvironment;
 use certda_store::{LogPosition, Store};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(crate) struct Log {
     store: Arc<Store>,
     /// Includes records that are not synced yet: catch-up answers must report those locks too.
     apps: Mutex<Apps>,
-    group_commit: Arc<GroupCommit>,
+    pub group_commit: GroupCommit,
 }
 
 pub(crate) struct Apps {
@@ -49,22 +47,13 @@ impl Apps {
 }
 
 impl Log {
-    pub fn new(
-        store: Arc<Store>,
-        environment: SharedEnvironment,
-        states: BTreeMap<AppId, AppState>,
-        commit_interval: Duration,
-    ) -> Self {
+    pub fn new(store: Arc<Store>, states: BTreeMap<AppId, AppState>) -> Self {
         let apps = Mutex::new(Apps {
             states,
             appended: LogPosition::default(),
         });
         Self {
-            group_commit: Arc::new(GroupCommit::new(
-                store.clone(),
-                environment,
-                commit_interval,
-            )),
+            group_commit: GroupCommit::default(),
             store,
             apps,
         }
@@ -109,17 +98,6 @@ impl Log {
 
     /// Completes when `position` is durable. The commit is scheduled before this returns.
     pub fn sync(&self, position: LogPosition) -> impl Future<Output = Result<(), Refusal>> + use<> {
-        self.group_commit.sync(position).1
-    }
-
-    /// Returns a future for the start of the commit, and that of [`Self::sync`].
-    pub fn sync_with_start(
-        &self,
-        position: LogPosition,
-    ) -> (
-        impl Future + use<>,
-        impl Future<Output = Result<(), Refusal>> + use<>,
-    ) {
         self.group_commit.sync(position)
     }
 }

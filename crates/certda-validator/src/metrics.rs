@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub votes: Counter,
     pub signing_batches: Counter,
     pub vote_seconds: Histogram,
+    pub commit_seconds: Histogram,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     pub connections: Gauge,
     pub evicted_connections: Counter,
@@ -51,6 +52,7 @@ impl Default for Metrics {
             votes: Counter::default(),
             signing_batches: Counter::default(),
             vote_seconds: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
+            commit_seconds: Histogram::new(exponential_buckets(0.000125, 2.0, 16)),
             refusals: Family::default(),
             connections: Gauge::default(),
             evicted_connections: Counter::default(),
@@ -114,6 +116,11 @@ impl Validator {
             "vote_duration_seconds",
             "From a proposal's arrival to its synced vote",
             metrics.vote_seconds.clone(),
+        );
+        registry.register(
+            "commit_duration_seconds",
+            "The write and the sync of one batch",
+            metrics.commit_seconds.clone(),
         );
         registry.register(
             "signing_batches",
@@ -261,7 +268,7 @@ impl Validator {
             ),
             (
                 "vote_delay_seconds",
-                "The load signal: the average time to sign and sync a vote, beyond commit_interval",
+                "The load signal: the average time to sign and sync a vote, once its batch is due",
                 self.admission.load.get_vote_delay().as_secs_f64(),
             ),
             (

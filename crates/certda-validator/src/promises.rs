@@ -3,8 +3,8 @@
 use crate::tuning::MAX_INLINE_FRAGMENT_BYTES;
 use crate::validator::Validator;
 use certda_core::{
-    BlobHeader, BlobId, FRAGMENT_LIST_BYTES, Fragment, Record, Refusal, Subject, Timestamp,
-    VerifiedFragment,
+    BlobHeader, BlobId, Codec, FRAGMENT_LIST_BYTES, Fragment, Record, Refusal, Subject, Timestamp,
+    ValidatorIndex, VerifiedFragment,
 };
 use certda_net::JobClass;
 use certda_store::{FragmentInfo, Store, StoreError};
@@ -17,6 +17,18 @@ pub(crate) struct Promise {
 }
 
 impl Promise {
+    pub fn from_fragment(verified: VerifiedFragment, timestamp: Timestamp) -> Self {
+        let fragment = verified.into_fragment();
+        Self {
+            header: fragment.header,
+            record: Record::Fragment {
+                fragment,
+                timestamp,
+            },
+            is_renewal: false,
+        }
+    }
+
     /// The blob's size if the record stores a fragment, and else 0.
     pub fn get_stored_size(&self) -> u64 {
         match self.record {
@@ -58,32 +70,38 @@ impl Validator {
         fragment: Option<Fragment>,
     ) -> Result<Promise, Refusal> {
         let blob_id = subject.stored_blob_id();
-        let is_extendable =
-            |stored: &FragmentInfo| self.store.can_extend_promise(stored, timestamp);
-        let recent = (self.store.get_recent_fragment(blob_id)).filter(is_extendable);
-        let is_renewal = recent.is_none() && fragment.is_none();
-        let (record, header) = match (recent, fragment) {
-            (Some(stored), _) => (Record::Promise { blob_id, timestamp }, stored.header),
-            (None, Some(fragment)) => {
-                let verified = self.verify_own_fragment(blob_id, fragment).await?;
-                let (header, fragment) = (verified.fragment().header, verified.into_fragment());
-                let record = Record::Fragment {
-                    fragment,
-                    timestamp,
-                };
-                (record, header)
-            }
-            (None, None) => {
-                let renewal = self.run_on_fragment(blob_id, move |store| {
-                    store.create_renewal(blob_id, timestamp)
-                });
-                renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?
-            }
-        };
+        let recent = self.store.get_recent_fragment(blob_id);
+        if let Some(promise) =
+            recent.and_then(|stored| self.extend_promise(blob_id, timestamp, stored))
+        {
+            return Ok(promise);
+        }
+        if let Some(fragment) = fragment {
+            let verified = self.verify_own_fragment(blob_id, fragment).await?;
+            return Ok(Promise::from_fragment(verified, timestamp));
+        }
+        let renewal = self.run_on_fragment(blob_id, move |store| {
+            store.create_renewal(blob_id, timestamp)
+        });
+        let (record, header) = renewal.await?.ok_or(Refusal::MissingFragment { blob_id })?;
         Ok(Promise {
             record,
             header,
-            is_renewal,
+            is_renewal: true,
+        })
+    }
+
+    /// A promise on the recent fragment `stored`, unless that expires too early for `timestamp`.
+    pub(crate) fn extend_promise(
+        &self,
+        blob_id: BlobId,
+        timestamp: Timestamp,
+        stored: FragmentInfo,
+    ) -> Option<Promise> {
+        (self.store.can_extend_promise(&stored, timestamp)).then_some(Promise {
+            record: Record::Promise { blob_id, timestamp },
+            header: stored.header,
+            is_renewal: false,
         })
     }
 
@@ -130,26 +148,36 @@ impl Validator {
         blob_id: BlobId,
         fragment: Fragment,
     ) -> Result<VerifiedFragment, Refusal> {
-        let codec = self.network.codec();
-        let expected_index = codec.assign_fragment(blob_id, self.index);
-        if fragment.index != expected_index {
-            let cause = format!(
-                "fragment index is {}, expected {expected_index}",
-                fragment.index
-            );
-            return Err(Refusal::InvalidFragment { cause });
+        if fragment.data.len() <= MAX_INLINE_FRAGMENT_BYTES {
+            return self.verify_small_fragment(blob_id, fragment);
         }
-        let result = if fragment.data.len() <= MAX_INLINE_FRAGMENT_BYTES {
-            codec.verify_fragment(blob_id, fragment)
-        } else {
-            self.environment
-                .run_job(JobClass::Compute, move || {
-                    codec.verify_fragment(blob_id, fragment)
-                })
-                .await
-        };
-        result.map_err(|error| Refusal::InvalidFragment {
-            cause: error.to_string(),
-        })
+        let (codec, validator) = (self.network.codec(), self.index);
+        let verify = move || verify_assigned_fragment(codec, validator, blob_id, fragment);
+        self.environment.run_job(JobClass::Compute, verify).await
     }
+
+    /// [`Self::verify_own_fragment`] on the caller's thread.
+    pub(crate) fn verify_small_fragment(
+        &self,
+        blob_id: BlobId,
+        fragment: Fragment,
+    ) -> Result<VerifiedFragment, Refusal> {
+        verify_assigned_fragment(self.network.codec(), self.index, blob_id, fragment)
+    }
+}
+
+fn verify_assigned_fragment(
+    codec: Codec,
+    validator: ValidatorIndex,
+    blob_id: BlobId,
+    fragment: Fragment,
+) -> Result<VerifiedFragment, Refusal> {
+    let (index, expected_index) = (fragment.index, codec.assign_fragment(blob_id, validator));
+    if index != expected_index {
+        let cause = format!("fragment index is {index}, expected {expected_index}");
+        return Err(Refusal::InvalidFragment { cause });
+    }
+    (codec.verify_fragment(blob_id, fragment)).map_err(|error| Refusal::InvalidFragment {
+        cause: error.to_string(),
+    })
 }

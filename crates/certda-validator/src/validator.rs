@@ -12,12 +12,11 @@ use crate::link_monitor::LinkMonitor;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
-use crate::signing::VoteSigner;
 use crate::status::Health;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
-    BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal, Refusal,
-    ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
+    BlsSecretKey, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal,
+    Refusal, ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -74,7 +73,7 @@ pub struct Validator {
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
     pub(crate) log: Log,
-    pub(crate) signer: VoteSigner,
+    pub(crate) vote_key: BlsSecretKey,
     pub(crate) identity_key: Ed25519SecretKey,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
@@ -156,17 +155,11 @@ impl Validator {
             environment: environment.clone(),
             timeout: REPAIR_READ_TIMEOUT,
         };
-        let metrics = Metrics::default();
         let validator = Arc::new(Self {
-            signer: VoteSigner::new(keys.vote_key, metrics.signing_batches.clone()),
+            vote_key: keys.vote_key,
             identity_key: keys.identity_key,
             reader: Reader::new(client),
-            log: Log::new(
-                store.clone(),
-                environment.clone(),
-                opened.apps,
-                limits.commit_interval,
-            ),
+            log: Log::new(store.clone(), opened.apps),
             admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
@@ -176,7 +169,7 @@ impl Validator {
             unsent_grants: UnsentGrants::default(),
             health: Health::default(),
             links: LinkMonitor::new(network.thresholds()),
-            metrics,
+            metrics: Metrics::default(),
             network,
             index,
             boot_id,
@@ -186,6 +179,7 @@ impl Validator {
             store,
         });
         let environment = &validator.environment;
+        environment.spawn(validator.clone().run_group_commits());
         environment.spawn(validator.clone().run_catch_up());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_background_verification());

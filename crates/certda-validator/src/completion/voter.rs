@@ -249,15 +249,11 @@ impl Validator {
             });
         }
         if is_receipt || (is_ahead && !has_receipts) {
-            let signed = self
-                .sign_after_sync(position, &receipt, timestamp, None)
-                .await?;
-            return Ok(Response::Receipt(signed.vote));
+            let vote = self.sign_after_sync(position, &receipt, timestamp).await?;
+            return Ok(Response::Receipt(vote));
         }
-        let signed = self
-            .sign_after_sync(position, &subject, timestamp, None)
-            .await?;
-        Ok(Response::Vote(signed.vote))
+        let vote = self.sign_after_sync(position, &subject, timestamp).await?;
+        Ok(Response::Vote(vote))
     }
 
     /// The completions of one chain arrive together, and take different times to check.

@@ -142,10 +142,8 @@ impl Validator {
             }
             self.log.append(&mut apps, &records)?
         };
-        let signed = self
-            .sign_after_sync(position, &subject, timestamp, None)
-            .await?;
-        Ok(Response::Vote(signed.vote))
+        let vote = self.sign_after_sync(position, &subject, timestamp).await?;
+        Ok(Response::Vote(vote))
     }
 
     /// Whether `timestamp` is ahead, and a certificate of the blob that no proof covers may have it:

@@ -3,19 +3,22 @@
 mod authentication;
 mod dispatch;
 mod frames;
+mod writes;
 
 use crate::admission::{AppAccount, ConnectionAccount, Reservation};
 use crate::validator::Validator;
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{
-    ClientProgress, ConnectionOwner, Eviction, Permit, RequestMetadata, Service, Session,
+    ClientProgress, ConnectionOwner, Eviction, Permit, RequestMetadata, Responder, Service,
+    Session, poll_once,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
+use writes::find_writing_app;
 
 struct ValidatorSession {
     validator: Arc<Validator>,
@@ -69,13 +72,16 @@ impl Session for ValidatorSession {
         metadata: RequestMetadata,
     ) -> BoxFuture<'static, Result<Permit, Refusal>> {
         Box::pin(async move {
-            let reservation = Arc::new(match self.try_admit_frame(&metadata) {
+            let reservation = match self.try_admit_frame(&metadata) {
                 Some(reservation) => reservation,
                 None => self.wait_for_admission(metadata).await?,
-            });
-            self.state.lock().reservation = Arc::downgrade(&reservation);
-            Ok(Box::new(reservation) as Permit)
+            };
+            Ok(self.create_permit(reservation))
         })
+    }
+
+    fn admit_frame_now(&self, metadata: &RequestMetadata) -> Option<Permit> {
+        Some(self.create_permit(self.try_admit_frame(metadata)?))
     }
 
     fn handle_request(
@@ -83,29 +89,48 @@ impl Session for ValidatorSession {
         request: Request,
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
-        let (reservation, peer) = {
+        let (responder, response) = Responder::create_channel(is_one_way);
+        let remainder = self.start_request(request, responder);
+        let remainder = OptionFuture::from(remainder.and_then(poll_once));
+        Box::pin(remainder.then(|_| response))
+    }
+
+    fn start_request(
+        self: Arc<Self>,
+        request: Request,
+        responder: Responder,
+    ) -> Option<BoxFuture<'static, ()>> {
+        let (reservation, peer, account) = {
             let state = self.state.lock();
-            (state.reservation.upgrade().unwrap_or_default(), state.peer)
+            let account = find_writing_app(&request).and_then(|app_id| state.apps.get(&app_id));
+            (
+                state.reservation.upgrade().unwrap_or_default(),
+                state.peer,
+                account.cloned(),
+            )
         };
         if let Some(peer) = peer {
             self.validator.links.record_request(peer);
         }
+        let is_submission = matches!(request, Request::SubmitCertificate { .. });
+        if let Some(account) =
+            account.filter(|_| !is_submission || (peer.is_none() && responder.is_one_way()))
+        {
+            return self.start_write(account, request, responder, reservation.frame_bytes);
+        }
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
-        let is_completion = matches!(
-            request,
-            Request::Complete(_)
-                | Request::ProveAncestors { .. }
-                | Request::RenewProof { .. }
-                | Request::SubmitCertificate { .. }
-        );
-        Box::pin(async move {
-            self.dispatch_request(request, is_one_way, &reservation)
-                .await
-                .unwrap_or_else(|refusal| {
-                    self.charge_refusal(&refusal, reservation.frame_bytes, is_completion);
-                    Response::Refused(refusal)
-                })
-        })
+        let is_completion = is_submission
+            || matches!(
+                request,
+                Request::Complete(_) | Request::ProveAncestors { .. } | Request::RenewProof { .. }
+            );
+        Some(Box::pin(async move {
+            let result = self.dispatch_request(request, &reservation).await;
+            responder.send_response(result.unwrap_or_else(|refusal| {
+                self.charge_refusal(&refusal, reservation.frame_bytes, is_completion);
+                Response::Refused(refusal)
+            }));
+        }))
     }
 
     /// Only an authenticated client sends padding.
@@ -132,10 +157,15 @@ impl Session for ValidatorSession {
 }
 
 impl ValidatorSession {
+    fn create_permit(&self, reservation: Reservation) -> Permit {
+        let reservation = Arc::new(reservation);
+        self.state.lock().reservation = Arc::downgrade(&reservation);
+        Box::new(reservation)
+    }
+
     async fn dispatch_request(
         &self,
         request: Request,
-        is_one_way: bool,
         reservation: &Reservation,
     ) -> Result<Response, Refusal> {
         let validator = &self.validator;
@@ -147,28 +177,6 @@ impl ValidatorSession {
                 })?;
                 Ok(Response::Done)
             }
-            Request::Propose(proposal) => {
-                let account = self.get_account(proposal.body.subject().app_id()).await?;
-                (validator
-                    .handle_proposal(&self.connection, &account, proposal)
-                    .await)
-                    .map(Response::Vote)
-            }
-            Request::StoreBlob(proposal) => {
-                let account = self.get_account(proposal.body.subject().app_id()).await?;
-                (validator.store_blob(&self.connection, &account, proposal)).await?;
-                Ok(Response::Done)
-            }
-            Request::Prepare { intent, fragment } => {
-                let account = self.get_account(intent.header.app_id).await?;
-                (validator.prepare_intent(&self.connection, &account, &intent, fragment)).await?;
-                Ok(Response::Done)
-            }
-            Request::ConfirmIntent(intent) => {
-                let account = self.get_account(intent.header.app_id).await?;
-                validator.confirm_intent(&account, &intent).await?;
-                Ok(Response::Done)
-            }
             Request::SubmitCertificate {
                 certificate,
                 signature_hint,
@@ -178,18 +186,17 @@ impl ValidatorSession {
                     Box::pin(validator.accept_peer_certificate(peer, certificate)).await?;
                 } else {
                     let account = self.get_account(certificate.subject.app_id()).await?;
-                    (validator.accept_certificate(
-                        account,
-                        certificate,
-                        signature_hint,
-                        is_one_way,
-                    ))
-                    .await?;
+                    (validator.accept_certificate(&account, certificate, signature_hint)).await?;
                 }
                 Ok(Response::Done)
             }
-            // Boxed, so that the futures of the requests above stay small.
-            request => Box::pin(self.dispatch_other_request(request, reservation)).await,
+            request => match find_writing_app(&request) {
+                // `start_request` has found no account. The app may have proved its key since.
+                Some(app_id) => {
+                    (self.get_account(app_id).await).and(Err(Refusal::UnknownApp { app_id }))
+                }
+                None => Box::pin(self.dispatch_other_request(request, reservation)).await,
+            },
         }
     }
 }

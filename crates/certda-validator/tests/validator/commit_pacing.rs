@@ -3,8 +3,8 @@
 use crate::fixture::*;
 use certda_core::*;
 use certda_net::{Environment, JobClass};
-use certda_validator::Limits;
 use futures::future::join_all;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -34,28 +34,77 @@ async fn a_request_that_has_the_log_to_itself_never_waits() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn shared_commits_start_an_interval_apart_until_the_log_is_idle() {
-    let fixture = Fixture::start(Parameters::default()).await;
-    let apps = join_all((1..=8).map(|seed| fixture.connect_app(seed))).await;
-    fixture.host.take_job_starts(JobClass::Commit);
-    let (started_at, interval) = (Instant::now(), Limits::default().commit_interval);
-    for size in 1..=5 {
-        let responses = join_all(apps.iter().map(|app| propose_blob(&fixture, app, size))).await;
-        join_all(responses.into_iter().map(assert_vote)).await;
+/// 100 apps post three blobs a second each, for 3 s. Returns the longest time to a vote in the last second.
+async fn post_blobs(fixture: &Fixture) -> Duration {
+    let apps = join_all((1..=100).map(|seed| fixture.connect_app(seed))).await;
+    let mut latencies = Vec::new();
+    for (index, app) in apps.iter().cycle().take(900).enumerate() {
+        if index == 600 {
+            fixture.host.take_job_starts(JobClass::Commit);
+            latencies.clear();
+        }
+        let (posted_at, response) = (Instant::now(), propose_blob(fixture, app, index).await);
+        latencies.push(tokio::spawn(async move {
+            assert_vote(response).await;
+            posted_at.elapsed()
+        }));
+        sleep(Duration::from_millis(3)).await;
     }
-    let starts = fixture.host.take_job_starts(JobClass::Commit);
-    assert!(starts.len() <= 10, "{} commits", starts.len());
-    assert_eq!(starts[0], started_at);
-    assert!(
-        starts.windows(2).all(|pair| pair[1] - pair[0] == interval),
-        "{starts:?}"
-    );
+    let latencies = join_all(latencies).await.into_iter();
+    latencies.map(Result::unwrap).max().unwrap()
+}
 
-    sleep(Duration::from_millis(50)).await;
-    let idle_at = Instant::now();
-    assert_vote(propose_blob(&fixture, &apps[0], 6).await).await;
+#[tokio::test(start_paused = true)]
+async fn many_apps_never_wait_on_idle_cpus() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    assert_eq!(post_blobs(&fixture).await, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_apps_share_commits_on_busy_cpus_until_the_log_is_idle() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    fixture.host.are_cpus_busy.store(true, Ordering::Relaxed);
+    let latency = post_blobs(&fixture).await;
+    assert!(latency <= Duration::from_millis(20), "{latency:?}");
+    let commit_count = fixture.host.take_job_starts(JobClass::Commit).len();
+    assert!(commit_count <= 300 / 4, "{commit_count} commits");
+
+    sleep(Duration::from_secs(1)).await;
+    let (app, idle_at) = (fixture.connect_app(101).await, Instant::now());
+    for size in 1..=5 {
+        assert_vote(propose_blob(&fixture, &app, size).await).await;
+    }
     assert_eq!(Instant::now(), idle_at);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_arrive_during_a_commit_share_the_next_one() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let apps = join_all((1..=20).map(|seed| fixture.connect_app(seed))).await;
+    fixture.host.take_job_starts(JobClass::Commit);
+    fixture.host.hold_jobs(JobClass::Commit);
+    let mut responses = Vec::new();
+    for app in &apps {
+        responses.push(propose_blob(&fixture, app, 1).await);
+        sleep(Duration::from_millis(1)).await;
+    }
+    fixture.host.release_jobs();
+    join_all(responses.into_iter().map(assert_vote)).await;
+    assert!(fixture.host.take_job_starts(JobClass::Commit).len() <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_vote_of_full_and_partial_batches_is_for_its_own_request() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let apps = join_all((1..=19).map(|seed| fixture.connect_app(seed))).await;
+    let responses = join_all(apps.iter().map(|app| propose_blob(&fixture, app, 1))).await;
+    // A cancelled request delays no other.
+    responses[0].abort();
+    for (app, response) in apps.iter().zip(responses).skip(1) {
+        let batched = response.await.unwrap();
+        assert!(matches!(batched, Response::Vote(_)), "{batched:?}");
+        assert_eq!(propose_blob(&fixture, app, 1).await.await.unwrap(), batched);
+    }
 }
 
 #[tokio::test(start_paused = true)]

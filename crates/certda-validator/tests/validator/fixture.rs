@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -41,6 +42,7 @@ pub struct Host {
     pub proposed_headers: Mutex<Vec<BlobHeader>>,
     /// The serial numbers of the grants that each peer has received. Other peers do not answer.
     pub peer_grants: Mutex<BTreeMap<ValidatorIndex, Vec<u64>>>,
+    pub are_cpus_busy: AtomicBool,
 }
 
 /// Served one fragment a request, whatever proof is requested.
@@ -68,6 +70,7 @@ impl Host {
             peer_proof_certificate: Mutex::default(),
             proposed_headers: Mutex::default(),
             peer_grants: Mutex::default(),
+            are_cpus_busy: AtomicBool::new(false),
         })
     }
 
@@ -102,6 +105,13 @@ impl Environment for Host {
 
     fn generate_seed(&self) -> [u8; 32] {
         [1; 32]
+    }
+
+    fn read_cpu_times(&self) -> certda_net::CpuTimes {
+        let elapsed = to_milliseconds(self.started_at.elapsed());
+        let busy = u64::from(self.are_cpus_busy.load(Ordering::Relaxed)) * elapsed;
+        let idle = elapsed - busy;
+        certda_net::CpuTimes { busy, idle }
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {

@@ -13,16 +13,12 @@ use certda_core::{
     AppGrant, Ed25519SecretKey, Network, NetworkId, Parameters, Quota, Thresholds, ValidatorIndex,
     ValidatorKeys,
 };
-use certda_validator::{Limits, ValidatorConfig, initialize_validator};
+use certda_validator::{ValidatorConfig, initialize_validator};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
 
 /// Every file is synced, and the file system merges concurrent syncs.
 const WRITER_THREAD_COUNT: usize = 64;
-/// For each validator on a shared core. See journal/write-path.md.
-const COMMIT_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(8);
-const MAX_SHARED_COMMIT_INTERVAL: Duration = Duration::from_millis(32);
 
 #[derive(Clone, Debug)]
 pub struct NetworkSpec {
@@ -48,23 +44,13 @@ pub(super) fn generate_local_network(
     metrics_addresses: &[SocketAddr],
 ) -> Result<Network> {
     let worker_threads = i64::try_from((get_core_count() / spec.addresses.len()).max(1))?;
-    // Validators that share a core trade latency for CPU.
-    let commit_interval = match spec.addresses.len().div_ceil(get_core_count()) {
-        0 | 1 => Limits::default().commit_interval,
-        validators_per_core => MAX_SHARED_COMMIT_INTERVAL
-            .min(COMMIT_INTERVAL_PER_VALIDATOR * u32::try_from(validators_per_core)?),
-    };
     write_new_network(directory, spec, |layout, index| {
-        let commit_interval = humantime::format_duration(commit_interval).to_string();
         let listen = spec.addresses[index.to_usize()].as_str();
         let metrics_listen = metrics_addresses[index.to_usize()].to_string();
         let settings = toml::toml! {
             listen = listen
             metrics_listen = metrics_listen
             worker_threads = worker_threads
-
-            [limits]
-            commit_interval = commit_interval
         };
         write_config(layout, index, settings)?;
         let config = ValidatorConfig::read(&layout.validator(index).config_file())?;
