@@ -1,6 +1,6 @@
 //! The network file, secret key files and app directories.
 
-use certda_core::{AppGrant, Network, parse_hex_array, parse_toml};
+use certda_core::{AppGrant, MAX_NETWORK_FILE_BYTES, Network, parse_hex_array, parse_toml};
 use certda_net::get_system_environment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{File, Permissions};
@@ -77,7 +77,7 @@ struct Versioned<T> {
 
 /// Reads and validates a network file.
 pub fn read_network_file(path: &Path) -> Result<Arc<Network>, FileError> {
-    Network::from_toml(&read_text_file(path)?)
+    Network::from_toml(&read_bounded_text(path, MAX_NETWORK_FILE_BYTES as u64)?)
         .map(Arc::new)
         .map_err(|error| FileError::new(path, error))
 }
@@ -182,13 +182,17 @@ pub fn create_directory(path: &Path) -> Result<(), FileError> {
 
 /// Reads a UTF-8 file of at most 4 MiB, without its byte order mark.
 pub fn read_text_file(path: &Path) -> Result<String, FileError> {
+    read_bounded_text(path, MAX_TEXT_FILE_BYTES)
+}
+
+fn read_bounded_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {
     let mut text = String::new();
     let mut reader = File::open(path)
         .map_err(|error| FileError::new(path, error))?
-        .take(MAX_TEXT_FILE_BYTES + 1);
+        .take(max_bytes + 1);
     let result = reader.read_to_string(&mut text);
     if reader.limit() == 0 {
-        let cause = format!("the file exceeds the limit of {MAX_TEXT_FILE_BYTES} bytes");
+        let cause = format!("the file exceeds the limit of {max_bytes} bytes");
         return Err(FileError::new(path, cause));
     }
     result.map_err(|error| FileError::new(path, error))?;

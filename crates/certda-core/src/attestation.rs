@@ -99,7 +99,7 @@ impl AttestedHeader {
         }
     }
 
-    /// Checks the signatures of the voters and of the app.
+    /// Checks the signatures of the voters and of the app. The keys of an old epoch count for nothing.
     pub fn is_valid(&self, network: &Network) -> bool {
         let is_signed = |attestation: &Attestation| {
             let message = encode_message(
@@ -108,8 +108,10 @@ impl AttestedHeader {
                 &self.proposal,
                 attestation.timestamp,
             );
-            attestation.epoch == network.epoch()
-                && (network.validators().get(attestation.voter.to_usize())).is_some_and(|voter| {
+            (network.get_committee(attestation.epoch))
+                .filter(|committee| !network.is_old_epoch(committee.epoch()))
+                .and_then(|committee| committee.validators().get(attestation.voter.to_usize()))
+                .is_some_and(|voter| {
                     voter
                         .identity_key
                         .is_valid_signature(&message, &attestation.signature)

@@ -2,8 +2,8 @@
 
 use crate::bls::{G1Point, hash_message};
 use crate::{
-    BlsSignature, Epoch, MAX_VALIDATOR_COUNT, Network, NetworkId, PointError, Statement, Subject,
-    Thresholds, Timestamp, ValidatorIndex, Verified,
+    BlsSignature, Committee, Epoch, MAX_VALIDATOR_COUNT, Network, NetworkId, PointError, Statement,
+    Subject, Thresholds, Timestamp, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -85,7 +85,9 @@ impl<S: BorshDeserialize> BorshDeserialize for Certificate<S> {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
     /// No proof that the certificate is invalid: the verifier may lack an amendment.
-    #[error("certificate is of epoch {epoch}, and the latest known epoch is {latest_epoch}")]
+    #[error(
+        "certificate is of epoch {epoch}, and the network file ends at epoch {latest_epoch}: a newer file may verify it"
+    )]
     UnknownEpoch { epoch: Epoch, latest_epoch: Epoch },
     #[error("certificate's signer bitmap has {actual} bytes, expected {expected}")]
     BitmapLength { expected: usize, actual: usize },
@@ -101,10 +103,10 @@ pub enum CertificateError {
 
 impl<S: Statement> Certificate<S> {
     pub fn verify(self, network: &Network) -> Result<Verified<Self>, CertificateError> {
-        self.check_committee(network)?;
+        let committee = self.check_committee(network)?;
         let signature = G1Point::decompress(&self.signature.0)?;
         let message = hash_message(&self.encode_message(network.id()));
-        let keys = network.vote_keys();
+        let keys = committee.vote_keys();
         if keys
             .compute_residual(&self.signers, message, signature)
             .is_valid()
@@ -128,17 +130,17 @@ impl<S: Statement> Certificate<S> {
             .encode_vote_message(network_id, self.epoch, self.timestamp)
     }
 
-    /// Makes every check that does not involve the signature, cheapest first.
-    pub(crate) fn check_committee(&self, network: &Network) -> Result<(), CertificateError> {
+    /// Makes every check that does not involve the signature, and returns the committee of `epoch`.
+    pub(crate) fn check_committee<'a>(
+        &self,
+        network: &'a Network,
+    ) -> Result<&'a Committee, CertificateError> {
         self.check_signers(network.thresholds())?;
         let (epoch, latest_epoch) = (self.epoch, network.epoch());
-        if epoch > latest_epoch {
-            return Err(CertificateError::UnknownEpoch {
-                epoch,
-                latest_epoch,
-            });
-        }
-        Ok(())
+        (network.get_committee(epoch)).ok_or(CertificateError::UnknownEpoch {
+            epoch,
+            latest_epoch,
+        })
     }
 
     fn check_signers(&self, thresholds: Thresholds) -> Result<(), CertificateError> {

@@ -11,7 +11,7 @@ use crate::bls::{
     find_points_outside_subgroup, generate_weights, hash_messages,
 };
 use crate::{
-    Certificate, CertificateError, Network, PointError, SignatureHint, SignerBitmap,
+    Certificate, CertificateError, Committee, Network, PointError, SignatureHint, SignerBitmap,
     ValidatorIndex, Verified, VoteMessage,
 };
 use std::borrow::Cow;
@@ -44,6 +44,7 @@ impl From<Certificate> for BatchItem {
 struct Claim<'a> {
     item_index: usize,
     weight: u128,
+    committee: &'a Committee,
     signers: &'a SignerBitmap,
     message: G1Point,
     signature: G1Point,
@@ -62,9 +63,12 @@ pub fn verify_certificates(
     random_seed: [u8; 32],
 ) -> Vec<Result<Verified<Certificate>, CertificateError>> {
     let (claims, mut results) = decode_claims(network, &items, random_seed);
-    let compute_batch_residual = |claims: &[Claim]| compute_residual(network, claims);
-    for index in find_invalid_items(&claims, Bisection::Serial, compute_batch_residual) {
-        results[claims[index].item_index] = Err(CertificateError::InvalidSignature);
+    for claims in split_by_epoch(&claims) {
+        let compute_batch_residual =
+            |subset: &[Claim]| compute_residual(claims[0].committee, subset);
+        for index in find_invalid_items(claims, Bisection::Serial, compute_batch_residual) {
+            results[claims[index].item_index] = Err(CertificateError::InvalidSignature);
+        }
     }
     results
         .into_iter()
@@ -83,7 +87,9 @@ pub fn verify_all_certificates(
     let items: Vec<_> = certificates.into_iter().map(BatchItem::from).collect();
     let (claims, results) = decode_claims(network, &items, random_seed);
     results.into_iter().collect::<Result<(), _>>()?;
-    if !claims.is_empty() && !compute_residual(network, &claims).is_valid() {
+    if !split_by_epoch(&claims)
+        .all(|claims| compute_residual(claims[0].committee, claims).is_valid())
+    {
         return Err(CertificateError::InvalidSignature);
     }
     Ok((items.into_iter())
@@ -93,23 +99,30 @@ pub fn verify_all_certificates(
 
 /// Returns the weighted claims, and for each item the result of the checks before the pairing.
 fn decode_claims<'a>(
-    network: &Network,
+    network: &'a Network,
     items: &'a [BatchItem],
     random_seed: [u8; 32],
 ) -> (Vec<Claim<'a>>, Vec<Result<(), CertificateError>>) {
-    let mut results: Vec<_> = (items.iter())
-        .map(|item| item.certificate.check_committee(network))
-        .collect();
-    let (item_indexes, encodings): (Vec<_>, Vec<_>) = (items.iter().enumerate())
-        .filter(|(index, _)| results[*index].is_ok())
-        .map(|(index, item)| (index, (item.certificate.signature, item.signature_hint)))
-        .unzip();
+    let mut results = vec![Ok(()); items.len()];
+    let (mut candidates, mut encodings) = (Vec::new(), Vec::new());
+    for (item_index, item) in items.iter().enumerate() {
+        match item.certificate.check_committee(network) {
+            Ok(committee) => {
+                candidates.push((item_index, committee));
+                encodings.push((item.certificate.signature, item.signature_hint));
+            }
+            Err(error) => results[item_index] = Err(error),
+        }
+    }
     let mut claims = Vec::with_capacity(items.len());
-    for (item_index, signature) in item_indexes.into_iter().zip(decode_signatures(&encodings)) {
+    for ((item_index, committee), signature) in
+        candidates.into_iter().zip(decode_signatures(&encodings))
+    {
         match signature {
             Ok(signature) => claims.push(Claim {
                 item_index,
                 weight: 0,
+                committee,
                 signers: &items[item_index].certificate.signers,
                 message: G1Point::default(),
                 signature,
@@ -122,8 +135,8 @@ fn decode_claims<'a>(
         results[claims[index].item_index] = Err(PointError::NotInSubgroup.into());
     }
     claims.retain(|claim| results[claim.item_index].is_ok());
-    // Equal bitmaps become adjacent, in every half of a bisection too.
-    claims.sort_by_key(|claim| claim.signers);
+    // Equal epochs and bitmaps become adjacent, in every half of a bisection too.
+    claims.sort_by_key(|claim| (claim.committee.epoch(), claim.signers));
     let cached_messages = claims.iter().map(|claim| {
         let item = &items[claim.item_index];
         let bytes = item.certificate.encode_message(network.id());
@@ -137,7 +150,11 @@ fn decode_claims<'a>(
     (claims, results)
 }
 
-fn compute_residual(network: &Network, claims: &[Claim]) -> Residual {
+fn split_by_epoch<'a, 'b>(claims: &'a [Claim<'b>]) -> impl Iterator<Item = &'a [Claim<'b>]> {
+    claims.chunk_by(|left, right| left.committee.epoch() == right.committee.epoch())
+}
+
+fn compute_residual(committee: &Committee, claims: &[Claim]) -> Residual {
     let split_claims = || claims.chunk_by(|left, right| left.signers == right.signers);
     let signatures = Vec::from_iter(claims.iter().map(|claim| (claim.weight, claim.signature)));
     let messages = split_claims()
@@ -150,13 +167,13 @@ fn compute_residual(network: &Network, claims: &[Claim]) -> Residual {
             message_sum: *message_sum,
         })
         .collect();
-    let pairs =
-        pair_by_non_signer(network, &groups).unwrap_or_else(|| pair_by_bitmap(network, &groups));
+    let pairs = pair_by_non_signer(committee, &groups)
+        .unwrap_or_else(|| pair_by_bitmap(committee, &groups));
     Residual::compute_prepared(signature, &pairs)
 }
 
-fn pair_by_bitmap<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Vec<Pair<'a>> {
-    let keys = network.vote_keys();
+fn pair_by_bitmap<'a>(committee: &'a Committee, groups: &[BitmapGroup]) -> Vec<Pair<'a>> {
+    let keys = committee.vote_keys();
     groups
         .iter()
         .map(|group| (group.message_sum, keys.prepare_quorum_key(group.signers)))
@@ -165,13 +182,16 @@ fn pair_by_bitmap<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Vec<Pair<
 
 /// Pairs all messages with the whole committee's key, and takes the non-signers back out. Returns
 /// `None` unless that is cheaper than [`pair_by_bitmap`].
-fn pair_by_non_signer<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Option<Vec<Pair<'a>>> {
+fn pair_by_non_signer<'a>(
+    committee: &'a Committee,
+    groups: &[BitmapGroup],
+) -> Option<Vec<Pair<'a>>> {
     // Two distinct bitmaps have a non-signer, so this plan needs two loops as well.
     if groups.len() <= 2 {
         return None;
     }
     let mut validators_by_absences = BTreeMap::<Vec<usize>, Vec<ValidatorIndex>>::new();
-    for validator in network.thresholds().validator_indexes() {
+    for validator in committee.thresholds().validator_indexes() {
         let absences: Vec<_> = (0..groups.len())
             .filter(|index| !groups[*index].signers.contains(validator))
             .collect();
@@ -191,7 +211,7 @@ fn pair_by_non_signer<'a>(network: &'a Network, groups: &[BitmapGroup]) -> Optio
     if CACHED_KEY_LOOP_COST + correction_cost >= groups.len() * SUMMED_KEY_LOOP_COST {
         return None;
     }
-    let keys = network.vote_keys();
+    let keys = committee.vote_keys();
     let all_messages = G1Point::sum(groups.iter().map(|group| group.message_sum));
     let corrections = validators_by_absences
         .into_iter()

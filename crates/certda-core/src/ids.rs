@@ -84,6 +84,10 @@ impl Epoch {
     /// The epoch of the committee that the network id binds.
     pub const FIRST: Self = Self(0);
 
+    pub fn get_next(self) -> Option<Self> {
+        self.0.checked_add(1).map(Self)
+    }
+
     /// The form in signed messages and in Alt-DA commitments.
     pub fn to_u64(self) -> u64 {
         self.0.into()

@@ -1,13 +1,14 @@
-//! The committee and the parameters that everyone must agree on.
+//! The committees and the parameters that everyone must agree on.
 
 use crate::vote_keys::VoteKeys;
 use crate::{
-    BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Ed25519PublicKey, Ed25519SecretKey, Epoch,
-    NetworkId, PointError, Thresholds, Timestamp, ValidatorCountError, hash_with_domain,
-    to_milliseconds,
+    AmendmentError, AmendmentHash, BlsPublicKey, BlsSecretKey, BlsSignature, Codec, Committee,
+    Ed25519PublicKey, Ed25519SecretKey, Epoch, NetworkId, PointError, Thresholds, Timestamp,
+    ValidatorCountError, hash_with_domain, to_milliseconds,
 };
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 const BLOB_LIMIT_RANGE: RangeInclusive<u64> = 1..=1 << 30;
@@ -49,7 +50,7 @@ impl Parameters {
             .is_some_and(|retention| timestamp + retention < now)
     }
 
-    fn validate(&self) -> Result<(), NetworkError> {
+    pub(crate) fn validate(&self) -> Result<(), NetworkError> {
         if !BLOB_LIMIT_RANGE.contains(&self.max_blob_bytes) {
             return Err(NetworkError::BlobLimit(self.max_blob_bytes));
         }
@@ -126,7 +127,9 @@ pub enum NetworkError {
     Syntax(String),
     #[error("network file has {size} bytes, and the limit is {max_size} bytes")]
     FileTooLarge { size: usize, max_size: usize },
-    #[error("network file has format_version {actual}, and this build reads version {expected}")]
+    #[error(
+        "network file has format_version {actual}, and this build reads versions 1 to {expected}"
+    )]
     UnsupportedVersion { expected: u32, actual: u32 },
     #[error(transparent)]
     ValidatorCount(#[from] ValidatorCountError),
@@ -162,20 +165,24 @@ pub enum NetworkError {
     },
     #[error("proof_of_possession of validator {index} is not valid for its vote_key")]
     InvalidProofOfPossession { index: usize },
+    #[error("amendment {number} of the network file is invalid: {cause}")]
+    InvalidAmendment {
+        number: usize,
+        cause: Box<AmendmentError>,
+    },
 }
 
-/// A committee whose keys and proofs of possession have been checked.
-#[derive(Debug)]
+/// The checked committees of epoch 0 and of each later epoch that is known. It never changes:
+/// amendments yield another one, and a [`SharedNetwork`](crate::SharedNetwork) holds the latest.
+#[derive(Clone, Debug)]
 pub struct Network {
     id: NetworkId,
-    admin_key: Ed25519PublicKey,
-    parameters: Parameters,
-    thresholds: Thresholds,
-    validators: Vec<ValidatorInfo>,
-    vote_keys: VoteKeys,
+    /// By epoch, and never empty.
+    pub(crate) committees: Vec<Arc<Committee>>,
 }
 
 impl Network {
+    /// A network in epoch 0.
     pub fn new(
         admin_key: Ed25519PublicKey,
         parameters: Parameters,
@@ -183,67 +190,101 @@ impl Network {
     ) -> Result<Self, NetworkError> {
         let thresholds = Thresholds::new(validators.len())?;
         parameters.validate()?;
-        if let Some(index) = validators
-            .iter()
-            .position(|info| !is_valid_address(&info.address))
-        {
-            let address = validators[index].address.clone();
-            return Err(NetworkError::InvalidAddress { index, address });
-        }
-        check_distinct(
-            "address",
-            validators
-                .iter()
-                .map(|info| info.address.to_ascii_lowercase()),
-        )?;
-        check_distinct(
-            "identity_key",
-            validators.iter().map(|info| info.identity_key),
-        )?;
-        check_distinct("vote_key", validators.iter().map(|info| info.vote_key))?;
-        Ok(Self {
-            id: compute_network_id(admin_key, &parameters, &validators),
-            vote_keys: VoteKeys::verify(&validators)?,
+        check_validators(&validators)?;
+        let id = compute_network_id(admin_key, &parameters, &validators);
+        let committee = Committee {
+            epoch: Epoch::FIRST,
+            hash: AmendmentHash(id.0),
             admin_key,
             parameters,
             thresholds,
+            vote_keys: Arc::new(VoteKeys::verify(&validators)?),
             validators,
+            amendment: None,
+        };
+        Ok(Self {
+            id,
+            committees: vec![Arc::new(committee)],
         })
     }
 
-    /// Binds the admin key, the parameters and the committee's keys in order, but no address.
+    /// Binds the admin key, the parameters and the committee's keys of epoch 0 in order, but no address.
     pub fn id(&self) -> NetworkId {
         self.id
     }
 
-    /// The latest epoch that is known.
+    /// The committee of the latest known epoch, which [`Self::validators`] and the other getters describe.
+    pub fn committee(&self) -> &Committee {
+        (self.committees.last()).expect("every network has the committee of epoch 0")
+    }
+
+    /// The committee of epoch 0.
+    pub fn first_committee(&self) -> &Committee {
+        &self.committees[0]
+    }
+
+    /// `None` if `epoch` is later than the latest known one.
+    pub fn get_committee(&self, epoch: Epoch) -> Option<&Committee> {
+        self.committees.get(usize::from(epoch.0)).map(Arc::as_ref)
+    }
+
     pub fn epoch(&self) -> Epoch {
-        Epoch::FIRST
+        self.committee().epoch
     }
 
     pub fn admin_key(&self) -> Ed25519PublicKey {
-        self.admin_key
+        self.committee().admin_key
     }
 
     pub fn parameters(&self) -> &Parameters {
-        &self.parameters
+        &self.committee().parameters
     }
 
     pub fn thresholds(&self) -> Thresholds {
-        self.thresholds
+        self.committee().thresholds
     }
 
     pub fn validators(&self) -> &[ValidatorInfo] {
-        &self.validators
+        &self.committee().validators
     }
 
     pub fn codec(&self) -> Codec {
-        Codec::new(self.thresholds, self.parameters.max_blob_bytes)
+        Codec::new(self.thresholds(), self.parameters().max_blob_bytes)
     }
 
     pub(crate) fn vote_keys(&self) -> &VoteKeys {
-        &self.vote_keys
+        self.committee().vote_keys()
     }
+
+    /// Gives the latest committee the addresses of epoch 0, which a network file keeps current.
+    pub(crate) fn restore_local_addresses(&mut self) {
+        if let [first, .., latest] = &mut self.committees[..] {
+            for (info, local) in Arc::make_mut(latest)
+                .validators
+                .iter_mut()
+                .zip(&first.validators)
+            {
+                info.address.clone_from(&local.address);
+            }
+        }
+    }
+}
+
+/// Checks the addresses, and that no address or key occurs twice.
+pub(crate) fn check_validators(validators: &[ValidatorInfo]) -> Result<(), NetworkError> {
+    if let Some(index) = (validators.iter()).position(|info| !is_valid_address(&info.address)) {
+        let address = validators[index].address.clone();
+        return Err(NetworkError::InvalidAddress { index, address });
+    }
+    check_distinct(
+        "address",
+        (validators.iter()).map(|info| info.address.to_ascii_lowercase()),
+    )?;
+    check_distinct(
+        "identity_key",
+        validators.iter().map(|info| info.identity_key),
+    )?;
+    check_distinct("vote_key", validators.iter().map(|info| info.vote_key))
 }
 
 fn compute_network_id(

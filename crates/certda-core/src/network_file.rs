@@ -1,16 +1,22 @@
 //! The network file: a [`Network`] as TOML.
 
 use crate::{
-    Ed25519PublicKey, Network, NetworkError, Parameters, ValidatorInfo, deserialize_duration,
-    parse_toml,
+    Ed25519PublicKey, Epoch, Network, NetworkError, Parameters, ValidatorInfo, decode,
+    deserialize_duration, encode, parse_hex, parse_toml,
 };
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 use std::time::Duration;
 
-const FORMAT_VERSION: u32 = 1;
-/// Five times the size of a file with the largest committee and the longest addresses.
-const MAX_FILE_BYTES: usize = 4 << 20;
+/// Written in epoch 0, so that released programs read the file.
+const FIRST_FORMAT_VERSION: u32 = 1;
+/// Adds `amendments`.
+const FORMAT_VERSION: u32 = 2;
+const AMENDED_FILE_COMMENT: &str = "\
+    # The keys and parameters below are those of epoch 0, and the amendments change them.\n\
+    # Each address is the current one of its seat.\n";
+/// Holds about 5,000 amendments with 100 validators.
+pub const MAX_NETWORK_FILE_BYTES: usize = 32 << 20;
 
 /// Read first, so that a newer file is reported by its version and not by an unknown field.
 #[derive(Deserialize)]
@@ -23,6 +29,9 @@ struct VersionField {
 struct NetworkFile {
     format_version: u32,
     admin_key: Ed25519PublicKey,
+    /// The hex of each certified amendment, from epoch 1 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    amendments: Vec<String>,
     parameters: ParametersTable,
     validators: Vec<ValidatorInfo>,
 }
@@ -63,42 +72,75 @@ fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result
 
 impl Network {
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        if text.len() > MAX_FILE_BYTES {
+        if text.len() > MAX_NETWORK_FILE_BYTES {
             return Err(NetworkError::FileTooLarge {
                 size: text.len(),
-                max_size: MAX_FILE_BYTES,
+                max_size: MAX_NETWORK_FILE_BYTES,
             });
         }
         let VersionField { format_version } = parse_toml(text).map_err(NetworkError::Syntax)?;
-        if format_version != FORMAT_VERSION {
+        if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
             return Err(NetworkError::UnsupportedVersion {
                 expected: FORMAT_VERSION,
                 actual: format_version,
             });
         }
         let file: NetworkFile = parse_toml(text).map_err(NetworkError::Syntax)?;
+        if format_version == FIRST_FORMAT_VERSION && !file.amendments.is_empty() {
+            let cause = format!("`amendments` needs format_version {FORMAT_VERSION}");
+            return Err(NetworkError::Syntax(cause));
+        }
         let parameters = Parameters {
             max_blob_bytes: file.parameters.max_blob_bytes.0,
             vote_window: file.parameters.vote_window,
             clock_allowance: file.parameters.clock_allowance,
             retention: file.parameters.retention,
         };
-        Self::new(file.admin_key, parameters, file.validators)
+        let mut network = Self::new(file.admin_key, parameters, file.validators)?;
+        for (text, number) in file.amendments.iter().zip(1..) {
+            let certified = (parse_hex(text).map_err(|error| error.to_string()))
+                .and_then(|bytes| decode(&bytes).map_err(|error| error.to_string()))
+                .map_err(|cause| NetworkError::Syntax(format!("amendment {number}: {cause}")))?;
+            (network.append_amendment(certified)).map_err(|cause| {
+                NetworkError::InvalidAmendment {
+                    number,
+                    cause: Box::new(cause),
+                }
+            })?;
+        }
+        network.restore_local_addresses();
+        Ok(network)
     }
 
     pub fn to_toml(&self) -> String {
-        let parameters = self.parameters();
+        let first = self.first_committee();
+        let parameters = first.parameters();
+        let (format_version, comment) = match self.epoch() {
+            Epoch::FIRST => (FIRST_FORMAT_VERSION, ""),
+            _ => (FORMAT_VERSION, AMENDED_FILE_COMMENT),
+        };
+        let validators =
+            (first.validators().iter().zip(self.validators())).map(|(info, latest)| {
+                ValidatorInfo {
+                    address: latest.address.clone(),
+                    ..info.clone()
+                }
+            });
+        let amendments = self.list_amendments(Epoch::FIRST).map(encode);
         let file = NetworkFile {
-            format_version: FORMAT_VERSION,
-            admin_key: self.admin_key(),
+            format_version,
+            admin_key: first.admin_key(),
+            amendments: amendments.map(hex::encode).collect(),
             parameters: ParametersTable {
                 max_blob_bytes: ByteSize(parameters.max_blob_bytes),
                 vote_window: parameters.vote_window,
                 clock_allowance: parameters.clock_allowance,
                 retention: parameters.retention,
             },
-            validators: self.validators().to_vec(),
+            validators: validators.collect(),
         };
-        toml::to_string(&file).expect("TOML represents every table of strings and small integers")
+        let text = toml::to_string_pretty(&file);
+        comment.to_owned()
+            + &text.expect("TOML represents every table of strings and small integers")
     }
 }

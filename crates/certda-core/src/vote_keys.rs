@@ -47,13 +47,28 @@ impl VoteKeys {
                 })
                 .collect()
         });
-        let keys = chunks?.concat();
-        let total = PreparedG2Point::new(G2Point::sum(keys.iter().copied()));
-        Ok(Self {
+        Ok(Self::new(chunks?.concat()))
+    }
+
+    /// The keys of `validators`, which differ from these only at `seats`.
+    pub fn replace_keys(
+        &self,
+        validators: &[ValidatorInfo],
+        seats: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Result<Self, NetworkError> {
+        let mut keys = self.keys.clone();
+        for index in seats.into_iter().map(ValidatorIndex::to_usize) {
+            keys[index] = verify_keys(index, &validators[index..=index])?[0];
+        }
+        Ok(Self::new(keys))
+    }
+
+    fn new(keys: Vec<G2Point>) -> Self {
+        Self {
+            total: PreparedG2Point::new(G2Point::sum(keys.iter().copied())),
             prepared_keys: vec![OnceLock::new(); keys.len()],
             keys,
-            total,
-        })
+        }
     }
 
     /// The sum of all keys.

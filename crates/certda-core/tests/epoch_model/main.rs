@@ -2,8 +2,8 @@
 //!
 //! [`agreement`] chooses an amendment, [`handover`] carries an app's chain across epochs,
 //! [`fragments`] a blob, and [`intents`] a takeover. [`revocation`] ends the writes of a key. Each rule
-//! has a mutation that its model must refute. The models contain the rules themselves, and call no
-//! product code.
+//! has a mutation that its model must refute. [`agreement`] calls the product's rules, and the others
+//! contain their own.
 
 mod agreement;
 mod bit_set;

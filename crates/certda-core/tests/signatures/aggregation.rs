@@ -1,4 +1,4 @@
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use blst::min_sig::Signature;
 use certda_core::*;
 

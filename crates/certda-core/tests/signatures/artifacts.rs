@@ -1,4 +1,4 @@
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use certda_core::*;
 
 fn create_file() -> (Artifact, NetworkId, Vec<u8>) {

@@ -1,4 +1,4 @@
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use certda_core::*;
 
 /// Checks that a batch refuses exactly `invalid_indexes`, and agrees with single verification.

@@ -1,6 +1,6 @@
 //! The epoch in encodings and signed messages. The vectors pin the bytes of epoch 0.
 
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use certda_core::*;
 
 fn create_certificate(committee: &Committee, epoch: Epoch) -> Certificate {

@@ -1,7 +1,7 @@
 //! Pins `tests/vectors/certificates.json`, which other implementations test against.
 //! After a deliberate format change, run this test with `UPDATE_VECTORS=1`.
 
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use certda_core::*;
 use serde_json::{Value, json};
 

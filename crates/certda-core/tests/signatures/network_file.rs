@@ -1,4 +1,4 @@
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use certda_core::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -60,12 +60,12 @@ fn parses_the_file_as_users_save_it() {
 #[test]
 fn names_the_cause_in_an_invalid_file() {
     let text = Committee::new(4).network.to_toml();
-    let oversized = format!("#{}\n[parameters]", " ".repeat(4 << 20));
+    let oversized = format!("#{}\n[parameters]", " ".repeat(32 << 20));
     for (original, replacement, expected) in [
         (
             "format_version = 1",
-            "format_version = 2\nnew_field = 1",
-            "format_version 2",
+            "format_version = 3\nnew_field = 1",
+            "format_version 3",
         ),
         ("format_version = 1", "", "format_version"),
         (
@@ -83,7 +83,7 @@ fn names_the_cause_in_an_invalid_file() {
             "[[validators]]\nstake = 1",
             "unknown field `stake`",
         ),
-        ("[parameters]", &oversized, "the limit is 4194304 bytes"),
+        ("[parameters]", &oversized, "the limit is 33554432 bytes"),
         ("64MiB", "2GiB", "max_blob_bytes is 2147483648"),
         ("64MiB", "0B", "max_blob_bytes is 0"),
         ("\"30s\"", "\"0s\"", "vote_window is 0ns"),

@@ -1,6 +1,6 @@
 //! Blob proposals, replacements and intents, and their vectors in `tests/vectors/proposals.json`.
 
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use crate::golden_vectors::check_vectors_file;
 use certda_core::*;
 use serde_json::{Value, json};

@@ -1,7 +1,7 @@
 //! Pins `tests/vectors/range-proofs.json`, which other implementations test against.
 //! After a deliberate format change, run this test with `UPDATE_VECTORS=1`.
 
-use crate::committee::*;
+use crate::committee::{Committee, *};
 use crate::golden_vectors::{check_vectors_file, describe_file, get_error_code};
 use bytes::Bytes;
 use certda_core::*;

@@ -114,8 +114,10 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
 
 /// Prints each key as a G2 point of EIP-2537. Reading `network` has checked its proof of possession.
 fn print_committee(options: &GlobalOptions, network: &Network) -> Result<()> {
+    // The contracts verify only certificates of epoch 0.
+    let committee = network.first_committee();
     let mut vote_keys = Vec::new();
-    for validator in network.validators() {
+    for validator in committee.validators() {
         for coordinate in validator.vote_key.to_coordinates()? {
             vote_keys.extend([0; 16].into_iter().chain(coordinate));
         }
@@ -123,7 +125,7 @@ fn print_committee(options: &GlobalOptions, network: &Network) -> Result<()> {
     let committee = json!({
         "network_id": format_hex(&network.id().0),
         "validator_count": network.validators().len(),
-        "retention_ms": (network.parameters().retention).map_or(0, |retention| retention.as_millis()),
+        "retention_ms": (committee.parameters().retention).map_or(0, |retention| retention.as_millis()),
         "vote_keys": format_hex(&vote_keys),
     });
     print_result(options.json, &committee)

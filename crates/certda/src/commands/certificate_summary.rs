@@ -4,7 +4,8 @@ use crate::options::GlobalOptions;
 use crate::output::{print_summary, write_output};
 use anyhow::{Context, Result};
 use certda_core::{
-    AppId, Artifact, BlobId, Certificate, Network, StateRoot, Subject, SubjectHash, Timestamp,
+    AppId, Artifact, BlobId, Certificate, Epoch, Network, StateRoot, Subject, SubjectHash,
+    Timestamp,
 };
 use std::path::Path;
 
@@ -20,6 +21,7 @@ pub struct CertificateSummary {
     timestamp_ms: Timestamp,
     /// The end of the signers' promise to store the blob; null for unlimited retention.
     retained_until_ms: Option<Timestamp>,
+    epoch: Epoch,
     signer_count: usize,
     certificate: String,
 }
@@ -28,7 +30,8 @@ impl CertificateSummary {
     pub fn new(network: &Network, certificate: &Certificate) -> Self {
         let subject = &certificate.subject;
         let header = subject.state_header();
-        let retention = network.parameters().retention;
+        let committee = network.get_committee(certificate.epoch);
+        let retention = committee.and_then(|committee| committee.parameters().retention);
         Self {
             kind: match subject {
                 Subject::Blob { .. } => "blob_certificate",
@@ -43,6 +46,7 @@ impl CertificateSummary {
             previous_header_hash: header.map(|header| header.previous_header_hash),
             timestamp_ms: certificate.timestamp,
             retained_until_ms: retention.map(|retention| certificate.timestamp + retention),
+            epoch: certificate.epoch,
             signer_count: certificate.signers.signer_count(),
             certificate: hex::encode(encode_certificate(network, certificate)),
         }

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub enum NetworkCommand {
     /// Write a network file from the validators' public files
     Create(CreateArguments),
-    /// Check --network, and print its id and parameters
+    /// Check --network, and print its id, epoch and parameters
     Show,
     /// FOR TESTS ONLY: write all keys and files of a network for a list of hosts
     ///
@@ -132,6 +132,8 @@ fn describe_network(network: &Network) -> Value {
     let (thresholds, parameters) = (network.thresholds(), network.parameters());
     json!({
         "network_id": network.id(),
+        "epoch": network.epoch(),
+        "amendment_hash": network.committee().amendment().map(|_| network.committee().hash()),
         "admin_public_key": network.admin_key(),
         "validator_count": thresholds.validator_count(),
         "max_faulty": thresholds.max_faulty(),

@@ -43,6 +43,11 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
     let artifact = read_artifact(&arguments.file, &network)?;
     let blob_size = blob_path.map(|path| check_blob(&network, &artifact, path));
     let blob_size = blob_size.transpose()?;
+    let epoch = match &artifact {
+        VerifiedArtifact::Certificate(certificate) => Some(certificate.epoch),
+        VerifiedArtifact::RangeProof(range) => Some(range.certificate.epoch),
+        _ => None,
+    };
     let (mut statement, details) = match artifact {
         VerifiedArtifact::Certificate(certificate) => (
             describe_certificate(&network, &certificate),
@@ -85,6 +90,12 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
     };
     if blob_size.is_some() {
         statement += "; the file is that blob";
+    }
+    if let Some(epoch) = epoch.filter(|epoch| network.is_old_epoch(*epoch)) {
+        statement += &format!(
+            "; this assumes that the retired keys of epoch {epoch} have not leaked, since the network is in epoch {}",
+            network.epoch()
+        );
     }
     let verdict = Verdict {
         valid: true,

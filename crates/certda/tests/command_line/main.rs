@@ -10,6 +10,7 @@ mod audit_follower;
 mod bad_input;
 mod bench;
 mod environment;
+mod epochs;
 mod faults;
 mod forced_recovery;
 mod harness;

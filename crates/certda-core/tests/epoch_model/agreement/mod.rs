@@ -2,12 +2,15 @@
 //!
 //! The liar has no state: it signs everything, and shows any certificate to anyone at any time.
 //! Correct operators approve any draft in any attempt that their validators permit.
+//! Each step is a call of `AgreementState`, and a mutation alters its input or its result.
 
+mod product;
 mod scenarios;
 
 use crate::bit_set::BitSet;
 use crate::checker::Model;
 use crate::search::System;
+use product::{Event, Stored, apply_event};
 
 const CORRECT_COUNT: usize = 3;
 const LIAR_COUNT: usize = 1;
@@ -61,8 +64,7 @@ impl Ballot {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Validator {
-    current_attempt: u8,
-    lock: Option<Ballot>,
+    stored: Stored,
     is_recovering: bool,
     /// The signatures that it has sent, by the index of the ballot. They outlast a wipe.
     approvals: BitSet,
@@ -109,41 +111,57 @@ impl Scenario {
             .flat_map(|attempt| (0..DRAFT_COUNT).map(move |draft| Ballot { attempt, draft }))
     }
 
-    /// A2.
-    fn can_approve(&self, state: &State, index: usize, ballot: Ballot) -> bool {
-        let validator = state.validators[index];
-        let is_open = ballot.attempt > validator.current_attempt
-            || (ballot.attempt == validator.current_attempt
-                && self.has_mutation(Mutation::ApproveTwiceInAttempt));
-        let is_unlocked = validator.lock.is_none_or(|lock| lock.draft == ballot.draft)
-            || self.has_mutation(Mutation::IgnoreLock);
-        let is_rival_approval = |other: Ballot| {
-            other.draft != ballot.draft && validator.approvals.contains(other.to_index())
-        };
-        let is_excluded = self.has_mutation(Mutation::ApproveOneDraft)
-            && self.list_ballots().any(is_rival_approval);
-        is_open && is_unlocked && !is_excluded
+    /// A2. Returns `None` for a refusal.
+    fn approve_ballot(&self, mut validator: Validator, ballot: Ballot) -> Option<Validator> {
+        let mut input = validator.stored;
+        match self.mutation {
+            Some(Mutation::ApproveTwiceInAttempt) => {
+                input.current_attempt = input.current_attempt.saturating_sub(1);
+            }
+            Some(Mutation::IgnoreLock) => input.lock = None,
+            Some(Mutation::ApproveOneDraft) => {
+                let is_rival_approval = |other: Ballot| {
+                    other.draft != ballot.draft && validator.approvals.contains(other.to_index())
+                };
+                if self.list_ballots().any(is_rival_approval) {
+                    return None;
+                }
+            }
+            _ => {}
+        }
+        let (mut output, has_signed) = apply_event(input, Event::Approve(ballot));
+        if self.has_mutation(Mutation::IgnoreLock) {
+            output.lock = validator.stored.lock;
+        }
+        validator.stored = output;
+        validator.approvals.insert_index(ballot.to_index());
+        has_signed.then_some(validator)
     }
 
     /// A3 and A4.
-    fn handle_prepare_certificate(&self, state: &mut State, index: usize, ballot: Ballot) {
-        let validator = &mut state.validators[index];
-        if ballot.attempt >= validator.current_attempt
-            || self.has_mutation(Mutation::CommitClosedAttempt)
-        {
-            validator.current_attempt = validator.current_attempt.max(ballot.attempt);
-            validator.lock = validator.lock.max(Some(ballot));
+    fn handle_prepare_certificate(&self, validator: &mut Validator, ballot: Ballot) {
+        let input = validator.stored;
+        let (mut output, mut has_signed) = apply_event(input, Event::Deliver(ballot));
+        if !has_signed {
+            let highest_lock = input.lock.max(Some(ballot));
+            match self.mutation {
+                Some(Mutation::CommitClosedAttempt) => {
+                    (output.lock, has_signed) = (highest_lock, true)
+                }
+                Some(Mutation::LockClosedAttempt) => output.lock = highest_lock,
+                Some(Mutation::KeepLockForEver) => output.lock = input.lock,
+                Some(Mutation::ReleaseOnLowerAttempt) => {
+                    output.lock.take_if(|lock| lock.draft != ballot.draft);
+                }
+                Some(Mutation::ReleaseOnSameDraft) => {
+                    output.lock.take_if(|lock| lock.attempt < ballot.attempt);
+                }
+                _ => {}
+            }
+        }
+        validator.stored = output;
+        if has_signed {
             validator.commits.insert_index(ballot.to_index());
-        } else if self.has_mutation(Mutation::LockClosedAttempt) {
-            validator.lock = validator.lock.max(Some(ballot));
-        } else if !self.has_mutation(Mutation::KeepLockForEver) {
-            validator.lock.take_if(|lock| {
-                (lock.attempt < ballot.attempt
-                    || self.has_mutation(Mutation::ReleaseOnLowerAttempt))
-                    && (lock.draft != ballot.draft
-                        || (lock.attempt < ballot.attempt
-                            && self.has_mutation(Mutation::ReleaseOnSameDraft)))
-            });
         }
     }
 
@@ -151,18 +169,19 @@ impl Scenario {
     /// is at least what it was. A withdrawal stands for any higher value.
     fn recover_validator(&self, state: &State, index: usize, liar_lock: Option<Ballot>) -> State {
         let mut next = *state;
-        let peer_locks = state.validators.iter().map(|peer| peer.lock);
-        let highest_lock = peer_locks.fold(liar_lock, Option::max);
+        let mut locks = [liar_lock; CORRECT_COUNT];
+        for peer in (0..CORRECT_COUNT).filter(|peer| *peer != index) {
+            locks[peer] = state.validators[peer].stored.lock;
+        }
         let validator = &mut next.validators[index];
+        let mut attempt = validator.stored.current_attempt;
+        match self.mutation {
+            Some(Mutation::ReopenAttemptsAfterLoss) => attempt = 0,
+            Some(Mutation::SkipLockRecovery) => locks.fill(None),
+            _ => {}
+        }
         validator.is_recovering = false;
-        if self.has_mutation(Mutation::ReopenAttemptsAfterLoss) {
-            validator.current_attempt = 0;
-        }
-        if let Some(lock) = highest_lock.filter(|_| !self.has_mutation(Mutation::SkipLockRecovery))
-        {
-            validator.lock = Some(lock);
-            validator.current_attempt = validator.current_attempt.max(lock.attempt);
-        }
+        (validator.stored, _) = apply_event(Stored::default(), Event::Recover(attempt, locks));
         if !self.has_mutation(Mutation::CommitWithoutVoteWindow) {
             for ballot in self.list_ballots() {
                 if state.count_commits(ballot) + LIAR_COUNT < QUORUM {
@@ -178,13 +197,18 @@ impl Scenario {
         let mut next = *state;
         if !self.has_mutation(Mutation::SkipWithdrawal) {
             for validator in &mut next.validators {
-                validator.current_attempt = self.attempt_count + 1;
+                let event = Event::Withdraw(self.attempt_count + 1);
+                (validator.stored, _) = apply_event(validator.stored, event);
             }
         }
-        let highest_lock = state.validators.iter().filter_map(|peer| peer.lock).max();
+        let highest_lock = state
+            .validators
+            .iter()
+            .filter_map(|peer| peer.stored.lock)
+            .max();
         if let Some(lock) = highest_lock {
-            (0..CORRECT_COUNT)
-                .for_each(|index| self.handle_prepare_certificate(&mut next, index, lock));
+            (next.validators.iter_mut())
+                .for_each(|validator| self.handle_prepare_certificate(validator, lock));
         }
         let attempt = self.attempt_count + 2;
         (0..DRAFT_COUNT)
@@ -218,33 +242,31 @@ impl System for Scenario {
             for ballot in self.list_ballots() {
                 let is_drafted = (state.last_ballot)
                     .map_or(ballot.attempt <= self.attempt_count, |last| last == ballot);
-                if is_drafted && self.can_approve(state, index, ballot) {
+                if is_drafted && let Some(approver) = self.approve_ballot(*validator, ballot) {
                     let mut next = *state;
-                    next.validators[index].current_attempt = ballot.attempt;
-                    next.validators[index]
-                        .approvals
-                        .insert_index(ballot.to_index());
+                    next.validators[index] = approver;
                     steps.push((Action::Approve(index, ballot), next));
                 }
             }
             for ballot in prepared.clone() {
                 let mut next = *state;
-                self.handle_prepare_certificate(&mut next, index, ballot);
+                self.handle_prepare_certificate(&mut next.validators[index], ballot);
                 steps.push((Action::DeliverPrepareCertificate(index, ballot), next));
             }
             if state.last_ballot.is_some() {
                 continue;
             }
-            if validator.current_attempt < self.attempt_count {
-                let (mut next, attempt) = (*state, validator.current_attempt + 1);
-                next.validators[index].current_attempt = attempt;
+            if validator.stored.current_attempt < self.attempt_count {
+                let (mut next, attempt) = (*state, validator.stored.current_attempt + 1);
+                (next.validators[index].stored, _) =
+                    apply_event(validator.stored, Event::Withdraw(attempt));
                 steps.push((Action::Withdraw(index, attempt), next));
             }
             // With n = 4 a full pass needs every peer, so two at once never end.
             if state.wipe_count < self.wipe_count && !is_any_recovering {
                 let mut next = *state;
                 next.wipe_count += 1;
-                next.validators[index].lock = None;
+                next.validators[index].stored.lock = None;
                 next.validators[index].is_recovering = true;
                 steps.push((Action::Wipe(index), next));
             }
@@ -278,8 +300,10 @@ impl System for Scenario {
         }
         let ballot = state.last_ballot?;
         let is_refusing = |index: usize| {
-            state.validators[index].current_attempt < ballot.attempt
-                && !self.can_approve(state, index, ballot)
+            state.validators[index].stored.current_attempt < ballot.attempt
+                && self
+                    .approve_ballot(state.validators[index], ballot)
+                    .is_none()
         };
         (0..CORRECT_COUNT).any(is_refusing).then_some(TERMINATION)
     }
@@ -288,7 +312,7 @@ impl System for Scenario {
         match action {
             Action::DeliverPrepareCertificate(_, ballot) => {
                 state.count_approvals(*ballot) >= QUORUM
-                    || (state.validators.iter()).any(|peer| peer.lock == Some(*ballot))
+                    || (state.validators.iter()).any(|peer| peer.stored.lock == Some(*ballot))
             }
             // The liar answers the full pass: it and a recovering validator are more than f.
             Action::Approve(..) | Action::BeginLastAttempt(_) | Action::Recover(_) => true,
@@ -300,7 +324,10 @@ impl System for Scenario {
         let validators = state.validators.iter();
         format!(
             "{:?}",
-            Vec::from_iter(validators.map(|validator| (validator.current_attempt, validator.lock)))
+            Vec::from_iter(
+                validators
+                    .map(|validator| (validator.stored.current_attempt, validator.stored.lock))
+            )
         )
     }
 }

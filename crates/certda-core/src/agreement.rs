@@ -1,0 +1,288 @@
+//! How one validator takes part in choosing the next amendment (A2 to A6 and H7 of journal/epochs.md).
+//!
+//! Each rule returns the next state, and only a state yields a signature. The caller applies one rule
+//! at a time, and syncs the result before it uses that state for anything.
+
+use crate::{
+    Amendment, AmendmentError, Approval, BlsSecretKey, Draft, Epoch, EpochAnswers, Network,
+    PreparedAmendment, Timestamp, ValidatorIndex, Verified, Vote, VoteMessage, check_vote_window,
+    to_milliseconds,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
+
+/// What a seat has just answered. The deciding validator adds its own, without a clock difference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeatReport {
+    /// Whether it is `ready`, with no suspended app.
+    pub is_ready: bool,
+    /// An upper bound of the difference between its clock and the deciding validator's.
+    pub clock_difference: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AgreementError {
+    #[error("the validator has lost data, and its recovery has not ended")]
+    Recovering,
+    #[error("the input is of epoch {actual}, and the validator is in epoch {expected}")]
+    WrongEpoch { expected: Epoch, actual: Epoch },
+    #[error("attempt {attempt} is closed: current_attempt is {current_attempt}")]
+    ClosedAttempt {
+        attempt: Timestamp,
+        current_attempt: Timestamp,
+    },
+    #[error(
+        "attempt {attempt} is more than clock_allowance ahead of the validator's time {validator_time}"
+    )]
+    FutureAttempt {
+        attempt: Timestamp,
+        validator_time: Timestamp,
+    },
+    #[error("the validator is locked on amendment {} since attempt {}", lock.amendment_hash(), lock.attempt())]
+    Locked { lock: Box<PreparedAmendment> },
+    #[error("the validator has not locked this prepare certificate")]
+    NotLocked,
+    #[error("timestamp is outside the vote window; the validator's time is {validator_time}")]
+    OutsideVoteWindow { validator_time: Timestamp },
+    #[error(
+        "the clocks of {agreeing_count} seats agree with the validator's, and the quorum is {quorum}"
+    )]
+    UnconfirmedClock {
+        agreeing_count: usize,
+        quorum: usize,
+    },
+    #[error("{} seats are changed or not ready, and the limit is {max_count}", seats.len())]
+    TooManyUnavailableSeats {
+        seats: Vec<ValidatorIndex>,
+        max_count: usize,
+    },
+    /// Validators keep everything for the latest retention, which would break earlier promises (V7).
+    #[error("this build approves no change of the retention")]
+    RetentionChange,
+    #[error(transparent)]
+    InvalidAmendment(#[from] AmendmentError),
+}
+
+/// Its loss is a loss of locks. A rule of a later epoch clears `lock` and `approval`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AgreementState {
+    /// The epoch of `lock` and `approval`.
+    pub epoch: Epoch,
+    /// Never falls, not even in a new epoch: a recovery must also close the attempts of an epoch that
+    /// the validator had entered and has forgotten.
+    pub current_attempt: Timestamp,
+    pub lock: Option<PreparedAmendment>,
+    /// The latest one.
+    pub approval: Option<Approval>,
+    /// Set at a loss, and cleared by [`Self::finish_recovery`].
+    pub is_recovering: bool,
+}
+
+impl AgreementState {
+    /// A2, on the operator's command. The signature is the `approval` of the result.
+    pub fn approve_draft(
+        &self,
+        vote_key: &BlsSecretKey,
+        draft: Draft,
+        reports: &EpochAnswers<SeatReport>,
+        now: Timestamp,
+    ) -> Result<Self, AgreementError> {
+        let network = reports.network();
+        let mut next = self.enter_epoch(network)?;
+        next.check_recovered()?;
+        if (next.approval.as_ref()).is_some_and(|approval| approval.draft == draft) {
+            return Ok(next);
+        }
+        network.check_amendment(&draft.amendment)?;
+        if draft.amendment.retention_ms != network.parameters().retention.map(to_milliseconds) {
+            return Err(AgreementError::RetentionChange);
+        }
+        let (attempt, current_attempt) = (draft.attempt, next.current_attempt);
+        if attempt <= current_attempt {
+            return Err(AgreementError::ClosedAttempt {
+                attempt,
+                current_attempt,
+            });
+        }
+        if attempt > now + network.parameters().clock_allowance {
+            return Err(AgreementError::FutureAttempt {
+                attempt,
+                validator_time: now,
+            });
+        }
+        check_clock(reports)?;
+        match &next.lock {
+            None => check_available_seats(&draft.amendment, reports)?,
+            Some(lock) if lock.amendment == draft.amendment => {}
+            Some(lock) => {
+                return Err(AgreementError::Locked {
+                    lock: Box::new(lock.clone()),
+                });
+            }
+        }
+        let vote = VoteMessage::new(network, &draft.create_statement(), attempt).sign(vote_key);
+        next.current_attempt = attempt;
+        next.approval = Some(Approval { draft, vote });
+        Ok(next)
+    }
+
+    /// A3 and A4, for a prepare certificate from any source.
+    pub fn handle_prepare_certificate(
+        &self,
+        network: &Network,
+        prepared: &Verified<PreparedAmendment>,
+    ) -> Result<Self, AgreementError> {
+        let mut next = self.enter_epoch(network)?;
+        next.check_recovered()?;
+        next.check_epoch(prepared)?;
+        if prepared.attempt() >= next.current_attempt {
+            next.current_attempt = prepared.attempt();
+            // Another set of signers is no reason for another sync.
+            if !next.has_lock(prepared) {
+                next.lock = Some(PreparedAmendment::clone(prepared));
+            }
+        } else {
+            next.lock.take_if(|lock| {
+                lock.attempt() < prepared.attempt()
+                    && lock.amendment_hash() != prepared.amendment_hash()
+            });
+        }
+        Ok(next)
+    }
+
+    /// A3, on the result of [`Self::handle_prepare_certificate`] for `prepared`.
+    pub fn sign_commit(
+        &self,
+        vote_key: &BlsSecretKey,
+        network: &Network,
+        prepared: &PreparedAmendment,
+        timestamp: Timestamp,
+        now: Timestamp,
+    ) -> Result<Vote, AgreementError> {
+        let state = self.enter_epoch(network)?;
+        state.check_recovered()?;
+        let (attempt, current_attempt) = (prepared.attempt(), state.current_attempt);
+        if attempt < current_attempt {
+            return Err(AgreementError::ClosedAttempt {
+                attempt,
+                current_attempt,
+            });
+        }
+        if !state.has_lock(prepared) {
+            return Err(AgreementError::NotLocked);
+        }
+        check_vote_window(network.parameters(), timestamp, now).map_err(|_| {
+            AgreementError::OutsideVoteWindow {
+                validator_time: now,
+            }
+        })?;
+        Ok(
+            VoteMessage::new(network, &prepared.create_commit_statement(), timestamp)
+                .sign(vote_key),
+        )
+    }
+
+    /// A5, on the operator's command: closes every attempt that a correct validator has approved.
+    pub fn withdraw_attempts(
+        &self,
+        reports: &EpochAnswers<SeatReport>,
+        now: Timestamp,
+    ) -> Result<Self, AgreementError> {
+        let mut next = self.enter_epoch(reports.network())?;
+        check_clock(reports)?;
+        // The current attempt can still be committed, so it must be strictly above those.
+        let margin = 2 * reports.network().parameters().clock_allowance + Duration::from_millis(1);
+        next.current_attempt = next.current_attempt.max(now + margin);
+        Ok(next)
+    }
+
+    /// A6, once the full pass has ended. `locks` are those in its answers.
+    pub fn finish_recovery<'a>(
+        &self,
+        locks: impl IntoIterator<Item = &'a Verified<PreparedAmendment>>,
+        reports: &EpochAnswers<SeatReport>,
+        now: Timestamp,
+    ) -> Result<Self, AgreementError> {
+        let mut next = self.withdraw_attempts(reports, now)?;
+        for lock in locks {
+            next.check_epoch(lock)?;
+            if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt()) {
+                next.current_attempt = next.current_attempt.max(lock.attempt());
+                next.lock = Some(PreparedAmendment::clone(lock));
+            }
+        }
+        next.is_recovering = false;
+        Ok(next)
+    }
+
+    /// This state in the latest epoch of `network`. Refuses a snapshot of an earlier epoch.
+    pub fn enter_epoch(&self, network: &Network) -> Result<Self, AgreementError> {
+        let (expected, actual) = (self.epoch, network.epoch());
+        if actual < expected {
+            return Err(AgreementError::WrongEpoch { expected, actual });
+        }
+        let mut next = self.clone();
+        if actual > expected {
+            (next.epoch, next.lock, next.approval) = (actual, None, None);
+        }
+        Ok(next)
+    }
+
+    fn has_lock(&self, prepared: &PreparedAmendment) -> bool {
+        let statement = prepared.create_commit_statement();
+        (self.lock.as_ref()).is_some_and(|lock| lock.create_commit_statement() == statement)
+    }
+
+    fn check_recovered(&self) -> Result<(), AgreementError> {
+        match self.is_recovering {
+            true => Err(AgreementError::Recovering),
+            false => Ok(()),
+        }
+    }
+
+    fn check_epoch(&self, prepared: &PreparedAmendment) -> Result<(), AgreementError> {
+        let (expected, actual) = (self.epoch, prepared.certificate.epoch);
+        match actual == expected {
+            true => Ok(()),
+            false => Err(AgreementError::WrongEpoch { expected, actual }),
+        }
+    }
+}
+
+/// `current_attempt` never falls, so a clock that is far ahead would exclude the validator.
+fn check_clock(reports: &EpochAnswers<SeatReport>) -> Result<(), AgreementError> {
+    let network = reports.network();
+    let allowance = network.parameters().clock_allowance;
+    let agreeing_count = reports.count_answers(|report| report.clock_difference <= allowance);
+    let quorum = network.thresholds().quorum();
+    match agreeing_count >= quorum {
+        true => Ok(()),
+        false => Err(AgreementError::UnconfirmedClock {
+            agreeing_count,
+            quorum,
+        }),
+    }
+}
+
+/// H7.
+fn check_available_seats(
+    amendment: &Amendment,
+    reports: &EpochAnswers<SeatReport>,
+) -> Result<(), AgreementError> {
+    let network = reports.network();
+    let addresses = network.validators().iter().map(|info| &info.address);
+    if amendment.seat_changes.is_empty() && addresses.eq(&amendment.addresses) {
+        return Ok(());
+    }
+    let seats: Vec<_> = (network.thresholds().validator_indexes())
+        .filter(|seat| {
+            (amendment.seat_changes.iter()).any(|change| change.seat == *seat)
+                || !(reports.answers().get(seat)).is_some_and(|report| report.is_ready)
+        })
+        .collect();
+    let max_count = network.thresholds().max_faulty();
+    match seats.len() <= max_count {
+        true => Ok(()),
+        false => Err(AgreementError::TooManyUnavailableSeats { seats, max_count }),
+    }
+}

@@ -1,0 +1,68 @@
+//! The offline commands with a network file that has amendments.
+
+use crate::harness::{Workspace, get_text};
+use certda_core::testing::*;
+use certda_core::*;
+use serde_json::json;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Writes `epoch-N.toml` and `epoch-N.certificate` for epochs 0 to 2. The retention ends in epoch 2.
+fn write_epochs(workspace: &Workspace) -> [Arc<Network>; 3] {
+    let first = create_network_with_retention(4, Some(Duration::from_secs(1)));
+    let second = replace_validators(&first, &[(0, 10)]);
+    let amendment = Amendment {
+        retention_ms: None,
+        ..create_replacement(&second, &[(1, 11)])
+    };
+    let third = second.apply_amendments([certify_amendment(&second, amendment)]);
+    let networks = [first, second, Arc::new(third.unwrap())];
+    for network in &networks {
+        let subject = Subject::Blob {
+            app_id: AppId::ZERO,
+            blob_id: BlobId::ZERO,
+        };
+        let certificate = certify_statement(network, subject, Timestamp(5)).into_inner();
+        let bytes = Artifact::Certificate(certificate).to_bytes(network.id());
+        workspace.write_file(&format!("epoch-{}.certificate", network.epoch()), bytes);
+        workspace.write_file(
+            &format!("epoch-{}.toml", network.epoch()),
+            network.to_toml(),
+        );
+    }
+    networks
+}
+
+#[test]
+fn verify_accepts_the_certificates_of_every_epoch_in_the_network_file() {
+    let workspace = Workspace::new();
+    write_epochs(&workspace);
+    for (epoch, retained_until_ms) in [(0, Some(1005)), (1, Some(1005)), (2, None)] {
+        let verdict = workspace.run_json(&format!(
+            "--network epoch-2.toml verify epoch-{epoch}.certificate"
+        ));
+        assert_eq!(verdict["epoch"], epoch);
+        assert_eq!(verdict["retained_until_ms"], json!(retained_until_ms));
+        assert_eq!(
+            get_text(&verdict, "statement").contains("retired keys"),
+            epoch == 0
+        );
+    }
+    let arguments = "--network epoch-1.toml verify epoch-2.certificate";
+    workspace.assert_failure(arguments, 5, "the network file ends at epoch 1");
+}
+
+#[test]
+fn network_show_prints_the_latest_epoch_and_calldata_the_first() {
+    let workspace = Workspace::new();
+    let [first, _, third] = write_epochs(&workspace);
+    let run =
+        |epoch: u8, command| workspace.run_json(&format!("--network epoch-{epoch}.toml {command}"));
+    for (epoch, hash) in [(0, None), (2, Some(third.committee().hash()))] {
+        let shown = run(epoch, "network show");
+        assert_eq!(shown["network_id"], json!(first.id()));
+        assert_eq!(shown["epoch"], epoch);
+        assert_eq!(shown["amendment_hash"], json!(hash));
+    }
+    assert_eq!(run(0, "calldata committee"), run(2, "calldata committee"));
+}
