@@ -38,11 +38,12 @@ and the header was certified at a sequence reported as free. `Chain` now asks ag
 but a retrieval already fails if 2f + 1 lack theirs. Now q promises without a lock show that no certificate exists, and 2f + 1 missing fragments show that no quorum stores the blob.
 A first attempt required those 2f + 1 to have no lock. The model refuted it with one lock and two leftover fragments.
 
+**An earlier release's unseen lock took a free sequence. [Fixed](bugs/unseen-lock-after-upgrade.md).** The model has no time, so it treats that release's headers at sequence 0 as older than the vote window.
+
 **A writer that is paused for a retention** could sign a dropped header again, or drop a certified one on old promises. The writer now abandons its work after half of the retention. The model has no time, so it only shows that this is needed.
 
 These remain, with tests in `limits.rs`:
 
-- A header without an intent, on at most f validators and not among the promises, can be completed after the first mark. A `synchronize` before the upgrade prevents that, unless a liar claims the header too.
 - The holders of a dropped header never vote for its replacement. A liar, or a validator that adopts both locks after a wipe, can then block the chain.
 - A leftover fragment of an expired blob blocks a takeover beside a silent validator.
 
@@ -51,7 +52,7 @@ Two excused waits have no test. Two validators that recover at nearly the same t
 ## Scopes
 
 Unless stated, n is 4, `fast_quorum` is n, and two writers post one state with two possible blocks. "No votes" treats every signed header as certified. No search found a violation.
-Beside a liar, a lost blob or a stored replacement is not checked for split locks. Stored headers without an intent are not checked for the free sequence, unless they were denied.
+Beside a liar, a lost blob or a stored replacement is not checked for split locks.
 
 | Default set | States |
 |---|---|

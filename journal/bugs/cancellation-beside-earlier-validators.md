@@ -16,4 +16,4 @@ a writer finishes no intent, and collects denials at their sequences. Requiring 
 `synchronize()` could collect denials, but a lock names no round, so a later writer cannot tell a denied header from a newer one. Replacing every lock on at most f validators would let one
 liar [block the chain](liar-denies-and-withholds-vote.md) after ordinary failovers. Neither was built. An intent can also return if the validators are upgraded after the cancellation, and none of them learns it.
 
-**Tests.** `beside_earlier_validators_an_intent_takes_no_sequence_reported_as_free` fails without the fix. The two `known_issue_an_unseen_lock_*` show what is open.
+**Tests.** `beside_earlier_validators_an_intent_takes_no_sequence_reported_as_free` fails without the fix. [An unseen lock](unseen-lock-after-upgrade.md) had the same effect.

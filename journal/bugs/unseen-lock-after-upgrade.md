@@ -1,16 +1,30 @@
-# An unseen lock of an earlier release takes a sequence that was reported as free
+# An unseen lock of an earlier release took a sequence that was reported as free
 
-**Found by** the model of takeovers. **Open,** and limited to the upgrade.
+**Found by** the model of takeovers. It was limited to the upgrade.
 
 **How it shows.** A writer of an earlier release signed a header without an intent, and at most f validators locked it. The first new writer gets q promises without those
 validators, and reports the sequence as free. If the blob is stored, the holders can then complete the header, or a later takeover finishes it because a liar claims the lock too.
 The app's post at that sequence gets `Conflict`. Nothing forks, and no acknowledged block is lost.
 
-**What limits it.** `synchronize` before the upgrade leaves a fence, which stops the completion. Every header of the present writer has an intent, so no new case arises.
+**Fix.** It has two rules, and needs neither a round trip nor a record.
 
-**Why it stays.** A mark that also refused first votes for ordinary headers in its range would stop the completion. It would not stop the liar. With n = 4, a takeover that sees one
-mark and two reports of the lock cannot tell two cases apart: a mark on a minority beside a hidden certificate, and a mark on a quorum beside one holder and a liar.
-The first needs the header finished without the fourth validator, and the second needs it dropped. A second phase that confirms each mark would separate them, at the price
-of a round trip in every `synchronize` and a further stored record, for a state that only an upgrade can produce.
+1. A validator that has promised a round casts no first vote for a header from before that round, unless it has the header's intent. With a mark, this holds below its `replacement_end`.
+   The first mark then proves that q validators had no lock, and that the correct ones among them never will. So it needs no confirmation, even if only one validator has it.
+2. After a mark, a lock without an intent is never finished by itself, however many validators claim it. The takeover waits until q promises lack it, or the app posts that block again.
 
-**Test.** `known_issue_an_unseen_lock_of_an_earlier_release_takes_a_free_sequence`.
+| Option | |
+|---|---|
+| The first takeover waits for all n promises | One dead validator stops every upgraded or new app. With a timeout, the case remains |
+| The mark is the fence, and holders refuse it | A completion between the promises and the mark can lock two of four correct validators, which no later writer can finish |
+| Refuse ordinary headers below `replacement_end`, whatever their time | Misses stored replacements, and refuses every client that signs without intents after a first takeover |
+| Any intent for the header lifts rule 1 | Refuted by the model: the app posts equal bytes, that prepared intent lets a second validator lock the old signature, and the next takeover drops the intent and waits |
+
+**What it assumes.** "Before that round" compares the header's timestamp with the round's number, which is its writer's time. Present writers sign only replacements there, perhaps on a lagging clock, so a replacement must be
+older by a vote window. The upgrade's wait for `ready` takes that long, and the first new writer needs a correct clock.
+
+**What it costs.** Two cases wait that did not:
+
+- A liar claims the header beside f correct holders, or a wiped validator adopts it. The replacement would need that validator's vote anyway, so the only other way to continue is the wrong answer. The error names the block, which the app can post again.
+- The first takeover stops after its promises, while an earlier release's certificate is hidden and one of its signers is silent. That state stays pending until the next takeover.
+
+**Tests.** `an_unseen_lock_of_an_earlier_release_takes_no_free_sequence`, and `after_a_promise_an_older_header_without_an_intent_gets_no_first_vote`. Every upgrade scenario of the model now checks the free sequence.

@@ -47,8 +47,8 @@ test("posts in one and in two steps, and replays the linked chain", async () => 
   });
   const options = { previousStateRoot: createRoot("ee") };
   const refusal = { status: 409, reason: "wrong_predecessor", isRetryable: false };
-  const blob = await client.postBlob(chainApp, firstBytes);
-  await assert.rejects(client.postState(blob, 2, createRoot("ab"), options), refusal);
+  const firstBlob = await client.postBlob(chainApp, firstBytes);
+  await assert.rejects(client.postState(firstBlob, 2, createRoot("ab"), options), refusal);
   await assert.rejects(
     client.postBlock(chainApp, 2, firstBytes, createRoot("ab"), options),
     refusal,

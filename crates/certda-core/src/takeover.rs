@@ -185,12 +185,13 @@ impl Promises {
     /// Needs `q` promises. `previous` is the head, or a candidate that the writer finishes.
     ///
     /// Before an app's first mark, a writer of an earlier release may have signed without an intent.
-    /// So every lock is a candidate, and outranks an intent that is no replacement's.
+    /// So every lock is a candidate, and outranks an intent that is no replacement's. After that mark no
+    /// lock is one, however many validators claim it, since its sequence may have been reported as free.
     pub fn find_successor(&self, previous: Option<&StateHeader>) -> Successor {
         if get_next_sequence(previous) < get_next_sequence(self.head_header()) {
             return Successor::Certified;
         }
-        let (mark, thresholds) = (self.intents.mark, self.thresholds);
+        let mark = self.intents.mark;
         let intent = self.find_intent(previous).map(|intent| {
             let is_in_range = mark.is_none_or(|own| intent.header.sequence < own.replacement_end);
             let candidate = Candidate {
@@ -206,10 +207,8 @@ impl Promises {
             round: None,
         };
         let locked = self.list_signed_headers(previous).into_iter();
-        let (locked, dropped): (Vec<_>, Vec<_>) = locked.map(create_candidate).partition(|own| {
-            mark.is_none() || self.count_holders(&own.header) > thresholds.max_faulty()
-        });
-        let mut candidates = locked;
+        let (mut candidates, dropped): (Vec<_>, Vec<_>) =
+            locked.map(create_candidate).partition(|_| mark.is_none());
         if let Some((candidate, outranks_locks)) = intent {
             candidates.insert(if outranks_locks { 0 } else { candidates.len() }, candidate);
         }

@@ -67,6 +67,7 @@ impl AppState {
         if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
+        self.check_earlier_release(proposal, parameters, now)?;
         self.check_ancestors(header, parameters, now)?;
         // A takeover has shown that the headers which others had locked have no certificate.
         let is_blocking = |rival: &&Lock| rival.is_binding() || !proposal.is_replacement();
@@ -145,6 +146,39 @@ impl AppState {
         let vote = (self.locks.find_lock(header)).filter(|lock| lock.kind == LockKind::Own);
         let fence = self.fence.filter(|fence| *fence <= max_timestamp);
         fence.filter(|fence| vote.is_none_or(|vote| vote.proposal.timestamp() > *fence))
+    }
+
+    /// Earlier releases signed headers without intents. After a promise such a header gets no first
+    /// vote, so a mark proves that those which its takeover has dropped will never be certified.
+    /// See journal/bugs/unseen-lock-after-upgrade.md.
+    fn check_earlier_release(
+        &self,
+        proposal: &StateProposal,
+        parameters: &Parameters,
+        now: Timestamp,
+    ) -> Result<(), Refusal> {
+        let (header, intents) = (proposal.header(), &self.intents);
+        let round = match intents.mark {
+            Some(mark) => (header.sequence < mark.replacement_end).then_some(mark.round),
+            None => intents.round,
+        };
+        let Some(round) = round else {
+            return Ok(());
+        };
+        // A round's number is its writer's time. That writer signs replacements, and its clock may lag.
+        let clock_margin = parameters.vote_window * u32::from(proposal.is_replacement());
+        let fence = Timestamp(round.number).min(now) - clock_margin;
+        // A prepared replacement can equal the dropped header, and can be dropped itself.
+        let is_intended =
+            |own: &Intent| own.header == *header && (own.is_confirmed() || !own.is_replacement());
+        let is_known = || {
+            (intents.get_at_sequence(header.sequence)).is_some_and(is_intended)
+                || (self.locks.find_lock(header)).is_some_and(|own| own.kind == LockKind::Own)
+        };
+        match proposal.timestamp() < fence && !is_known() {
+            true => Err(Refusal::Fenced { fence }),
+            false => Ok(()),
+        }
     }
 
     fn check_uncertified(&self, sequence: u64) -> Result<(), Refusal> {

@@ -92,6 +92,35 @@ fn a_stored_fence_refuses_every_signature_up_to_its_timestamp() {
 }
 
 #[test]
+fn after_a_promise_an_older_header_without_an_intent_gets_no_first_vote() {
+    let (now, round) = (Timestamp(100_000), 90_000);
+    let vote = |state: &AppState, is_replacement, signed_at| {
+        let (header, signed_at) = (("a", is_replacement), Timestamp(signed_at));
+        cast_vote_at(&mut state.clone(), header, signed_at, now).is_ok()
+    };
+    let mut mark = create_mark(0, 0, LOCK_WINDOW);
+    mark.round.number = round;
+    let (mut voter, mut state) = (AppState::default(), AppState::default());
+    cast_vote_at(&mut voter, ("a", false), START, now).unwrap();
+    for record in [Record::Round(mark.round), Record::Mark(mark)] {
+        state.apply_record(&record);
+        voter.apply_record(&record);
+        assert!(!vote(&state, false, round - 1) && vote(&state, false, round));
+        assert!(!vote(&state, true, round - 30_001) && vote(&state, true, round - 30_000));
+        assert!(vote(&voter, false, 0));
+    }
+    let mut intent = create_intent("a", 0, true);
+    intent.round = mark.round;
+    assert_eq!(accept_intent(&mut state, &intent), Ok(()));
+    assert!(vote(&state, true, 0));
+
+    let mut state = AppState::default();
+    mark.replacement_end = 0;
+    state.apply_record(&Record::Mark(mark));
+    assert!(vote(&state, false, 0));
+}
+
+#[test]
 fn a_mark_needs_its_head_and_discards_the_intents_of_lower_rounds() {
     let (mut state, mark) = (AppState::default(), create_mark(1, 1, 0));
     let [lower, own] =

@@ -2,12 +2,14 @@
 
 use crate::fixtures::*;
 use crate::messages::{Message, Path};
+use crate::takeover::FIRST_ROUND;
 use certda_core::{
     Accepted, AppState, Attestation, Ed25519Signature, Epoch, Intent, LockKind, Locks, Parameters,
     Record, Refusal, StateHeader, Timestamp, ValidatorIndex, Verified,
 };
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::time::Duration;
 
 /// Later than every signature, and within the vote window of all of them. Every vote has this
 /// timestamp, as in a completion.
@@ -53,7 +55,12 @@ fn decide_on_record(state: &AppState, record: Record) -> Result<Accepted, Refusa
     match record {
         Record::Lock(lock) => {
             let proposal = Verified::new_unchecked(lock.proposal);
-            state.handle_proposal(&proposal, NOW, &Parameters::default(), NOW)
+            let mut parameters = Parameters::default();
+            // An upgrade takes longer than the vote window. A first header has no ancestor in that window.
+            if proposal.timestamp().0 < FIRST_ROUND.into() && proposal.header().sequence == 0 {
+                parameters.vote_window = Duration::ZERO;
+            }
+            state.handle_proposal(&proposal, NOW, &parameters, NOW)
         }
         Record::Intent(intent) => state.handle_intent(&intent),
         Record::Mark(mark) => state.handle_mark(mark),

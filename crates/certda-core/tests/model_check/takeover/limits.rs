@@ -1,15 +1,8 @@
 //! The known violations. Each needs a header that has no intent, or that outlasts its blob.
 
 use super::scenarios::{FOUR, FOUR_WITH_A_LIAR, check_scenario, create_upgrade};
-use super::upgrade::{LOCK_OF_CERTIFIED_BLOB, REPLACEMENT};
+use super::upgrade::REPLACEMENT;
 use super::*;
-
-/// Its holder is not among the promises, and completes it after the mark.
-#[test]
-#[should_panic(expected = "violated: no earlier block takes a sequence")]
-fn known_issue_an_unseen_lock_of_an_earlier_release_takes_a_free_sequence() {
-    check_scenario(create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR));
-}
 
 /// No round refuses a signed header. The model has no time, so its writers lack the rule that ends their
 /// work after half of the retention. This shows that the rule is needed.
@@ -41,7 +34,6 @@ fn known_issue_a_replacement_needs_the_vote_of_a_liar() {
 fn known_issue_a_hidden_replacement_and_a_wipe_split_the_locks() {
     check_scenario(Scenario {
         wipe_count: 1,
-        unchecked_properties: &[Property::FreeSequence],
         ..create_upgrade(REPLACEMENT, FOUR)
     });
 }

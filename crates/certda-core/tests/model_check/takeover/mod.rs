@@ -52,7 +52,7 @@ use upgrade::History;
 use writer::{WriterId, WriterInput, WriterTable};
 
 /// Lower rounds and timestamps are those of an earlier release.
-const FIRST_ROUND: u8 = 3;
+pub const FIRST_ROUND: u8 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Start {

@@ -206,22 +206,28 @@ fn the_fence_of_a_denied_header_outlasts_the_first_mark() {
     check_scenario(create_upgrade(DENIED_LOCK, FOUR));
 }
 
-/// See `limits` for the free sequence.
+/// Its holder is not among the first promises. It completes the header, or a liar claims it too.
+#[test]
+fn an_unseen_lock_of_an_earlier_release_takes_no_free_sequence() {
+    check_scenario(create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR));
+    check_scenario(Scenario {
+        writer_count: 2,
+        unchecked_properties: &[NoSplitLocks],
+        ..create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR_WITH_A_LIAR)
+    });
+}
+
 #[test]
 fn a_stored_header_without_an_intent_is_finished_or_replaced() {
-    let scenario = Scenario {
-        unchecked_properties: &[FreeSequence],
-        ..FOUR
-    };
     for stages in [
         LOCK,
         LOCK_OF_CERTIFIED_BLOB,
         REPLACEMENT,
         REPLACEMENT_WITHOUT_INTENT,
     ] {
-        check_scenario(create_upgrade(stages, scenario));
+        check_scenario(create_upgrade(stages, FOUR));
     }
-    check_scenario(create_upgrade(LOCK, resize_committee(5, 0, scenario)));
+    check_scenario(create_upgrade(LOCK, resize_committee(5, 0, FOUR)));
 }
 
 fn list_large_scenarios() -> [Scenario; 10] {
@@ -232,10 +238,6 @@ fn list_large_scenarios() -> [Scenario; 10] {
     let upgrade = |stages, scenario| Scenario {
         start: Start::Upgrade(stages),
         ..scenario
-    };
-    let without_intents = Scenario {
-        unchecked_properties: &[FreeSequence],
-        ..LARGE
     };
     [
         Scenario {
@@ -273,8 +275,8 @@ fn list_large_scenarios() -> [Scenario; 10] {
             ..with_liar
         },
         upgrade(CANCELLATION, with_liar),
-        upgrade(CHAINED_LOCKS, without_intents),
-        upgrade(REPLACEMENT, without_intents),
+        upgrade(CHAINED_LOCKS, LARGE),
+        upgrade(REPLACEMENT, LARGE),
     ]
 }
 
@@ -452,18 +454,12 @@ mod large {
             REPLACEMENT,
             REPLACEMENT_WITHOUT_INTENT,
         ] {
-            check_upgrade(
-                stages,
-                Scenario {
-                    unchecked_properties: &[FreeSequence],
-                    ..FOUR
-                },
-            );
+            check_upgrade(stages, FOUR);
         }
         check_upgrade(
             REPLACEMENT,
             Scenario {
-                unchecked_properties: &[FreeSequence, NoSplitLocks],
+                unchecked_properties: &[NoSplitLocks],
                 ..FOUR_WITH_A_LIAR
             },
         );
@@ -474,7 +470,6 @@ mod large {
     fn a_stored_replacement_beside_restarts() {
         let scenario = Scenario {
             restart_count: 2,
-            unchecked_properties: &[FreeSequence],
             ..FOUR
         };
         check_scenario(create_upgrade(REPLACEMENT, scenario));
