@@ -1,6 +1,6 @@
 # An independent review of the AVX2 lanes, key tables, cheaper passes and relays
 
-It is no external audit. It found one defect in the admission of relays, which is fixed, and one way to settle an invalid block, which is open.
+It is no external audit. It found one defect in the admission of relays, and one way to settle an invalid block. Both are fixed.
 
 ## Forged relays passed the read rate
 
@@ -13,17 +13,23 @@ The effect on write latency was not measured. A client that disconnects frees th
 
 By reading, a relay stores only a verified certificate above the head, by the path of a peer's, so it can cause no wrong record or vote.
 
-## Open: a block that stays pending until it expires
+## A block that stays pending until it expires
 
 The [two fixes of the settlement](settlement-review.md) do not combine. The contract checks the expiry of the submitted state only, and an auditor can relay only what the app has submitted.
 So the app keeps its invalid block pending beside rival locks and `f` liars for a whole retention. It then gives the validators the successor's certificate and certifies a new state,
 which passes the contract's check. In the simulation the invalid block never got a state certificate, so it cannot be challenged. The contract's part follows from reading.
-Test: `known_issue_an_invalid_block_that_stays_pending_*`.
 
-| Possible fix, none built | Cost |
+| Fix | |
 |---|---|
-| A challenge links headers by hash to a submitted state | The auditor must have the pending header's blob certified as invalid in time, and obtain the headers between |
-| The contract refuses a state that is over a retention, less the challenge period, newer than the last submitted one | An app that pauses can never settle again, and the first state needs a rule of its own |
+| The contract refuses a state that is over a retention, less the challenge period, newer than the last submitted one | Unsound, by reading: the last valid state stays the validators' head, so the app has it certified again with a new timestamp and submits that. An app that pauses could never settle again either |
+| Anyone may demand the certificate of a skipped state, and finality waits for it | Needs no headers, but each demand costs an honest app 312,000 gas, so it needs bonds. One expired block would end that app's settlement |
+| **A challenge links headers by hash to any later state certificate** | Chosen. It costs an honest app nothing, and the other calls keep their gas. It takes 463,000 gas, and 23,000 for each further header |
+
+The auditor can get all of its arguments. A header in the chain is locked by more than f correct validators until their head passes it, and its blob is certified meanwhile. If it stays pending for a retention,
+`audit check-pending` sees it, and otherwise it gets a state certificate while its block is stored. Validators lock at most 128 sequences above their head, and the command saves that head, so the link is short enough for one transaction.
+It asks all validators and takes the headers with more than f holders. The five most widely locked ones of a quorum's answers would not do, since liars can fill those.
+
+Tests: `an_invalid_block_that_stays_pending_until_its_expiry_*` in the simulation, `a_pending_invalid_block_*` on real processes, and "an invalid block without a state certificate is challenged through its descendants" on the EVM.
 
 ## What held
 

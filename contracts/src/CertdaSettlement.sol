@@ -96,16 +96,29 @@ contract CertdaSettlement {
             stateCertificate,
             stateSignatureY
         );
-        require(state.sequence >= finalizedEndSequence, ChallengeTooLate(finalizedEndSequence));
-        checkUnchallenged(state.sequence);
-        bytes32 invalidBlobId = verifyCertificate(
-            SubjectKind.InvalidEncoding,
-            invalidEncodingCertificate,
-            invalidEncodingSignatureY
-        ).blobId;
-        require(invalidBlobId == state.blobId, WrongBlob(state.blobId, invalidBlobId));
-        firstInvalidSequence = state.sequence;
-        emit StateChallenged(state.sequence, state.blobId);
+        recordChallenge(state, invalidEncodingCertificate, invalidEncodingSignatureY);
+    }
+
+    /// @notice Like `challengeState`, for a block that its app has kept without a state certificate.
+    /// @param stateCertificate Of any later state, submitted or not.
+    /// @param headers From that state's predecessor back to the invalid block's, as in `verifyAncestors`.
+    function challengeAncestor(
+        bytes calldata stateCertificate,
+        bytes calldata stateSignatureY,
+        bytes calldata invalidEncodingCertificate,
+        bytes calldata invalidEncodingSignatureY,
+        bytes calldata headers
+    ) external {
+        Certificate memory state = verifyCertificate(
+            SubjectKind.State,
+            stateCertificate,
+            stateSignatureY
+        );
+        (state.sequence, state.blobId) = verifier.verifyAncestors(
+            state.previousHeaderHash,
+            headers
+        );
+        recordChallenge(state, invalidEncodingCertificate, invalidEncodingSignatureY);
     }
 
     function finalizeState(uint64 sequence) external {
@@ -132,6 +145,24 @@ contract CertdaSettlement {
     ) external view returns (uint256 offset, bytes memory data) {
         checkUnchallenged(sequence);
         return verifier.verifyOpening(getSubmittedState(sequence).blobId, opening);
+    }
+
+    /// Reads only the sequence and the blob id of `state`.
+    function recordChallenge(
+        Certificate memory state,
+        bytes calldata invalidEncodingCertificate,
+        bytes calldata invalidEncodingSignatureY
+    ) private {
+        require(state.sequence >= finalizedEndSequence, ChallengeTooLate(finalizedEndSequence));
+        checkUnchallenged(state.sequence);
+        bytes32 invalidBlobId = verifyCertificate(
+            SubjectKind.InvalidEncoding,
+            invalidEncodingCertificate,
+            invalidEncodingSignatureY
+        ).blobId;
+        require(invalidBlobId == state.blobId, WrongBlob(state.blobId, invalidBlobId));
+        firstInvalidSequence = state.sequence;
+        emit StateChallenged(state.sequence, state.blobId);
     }
 
     function verifyCertificate(

@@ -50,6 +50,20 @@ contract CertdaVerifier is ICertdaVerifier {
     }
 
     /// @inheritdoc ICertdaVerifier
+    function verifyAncestors(
+        bytes32 previousHeaderHash,
+        bytes calldata headers
+    ) external pure returns (uint64 sequence, bytes32 blobId) {
+        Blake3.reserveScratch();
+        Certificate memory header;
+        header.previousHeaderHash = previousHeaderHash;
+        do {
+            headers = CertificateFiles.readPredecessor(headers, header);
+        } while (headers.length > 0);
+        return (header.sequence, header.blobId);
+    }
+
+    /// @inheritdoc ICertdaVerifier
     function verifyRangeProof(
         bytes calldata file,
         bytes calldata signatureY

@@ -44,6 +44,7 @@ interface ICertdaVerifier {
     error InvalidRange();
     error WrongDataLength();
     error WrongRoot();
+    error WrongAncestor();
 
     /// @notice How long after a certificate's `timestampMs` its blob is stored. Zero if unlimited.
     function retentionMs() external view returns (uint64);
@@ -55,6 +56,14 @@ interface ICertdaVerifier {
         bytes calldata file,
         bytes calldata signatureY
     ) external view returns (Certificate memory certificate);
+
+    /// @notice Follows the links from a state whose certificate the caller has verified, and returns
+    /// the last of `headers`. It is in that state's chain, even if it has no certificate.
+    /// @param headers One or more encoded state subjects, from the state's predecessor backwards.
+    function verifyAncestors(
+        bytes32 previousHeaderHash,
+        bytes calldata headers
+    ) external pure returns (uint64 sequence, bytes32 blobId);
 
     /// @notice Shows that a certified blob id commits to `data` at `offset`. A range proof also
     /// verifies for an invalid encoding, whose bytes no reader can get.

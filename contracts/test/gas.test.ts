@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import type { Hex } from "viem";
+import { concat, type Hex } from "viem";
 import { Chain, type Contract } from "./chain.js";
 import { findOpening } from "./fixtures.js";
 import {
   SigningCommittee,
   createHash,
+  encodeChain,
   encodeInvalidEncoding,
   encodeState,
   listIndexes,
@@ -74,3 +75,19 @@ test("each call of the settlement contract stays within its documented gas", asy
     assert.ok((await measureGas(context, settlement, functionName, ...args)) <= maxGas);
   }
 });
+
+// Osaka limits a transaction to 2^24 gas.
+for (const [headerCount, maxGas] of [
+  [1, 500_000],
+  [256, 2 ** 24],
+] as const) {
+  test(`a challenge through ${headerCount} headers costs at most ${maxGas}`, async (context) => {
+    const settlement = await chain.deploySettlement(verifier, appId, 1);
+    const [latest = "0x", ...ancestors] = encodeChain(appId, headerCount + 1, () => blobId);
+    const certificates = [latest, encodeInvalidEncoding(appId, blobId)].flatMap((subject) =>
+      committee.certifySubject(subject, quorum),
+    );
+    const args = [...certificates, concat(ancestors)];
+    assert.ok((await measureGas(context, settlement, "challengeAncestor", ...args)) <= maxGas);
+  });
+}

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes, randomInt } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -109,6 +109,20 @@ test("an auditor's challenge keeps an invalid block from being finalized", async
   await contract.assertVerdict("valid", "finalizeState", 0);
   await contract.sendTransaction(await workspace.printCalldata("challenge-state state verdict"));
   await contract.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 0);
+
+  // The same block, as if it had no state certificate.
+  mkdirSync(workspace.resolvePath("evidence"));
+  const header = await workspace.runCertda("verify state --json");
+  writeFileSync(workspace.resolvePath("evidence/invalid.header"), header);
+  const block = `--app-id ${dishonestId} --sequence 0`;
+  await workspace.runCertda(
+    `audit certify-invalid ${block} --certificate evidence/invalid.certificate`,
+  );
+  const successor = `--state-root ${STATE_ROOT} --sequence 1 --certificate evidence/state.certificate`;
+  await workspace.runCertda(`post blob ${dishonestApp} ${successor}`);
+  const other = await chain.deploySettlement(verifier, `0x${dishonestId}`, 60);
+  await other.sendTransaction(await workspace.printCalldata("challenge-ancestor evidence"));
+  assert.equal(await other.readValue("firstInvalidSequence"), 0n);
 
   await assert.rejects(workspace.runCertda("audit relay-state verdict"), {
     code: 5,

@@ -9,6 +9,7 @@ import {
   SigningCommittee,
   TIMESTAMP_MS,
   createHash,
+  encodeChain,
   encodeInvalidEncoding,
   encodeState,
 } from "./signing-committee.js";
@@ -118,6 +119,37 @@ test("an app cannot hide an invalid block by skipping its state", async () => {
   await sendCall(settlement, "challengeState", ...buildChallenge(5));
   await advanceTime(PERIOD_SECONDS);
   await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 9);
+});
+
+test("an invalid block without a state certificate is challenged through its descendants", async () => {
+  const [latest = "0x", ...ancestors] = encodeChain(appId, 4, getBlobId);
+  const [second = "0x", first = "0x"] = ancestors;
+  const state = committee.certifySubject(latest);
+  const settlement = await createSettlement();
+  await sendCall(settlement, "submitState", ...state);
+  const unlinked = encodeState(appId, 1, getBlobId(1), getRoot(1));
+  const verdict = certifyInvalidEncoding(1);
+  for (const [expected, descendant, headers] of [
+    ["Truncated", state, "0x"],
+    ["Truncated", state, concat([second, first, "0x01"])],
+    ["WrongAncestor", state, first],
+    ["WrongAncestor", state, concat([second, unlinked])],
+    ["WrongBlob", state, second],
+    ["WrongApp", certifyState(3, createHash("other app")), concat([second, first])],
+    ["TooFewSigners", committee.certifySubject(latest, [0, 1]), concat([second, first])],
+  ] as const) {
+    await settlement.assertVerdict(
+      expected,
+      "challengeAncestor",
+      ...descendant,
+      ...verdict,
+      headers,
+    );
+  }
+  await sendCall(settlement, "challengeAncestor", ...state, ...verdict, concat([second, first]));
+  assert.equal(await settlement.readValue("firstInvalidSequence"), 1n);
+  await advanceTime(PERIOD_SECONDS);
+  await settlement.assertVerdict("ChainHasInvalidEncoding", "finalizeState", 3);
 });
 
 test("a later challenge cannot undo an earlier one", async () => {

@@ -18,9 +18,35 @@ export function createHash(name: string): Hex {
   return hashBytes(stringToHex(name));
 }
 
-export function encodeState(appId: Hex, sequence: number, blobId: Hex, stateRoot: Hex): Hex {
-  const previousHash = createHash(`header ${sequence - 1}`);
+export function encodeState(
+  appId: Hex,
+  sequence: number,
+  blobId: Hex,
+  stateRoot: Hex,
+  previousHash = createHash(`header ${sequence - 1}`),
+): Hex {
   return concat(["0x01", appId, encodeInteger(sequence, 8), previousHash, blobId, stateRoot]);
+}
+
+/** The linked headers of the sequences below `endSequence`, the latest first. */
+export function encodeChain(
+  appId: Hex,
+  endSequence: number,
+  getBlobId: (sequence: number) => Hex,
+): Hex[] {
+  let previousHash = numberToHex(0, { size: 32 });
+  const headers = listIndexes(0, endSequence).map((sequence) => {
+    const header = encodeState(
+      appId,
+      sequence,
+      getBlobId(sequence),
+      createHash("root"),
+      previousHash,
+    );
+    previousHash = hashSubject(header);
+    return header;
+  });
+  return headers.reverse();
 }
 
 export function encodeInvalidEncoding(appId: Hex, blobId: Hex): Hex {
@@ -60,7 +86,7 @@ export class SigningCommittee implements Committee {
       this.network_id,
       encodeInteger(epoch, 8),
       subject.slice(0, 4) as Hex,
-      hashBytes(concat([encodeString("certda/v1/subject"), subject])),
+      hashSubject(subject),
       encodeInteger(TIMESTAMP_MS, 8),
     ]);
     const secretKey = signers.reduce((sum, index) => sum + FIRST_SECRET_KEY + BigInt(index), 0n);
@@ -78,6 +104,10 @@ export class SigningCommittee implements Committee {
     ]);
     return [file, numberToHex(signature.toAffine().y, { size: 48 })];
   }
+}
+
+function hashSubject(subject: Hex): Hex {
+  return hashBytes(concat([encodeString("certda/v1/subject"), subject]));
 }
 
 function hashBytes(bytes: Hex): Hex {

@@ -37,14 +37,24 @@ library CertificateFiles {
         Certificate memory certificate
     ) internal pure returns (bytes calldata signers, bytes calldata signature, uint256 end) {
         end = readSubject(body, certificate);
-        certificate.subjectHash = Blake3.hashMessage(
-            abi.encodePacked(hex"11000000", "certda/v1/subject", body[:end])
-        );
+        certificate.subjectHash = hashSubject(body[:end]);
         certificate.timestampMs = body.readInteger(end, 8);
         signers = body.readSlice(end + 12, body.readInteger(end + 8, 4));
         end += 12 + signers.length;
         signature = body.readSlice(end, Bls12381.SIGNATURE_BYTES);
         end += Bls12381.SIGNATURE_BYTES;
+    }
+
+    /// Parses the subject at the start of `headers` into `header`, and returns what follows it.
+    /// It must be the header that `header` names as its predecessor.
+    function readPredecessor(
+        bytes calldata headers,
+        Certificate memory header
+    ) internal pure returns (bytes calldata) {
+        bytes32 expectedHash = header.previousHeaderHash;
+        uint256 end = readSubject(headers, header);
+        require(hashSubject(headers[:end]) == expectedHash, ICertdaVerifier.WrongAncestor());
+        return headers[end:];
     }
 
     function encodeVoteMessage(
@@ -61,6 +71,10 @@ library CertificateFiles {
                 certificate.subjectHash,
                 Borsh.encodeU64(certificate.timestampMs)
             );
+    }
+
+    function hashSubject(bytes calldata subject) private pure returns (bytes32) {
+        return Blake3.hashMessage(abi.encodePacked(hex"11000000", "certda/v1/subject", subject));
     }
 
     /// Returns the subject's length.

@@ -25,6 +25,7 @@ mod expired_locks;
 mod fetch;
 mod fragment_check;
 mod head;
+mod pending_headers;
 mod poll;
 mod range_proof;
 mod ranking;

@@ -1,5 +1,6 @@
 //! `certda calldata`: the arguments of the contracts in `contracts/`, in Ethereum's ABI encoding.
 
+use super::audit::PendingEvidence;
 use crate::exit::ExitReason;
 use crate::input::read_unverified_artifact;
 use crate::options::GlobalOptions;
@@ -42,6 +43,11 @@ pub enum CalldataCommand {
         /// The certificate that the state's block is an invalid encoding
         invalid_encoding_certificate: PathBuf,
     },
+    /// Call the settlement contract's challengeAncestor
+    ChallengeAncestor {
+        /// The --output-dir of `audit check-pending`
+        directory: PathBuf,
+    },
     /// Call the settlement contract's verifyBlockRange, which also succeeds for an unchallenged
     /// invalid encoding
     VerifyBlockRange {
@@ -59,6 +65,10 @@ const VERIFY_RANGE_PROOF: Function = Function("verifyRangeProof(bytes,bytes)", 0
 const VERIFY_OPENING: Function = Function("verifyOpening(bytes32,bytes)", 0xc8e7_c8a9);
 const SUBMIT_STATE: Function = Function("submitState(bytes,bytes)", 0x0152_7c60);
 const CHALLENGE_STATE: Function = Function("challengeState(bytes,bytes,bytes,bytes)", 0xd239_5817);
+const CHALLENGE_ANCESTOR: Function = Function(
+    "challengeAncestor(bytes,bytes,bytes,bytes,bytes)",
+    0x292e_2c41,
+);
 const VERIFY_BLOCK_RANGE: Function = Function("verifyBlockRange(uint64,bytes)", 0x5a46_e8f7);
 
 enum Argument {
@@ -97,6 +107,10 @@ pub fn run_calldata(options: &GlobalOptions, command: CalldataCommand) -> Result
         } => (
             CHALLENGE_STATE,
             encode_challenge(network, &state_certificate, &invalid_encoding_certificate)?,
+        ),
+        CalldataCommand::ChallengeAncestor { directory } => (
+            CHALLENGE_ANCESTOR,
+            encode_ancestor_challenge(network, &directory)?,
         ),
         CalldataCommand::VerifyBlockRange { file } => {
             let proof = read_range_proof(&file, network)?;
@@ -170,6 +184,24 @@ fn encode_challenge(
     }
     let arguments = [state, verdict].map(|certificate| encode_certificate(network, certificate));
     Ok(arguments.into_iter().flatten().collect())
+}
+
+fn encode_ancestor_challenge(network: &Network, directory: &Path) -> Result<Vec<Argument>> {
+    let evidence = PendingEvidence::read_directory(directory, network)?;
+    let challenge = evidence.find_challenge().ok_or_else(|| {
+        ExitReason::NotFound.to_error(format!(
+            "{} links no invalid block to a later state certificate; relay the submitted state, \
+             and run `certda audit check-pending` again",
+            directory.display()
+        ))
+    })?;
+    let certificates = [challenge.state, challenge.invalid_encoding].into_iter();
+    let headers =
+        (challenge.headers.into_iter()).flat_map(|header| encode(&Subject::State(header)));
+    let arguments = certificates.flat_map(|own| encode_certificate(network, own.clone()));
+    Ok(arguments
+        .chain([Argument::Bytes(headers.collect())])
+        .collect())
 }
 
 /// The certificate's file, and its `signatureY`.

@@ -375,23 +375,63 @@ async fn an_export_with_an_older_manifest_or_without_its_finding_fails() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an export with an older manifest and its parts verifies")]
-fn known_issue_an_export_that_is_truncated_with_its_manifest_fails() {
+fn an_export_that_is_truncated_with_its_manifest_fails_the_comparison_with_the_heads() {
     let workspace = Workspace::with_localnet("--apps 1");
     let export = "audit replay --all --output-dir export";
+    let compare = "audit verify-export export --compare-heads";
     post_blocks(&workspace, 0..1);
     workspace.run_json(export);
     let older_manifest = workspace.read_file("export/manifest.json");
     post_blocks(&workspace, 1..2);
     workspace.run_json(export);
     assert_verified_range(&workspace, "export", 0, 1);
+    assert_eq!(run_lines(&workspace, compare, 0)[1][0]["head_sequence"], 1);
     workspace.write_file("export/manifest.json", older_manifest);
     fs::remove_file(workspace.resolve_path(&format_part_name("export", 2))).unwrap();
+
     let output = workspace.run_command("audit verify-export export");
-    assert!(
-        !output.status.success(),
-        "known issue: an export with an older manifest and its parts verifies"
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("only the listed ranges"), "{message}");
+    assert_eq!(
+        run_lines(&workspace, compare, 3)[1][0]["missing_end_count"],
+        1
     );
+    run_lines(&workspace, &format!("{compare} --max-lag 1ms"), 3);
+    run_lines(&workspace, &format!("{compare} --max-lag 1h"), 0);
+    workspace.run_json("localnet kill --dir net");
+    run_lines(
+        &workspace,
+        &format!("{compare} --max-lag 1h --timeout 1s"),
+        3,
+    );
+}
+
+#[tokio::test]
+async fn the_comparison_with_the_heads_finds_an_omitted_start_app_or_equivocation() {
+    let workspace = Workspace::with_localnet("--apps 2");
+    post_blocks(&workspace, 0..2);
+    let app = format!("--app-id {}", workspace.get_app_id());
+    workspace.run_json(&format!("audit replay {app} --from 1 --output-dir export"));
+    let compare = |options: &str, exit_code| {
+        let command = format!("audit verify-export export --compare-heads {options}");
+        run_lines(&workspace, &command, exit_code)
+    };
+    assert_eq!(compare(&app, 4)[1][0]["is_start_missing"], true);
+    compare("--from oldest", 4);
+    compare("--from 1", 0);
+
+    let post = format!(
+        "post block-1 --app-dir net/apps/app-1 --state-root {}",
+        format_root(0)
+    );
+    for sequence in 0..2 {
+        workspace.run_json(&format!("{post} --sequence {sequence}"));
+    }
+    compare("--from 1", 3);
+    compare(&format!("--from 1 {app}"), 0);
+    post_invalid_block(&workspace).await;
+    let lines = compare(&format!("--from 1 {app} --max-lag 1h"), 5);
+    assert_eq!(lines[1][0]["is_equivocation_missing"], true);
 }
 
 #[test]

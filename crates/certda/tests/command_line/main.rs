@@ -7,6 +7,7 @@ mod audit;
 mod audit_expiry;
 mod audit_export;
 mod audit_follower;
+mod audit_pending;
 mod bad_input;
 mod bench;
 mod environment;

@@ -106,10 +106,10 @@ async fn forged_relays_past_the_read_rate_are_refused_without_a_check() {
 }
 
 /// The app keeps its invalid block pending for a whole retention, and then certifies a new state
-/// above it. The contract accepts that state, because its own block has not expired.
+/// above it. The contract accepts that state, because its own block has not expired. The invalid
+/// block never gets a state certificate, so the auditor needs the arguments of `challengeAncestor`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the invalid block has no state certificate")]
-async fn known_issue_an_invalid_block_that_stays_pending_until_its_expiry_escapes_a_challenge() {
+async fn an_invalid_block_that_stays_pending_until_its_expiry_is_linked_to_a_later_state() {
     let liars = [5, 6].map(|index| (index, ValidatorBehavior::Silent));
     let world = start_custom_network(7, &liars, RETENTION).await;
     let app = create_app(&world);
@@ -122,27 +122,23 @@ async fn known_issue_an_invalid_block_that_stays_pending_until_its_expiry_escape
     let successor = certificates.remove(1).unwrap();
 
     let reader = create_reader(&world);
-    let has_state_within = async |duration| {
-        let deadline = Instant::now() + duration;
-        while Instant::now() < deadline {
-            if reader.get_state(invalid.app_id, 0).await.is_ok() {
-                return true;
-            }
-            sleep(Duration::from_secs(1)).await;
-        }
-        false
+    let headers = reader.list_pending_headers(invalid.app_id).await.unwrap();
+    assert_eq!(headers, [invalid, chain[1].header]);
+    let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(invalid.blob_id).await
+    else {
+        panic!("block 0 is not an invalid encoding");
     };
-    let mut has_state = has_state_within(2 * RETENTION.unwrap()).await;
+    let verdict = reader.certify_invalid_encoding(&proof).await.unwrap();
+    assert_eq!(verdict.subject.blob_id(), invalid.blob_id);
+
+    sleep(2 * RETENTION.unwrap()).await;
     let validators = to_indexes(&[0, 1, 2, 3, 4]);
     app.submit_certificate(&successor, &validators).await;
     let latest = app.create_chain(Some(&chain[1].header), 1, 1.0);
     let submitted = app.propose_chain(&latest, &validators).await.remove(0);
     let submitted = submitted.unwrap().verify(&world.network).unwrap();
     reader.relay_state(&submitted).await.unwrap();
-    has_state |= has_state_within(Duration::from_secs(60)).await;
+    let state = reader.get_state(invalid.app_id, 2).await.unwrap();
+    assert!((state.subject.state_header().unwrap()).is_successor_of(Some(&headers[1])));
     finish_test(&world);
-    assert!(
-        has_state,
-        "known issue: the invalid block has no state certificate"
-    );
 }

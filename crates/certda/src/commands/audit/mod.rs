@@ -5,16 +5,20 @@ mod app_queue;
 mod app_selection;
 mod availability;
 mod certify_invalid;
+mod check_pending;
 mod coverage;
 mod expiry;
 mod export;
+mod head_comparison;
 mod manifest;
 mod part;
+mod pending_evidence;
 mod relay_state;
 mod replay;
 mod replay_arguments;
 mod verify_export;
 
+pub use pending_evidence::PendingEvidence;
 pub use verify_export::check_export;
 
 use crate::exit::ExitReason;
@@ -28,12 +32,14 @@ use indicatif::{ProgressBar, ProgressStyle};
 pub enum AuditCommand {
     /// Verify an app's chain and every blob, in order
     Replay(replay_arguments::ReplayArguments),
-    /// Check the output directory of a replay, or its archived parts, offline
+    /// Check the output directory of a replay, or its archived parts. Only --compare-heads shows that it is complete
     VerifyExport(verify_export::VerifyExportArguments),
     /// Ask all validators for certified blobs, and report who holds them
     Availability(availability::AvailabilityArguments),
     /// Have the validators certify that a block or blob is an invalid encoding
     CertifyInvalid(certify_invalid::CertifyInvalidArguments),
+    /// Read an app's pending blocks, and save what a challenge of an invalid one needs
+    CheckPending(check_pending::CheckPendingArguments),
     /// Give the validators a state certificate that its app has published elsewhere
     RelayState(relay_state::RelayStateArguments),
 }
@@ -49,6 +55,9 @@ pub async fn run_audit(options: &GlobalOptions, command: AuditCommand) -> Result
         }
         AuditCommand::CertifyInvalid(arguments) => {
             certify_invalid::run_certify_invalid(options, arguments).await
+        }
+        AuditCommand::CheckPending(arguments) => {
+            check_pending::run_check_pending(options, arguments).await
         }
         AuditCommand::RelayState(arguments) => {
             relay_state::run_relay_state(options, arguments).await

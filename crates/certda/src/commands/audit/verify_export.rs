@@ -1,9 +1,10 @@
-//! `certda audit verify-export`: repeats a replay's checks on its parts, with no validator.
+//! `certda audit verify-export`: repeats a replay's checks on its parts.
 
 use super::app_checker::{AppChecker, CheckedApp};
 use super::coverage::{UnverifiedState, check_no_unverified_states};
 use super::expiry::{Start, check_no_missed_blocks, count_missed_blocks};
 use super::export::is_replay_running;
+use super::head_comparison::{ComparisonArguments, check_no_omissions, compare_heads};
 use super::manifest::{
     AppExport, AppFileNames, AppRequest, ExportPosition, MANIFEST_FILE, Manifest,
     VERSION_1_MANIFEST_FILE,
@@ -17,6 +18,7 @@ use crate::input::MAX_TEXT_BYTES;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result, anyhow, ensure};
+use certda_client::Reader;
 use certda_core::{AppId, Network, SubjectHash};
 use certda_net::get_system_environment;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,9 +37,10 @@ pub struct VerifyExportArguments {
     /// Accept expired or archived blocks before this sequence, or before the oldest one present
     #[arg(long, value_name = "N|oldest")]
     from: Option<Start>,
+    #[command(flatten)]
+    comparison: ComparisonArguments,
 }
 
-/// The last header is for comparison with `certda head`: no offline check knows of later states.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct AppSummary {
     app_id: AppId,
@@ -57,6 +60,23 @@ pub async fn run_verify_export(
 ) -> Result<()> {
     let export = check_export(&arguments.paths, options.read_network()?).await?;
     print_result(options.json, &export.summarize_apps())?;
+    if arguments.comparison.compare_heads {
+        let reader = Reader::new(options.create_client()?);
+        let ranges = (export.apps.iter()).map(|(app_id, app)| (*app_id, app.range.clone()));
+        let apps = compare_heads(
+            &reader,
+            &arguments.comparison,
+            arguments.from,
+            &ranges.collect(),
+        )
+        .await?;
+        print_result(options.json, &apps)?;
+        check_no_omissions(&apps)?;
+    } else {
+        tracing::warn!(
+            "only the listed ranges were verified; --compare-heads checks that no state or app is omitted"
+        );
+    }
     if export.apps.is_empty() {
         tracing::warn!("the paths hold no block, so nothing was verified");
     }

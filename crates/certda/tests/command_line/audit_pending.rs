@@ -1,0 +1,109 @@
+//! The evidence against an invalid block that its app keeps without a state certificate.
+
+use crate::audit::{post_blocks, run_lines};
+use crate::forced_recovery::call_validator;
+use crate::harness::{Workspace, assert_exit_code, wait_until};
+use certda_client::read_network_file;
+use certda_core::*;
+use certda_net::get_system_environment;
+use serde_json::json;
+
+/// Validator 2 locks a rival. Validator 3 votes for an invalid block and its successor and then stops,
+/// like a liar. Returns both headers, and saves the successor's certificate as `successor`.
+fn hide_invalid_block(workspace: &Workspace) -> [StateHeader; 2] {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let (app_id, codec) = (workspace.get_app_id().parse().unwrap(), network.codec());
+    let data = [9, 8, 70, 3].map(|byte| vec![byte; codec.compute_fragment_length(128)].into());
+    let fragments = codec.commit_fragments(app_id, 128, data.into()).unwrap();
+    let blob_id = codec.compute_blob_id(&fragments[0].header);
+    let blob = codec.encode_blob(app_id, "valid".into()).unwrap();
+    let create_header =
+        |previous, blob_id| StateHeader::new_successor(app_id, previous, blob_id, StateRoot::ZERO);
+    let invalid = create_header(None, blob_id);
+    let successor = create_header(Some(&invalid), blob.blob_id());
+    let timestamp = get_system_environment().now();
+    let request_vote = |validator, header: StateHeader| {
+        let fragment = match header == invalid {
+            true => fragments[codec.assign_fragment(blob_id, validator).to_usize()].clone(),
+            false => blob.get_fragment(validator),
+        };
+        let response = call_validator(workspace, validator, |_, key| {
+            let proposal = StateProposal::sign(key, network.id(), header, timestamp, false);
+            Request::Propose(Proposal {
+                body: ProposalBody::State(proposal),
+                fragment: Some(fragment),
+                hash_hint: None,
+            })
+        });
+        match response {
+            Ok(Response::Vote(vote)) => vote,
+            response => panic!("expected a vote, found {response:?}"),
+        }
+    };
+    let mut votes = VoteAggregator::new(network.clone(), Subject::State(successor), timestamp);
+    let mut collect_votes = |validator| {
+        request_vote(validator, invalid);
+        votes.add_vote(validator, &request_vote(validator, successor));
+    };
+    // The pause keeps validator 3 from completing the headers.
+    workspace.run_json("localnet pause --dir net 0-1");
+    request_vote(ValidatorIndex(2), create_header(None, blob.blob_id()));
+    collect_votes(ValidatorIndex(3));
+    workspace.run_json("localnet kill --dir net 3");
+    workspace.run_json("localnet resume --dir net 0-1");
+    [0, 1]
+        .map(ValidatorIndex)
+        .into_iter()
+        .for_each(collect_votes);
+    let certificate = Artifact::Certificate(votes.build_certificate().unwrap().into_inner());
+    workspace.write_file("successor", certificate.to_bytes(network.id()));
+    [invalid, successor]
+}
+
+#[test]
+fn a_pending_invalid_block_is_challenged_once_a_descendant_is_certified() {
+    let workspace = Workspace::with_localnet("--apps 1 --vote-window 10m");
+    let [invalid, successor] = hide_invalid_block(&workspace);
+    let check = format!(
+        "audit check-pending --app-id {} --output-dir evidence",
+        invalid.app_id
+    );
+    wait_until(|| workspace.run_command(&check).status.code() == Some(5));
+    let expected = json!({"pending_count": 2, "unread_count": 0, "invalid_encoding_count": 1, "is_challenge_ready": false});
+    assert_eq!(run_lines(&workspace, &check, 5), [expected]);
+    let print_calldata = "calldata challenge-ancestor evidence";
+    workspace.assert_failure(print_calldata, 4, "links no invalid block");
+
+    workspace.run_json("audit relay-state successor");
+    post_blocks(&workspace, 2..5);
+    assert_eq!(
+        run_lines(&workspace, &check, 5)[0]["is_challenge_ready"],
+        true
+    );
+    let output = workspace.run_command(print_calldata);
+    assert_exit_code(&output, 0);
+    let headers = [successor, invalid].map(|header| hex::encode(encode(&Subject::State(header))));
+    assert!(String::from_utf8_lossy(&output.stdout).contains(&headers.concat()));
+
+    workspace.write_file("evidence/damaged.header", "{");
+    workspace.assert_failure(print_calldata, 5, "damaged.header");
+}
+
+#[test]
+fn an_honest_app_leaves_no_evidence() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    post_blocks(&workspace, 0..2);
+    let check = format!(
+        "audit check-pending --app-id {} --output-dir evidence",
+        workspace.get_app_id()
+    );
+    assert_eq!(workspace.run_json(&check)["invalid_encoding_count"], 0);
+    assert_eq!(
+        workspace
+            .resolve_path("evidence")
+            .read_dir()
+            .unwrap()
+            .count(),
+        0
+    );
+}
