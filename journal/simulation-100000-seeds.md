@@ -26,7 +26,7 @@ Seeds 0 to 51,999 ran on `d410f05`, and 52,000 to 99,999 on `f4536b3`. Both have
 
 | Seed | Check | Cause | Test |
 |---|---|---|---|
-| 37849, on `d410f05` | `P4_no_progress` | More than f validators locked an app's window. Partitions outlasted the retention of 14 s, and the app's log was restored to an earlier copy | `known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires` |
+| 37849, on `d410f05` | `P4_no_progress` | More than f validators locked an app's window. Partitions outlasted the retention of 14 s, and the app's log was restored to an earlier copy | `a_chain_waits_for_the_expired_block_of_a_locked_header` |
 | 56665, on `f4536b3` | `healing_not_ready` | A flipped bit in the log of a validator with unresolved votes, beside a silent one | `known_issue_a_silent_validator_keeps_a_damaged_one_from_ready` |
 
 Both causes were read from the seeds' logs. Seed 37849 passes on `f4536b3`; whether by a fix or by other timing was not examined.

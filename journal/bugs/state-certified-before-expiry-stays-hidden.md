@@ -1,4 +1,4 @@
-# A state that a liar certifies just before its signature expires stays pending (open)
+# A state that a liar certifies just before its signature expires stays pending
 
 **Found by** an independent test of completion, on four validator processes. A dishonest app gave its header to a liar only, which had it certified 3 s before the retention from the signature ended, and hid the certificate.
 The blob is completed and readable. The head is pending and audits fail, as [beside rival locks](hidden-state-beside-rival-locks.md).
@@ -25,4 +25,8 @@ which has had no review. The case with only `k` correct signers was not run.
 
 This is an argument about these two families, and no proof. No rule helps against the dishonest app of the report, though: with the same single liar, and f correct validators on a rival, it gets the same result.
 
-**Test.** `known_issue_a_state_that_is_certified_just_before_its_signature_expires_is_completed`.
+**It is a wait, and no wrong answer.** More than f correct validators hold the lock, so readers say "pending", and never "not found" or an older head. An honest app can be affected only if its writer stops after a signed header has
+reached a liar alone, and no writer takes over for a whole retention. That write was never acknowledged. Its next takeover finds the intent, signs the header again and finishes it. If it stays away for a second retention, the blob expires, which is
+[another wait](lost-header-outlasts-blob.md). So the case is in the fault model's table of waits.
+
+**Test.** `a_state_that_is_certified_just_before_its_signature_expires_is_pending_until_a_takeover`.

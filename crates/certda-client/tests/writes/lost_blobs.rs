@@ -73,13 +73,14 @@ async fn a_lost_blob_whose_header_may_be_certified_is_requested_from_the_app() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a locked header has lost its blob")]
-async fn known_issue_a_chain_continues_after_the_blob_of_a_locked_header_is_lost() {
+async fn synchronize_reports_no_sequence_while_a_locked_header_lacks_its_blob() {
     let cluster = lose_pending_blob(3).await;
     let writer = cluster.open_writer();
     let result = writer.synchronize().await;
-    assert!(
-        result.is_ok(),
-        "known issue: a locked header has lost its blob"
-    );
+    assert_matches!(result, Err(WriteError::PendingUnrecoverable { .. }));
+    writer
+        .post_block(create_block(1), ROOT, Some(1))
+        .await
+        .unwrap();
+    assert_eq!(writer.synchronize().await.unwrap(), 2);
 }

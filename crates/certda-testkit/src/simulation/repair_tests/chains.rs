@@ -226,8 +226,7 @@ async fn a_post_waits_for_the_recovery_of_a_lost_window() {
 
 /// Two correct validators have locked a rival, and the liars do not repeat their votes.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the hidden state stays pending")]
-async fn known_issue_a_hidden_state_with_rival_locks_is_never_completed() {
+async fn a_hidden_state_with_rival_locks_is_pending_until_its_certificate_is_relayed() {
     let world = start_beside_liars(ValidatorBehavior::Silent).await;
     let app = create_app(&world);
     let rival = app.create_chain(None, 1, 1.0);
@@ -235,13 +234,20 @@ async fn known_issue_a_hidden_state_with_rival_locks_is_never_completed() {
     let hidden = hide_chain(&app, None, 1).await.remove(0);
     wait_for_all_holders(&world, hidden.subject.blob_id(), 60).await;
     sleep(Duration::from_secs(120)).await;
-    let state = create_reader(&world).get_state(app.grant.app_id, 0).await;
-    finish_test(&world);
+    let (reader, app_id) = (create_reader(&world), app.grant.app_id);
+    for result in [
+        reader.get_state(app_id, 0).await,
+        reader.get_head(app_id).await,
+    ] {
+        assert!(matches!(result, Err(ReadError::Pending)), "{result:?}");
+    }
+    let hidden = hidden.verify(&world.network).unwrap();
+    reader.relay_state(&hidden).await.unwrap();
     assert_eq!(
-        state.ok().map(|state| state.subject),
-        Some(hidden.subject),
-        "known issue: the hidden state stays pending"
+        reader.get_head(app_id).await.unwrap().subject,
+        hidden.subject
     );
+    finish_test(&world);
 }
 
 /// A quorum holds the blob, but one of them has locked a rival. So a second round uploads a fragment.

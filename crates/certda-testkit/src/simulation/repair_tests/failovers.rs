@@ -164,13 +164,20 @@ async fn a_chain_continues_after_a_failover_with_a_silent_validator() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a lock outlasts its blob")]
-async fn known_issue_a_chain_continues_after_the_blob_of_a_lost_header_expires() {
+async fn a_chain_waits_for_the_expired_block_of_a_locked_header() {
     let (world, app) = start_app(4, &[], RETENTION).await;
     app.interrupt_post(app.primary, OneCall, &[0, 1]).await;
     world.block_links(&[0, 1], &[2, 3], EXPIRY_DURATION);
     sleep(EXPIRY_DURATION).await;
-    assert_chain_continues(&app, app.add_host(), "a lock outlasts its blob").await;
+    let result = app.continue_chain(app.add_host()).await;
+    let Err(WriteError::PendingUnrecoverable { header, .. }) = result else {
+        panic!("expected PendingUnrecoverable, found {result:?}");
+    };
+    let (process, writer) = app.start_writer(app.add_host(), |_, _| true);
+    let post = writer.post_block(create_block(header.state_root), header.state_root, Some(1));
+    assert_eq!(post.await.unwrap().subject.state_header(), Some(&*header));
+    process.kill();
+    assert_lost_header_is_finished(&app).await;
 }
 
 /// The header reaches nobody. Two validators keep its blob 200 s longer than the other three.

@@ -321,8 +321,7 @@ async fn the_blob_of_an_expired_ancestor_that_a_liar_certifies_again_is_complete
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a state that a liar certifies late stays pending")]
-async fn known_issue_a_state_that_is_certified_just_before_its_signature_expires_is_completed() {
+async fn a_state_that_is_certified_just_before_its_signature_expires_is_pending_until_a_takeover() {
     let world = start_custom_network(7, &[(6, LIAR)], RETENTION).await;
     let (app, liar) = (create_app(&world), connect_liar(&world));
     let (draft, now) = (app.create_draft(None, true), world.read_true_time());
@@ -335,11 +334,13 @@ async fn known_issue_a_state_that_is_certified_just_before_its_signature_expires
     let reader = create_reader(&world);
     reader.get_blob(draft.header.blob_id).await.unwrap();
     let head = reader.get_head(app.grant.app_id).await;
+    assert!(matches!(head, Err(ReadError::Pending)), "{head:?}");
+    let client = reader.client().clone();
+    let writer = Writer::new(client, app.key.clone(), app.grant.clone()).unwrap();
+    assert_eq!(writer.synchronize().await.unwrap(), 1);
+    let head = reader.get_head(app.grant.app_id).await.unwrap();
+    assert_eq!(head.subject.state_header(), Some(&draft.header));
     finish_test(&world);
-    assert!(
-        head.is_ok(),
-        "known issue: a state that a liar certifies late stays pending"
-    );
 }
 
 /// Two holders get a later unsigned vote, and the other two a later signed one. Neither has `k` supporters.
