@@ -1,5 +1,6 @@
 //! The handle that writers and readers are built on.
 
+use crate::CongestionWindow;
 use certda_core::Network;
 use certda_net::{
     SharedEnvironment, SharedTransport, create_connection_pool, get_system_environment,
@@ -10,7 +11,7 @@ use std::time::Duration;
 /// The default bound on one call.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A network and the connections to its validators. Clones share the connections.
+/// A network and the connections to its validators. Clones share the connections and the congestion window.
 #[derive(Clone)]
 pub struct Client {
     /// The committee and its parameters.
@@ -19,6 +20,8 @@ pub struct Client {
     pub transport: SharedTransport,
     /// The source of time, randomness and threads, which a simulation replaces.
     pub environment: SharedEnvironment,
+    /// Limits the writes in flight of all writers that are built on this client.
+    pub congestion_window: CongestionWindow,
     /// Bounds each call of a writer or reader that is built on this client.
     pub timeout: Duration,
 }
@@ -29,6 +32,7 @@ impl Client {
         Self {
             transport: create_connection_pool(network.clone()),
             environment: get_system_environment(),
+            congestion_window: CongestionWindow::default(),
             timeout: DEFAULT_TIMEOUT,
             network,
         }

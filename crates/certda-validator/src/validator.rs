@@ -153,6 +153,7 @@ impl Validator {
             network: network.clone(),
             transport: transport.clone(),
             environment: environment.clone(),
+            congestion_window: Default::default(),
             timeout: REPAIR_READ_TIMEOUT,
         };
         let validator = Arc::new(Self {

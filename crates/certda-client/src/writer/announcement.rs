@@ -1,6 +1,7 @@
 //! Earns the right to sign a header: a quorum stores its blob, and every later writer will find its
 //! intent (S18).
 
+use super::admission::Permit;
 use super::ballot::create_blob_proposal;
 use super::context::Context;
 use super::error::Interruption;
@@ -73,8 +74,9 @@ impl Announcement {
         self,
         context: &Arc<Context>,
         certificate: Box<Verified<Certificate>>,
+        permit: Permit,
     ) -> Result<(), Interruption> {
-        let (mut timestamp, sequence) = (certificate.timestamp, self.header.sequence);
+        let (timestamp, sequence) = (certificate.timestamp, self.header.sequence);
         let age = context.get_corrected_time().duration_since(timestamp);
         let retention = context.client.network.parameters().retention;
         if age > MAX_UNCHECKED_BLOB_AGE || retention.is_some_and(|own| age > own / RENEWAL_DIVISOR)
@@ -90,9 +92,12 @@ impl Announcement {
                 }
                 result => result?,
             }
-            timestamp = exchange.timestamp();
+            permit.record_quorum();
+            return self.confirm_intent(context, exchange.timestamp()).await;
         }
-        self.confirm_intent(context, timestamp).await
+        self.confirm_intent(context, timestamp).await?;
+        permit.record_quorum();
+        Ok(())
     }
 
     /// Uploads the fragments with the intent. It takes one round trip if a fast quorum answers, and
@@ -101,6 +106,7 @@ impl Announcement {
         self,
         context: &Arc<Context>,
         blob: EncodedBlob,
+        permit: Permit,
     ) -> Result<(), Interruption> {
         let fast_quorum = context.get_fast_quorum();
         let create_request = move |context: &Context, timestamp| {
@@ -119,6 +125,7 @@ impl Announcement {
         upload
             .collect_acceptances(context.thresholds().quorum())
             .await?;
+        permit.record_quorum();
         upload.limit_retries();
         let (missing_count, unanswered) = {
             let collector = upload.collector();
@@ -143,12 +150,10 @@ impl Announcement {
             let unanswered = upload.collector().list_unanswered();
             (context.observations.lock()).record_fast_quorum_wait(is_fast, unanswered);
         }
-        let is_confirmed = tokio::select! {
+        tokio::select! {
             biased;
-            result = upload.collect_acceptances(fast_quorum) => result.map(|()| false)?,
-            result = self.confirm_intent(context, timestamp) => result.map(|()| true)?,
-        };
-        context.observations.lock().was_last_block_confirmed = is_confirmed;
-        Ok(())
+            result = upload.collect_acceptances(fast_quorum) => result,
+            result = self.confirm_intent(context, timestamp) => result,
+        }
     }
 }

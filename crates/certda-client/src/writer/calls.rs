@@ -168,7 +168,8 @@ impl Calls {
             true => call.arrived_at.max(gap.since),
             false => call.arrived_at,
         };
-        Some(since + GAP_TIMEOUT.min((call.deadline - call.arrived_at) / 2))
+        let max_wait = (call.deadline - call.arrived_at) / 2;
+        Some(since + if gap.is_expected && sequence <= self.compute_max_sequence(gap) { max_wait } else { GAP_TIMEOUT.min(max_wait) })
     }
 
     /// Fails the calls whose time is up, and returns when that of the next one is.

@@ -51,7 +51,7 @@ impl Context {
             app_id: key.app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
             applied_grant: Mutex::new((grant.serial_number, Instant::now())),
-            admission: Admission::new(grant.quota),
+            admission: Admission::new(key.app_id(), grant.quota, client.congestion_window.clone()),
             observations: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),

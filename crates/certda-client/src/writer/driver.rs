@@ -344,8 +344,7 @@ impl Driver {
                     if let Some(ballot) = self.ballots.remove(&sequence) {
                         ballot.start_submission(&certificate);
                     }
-                    if let Some(block) = self.blocks.remove(&sequence) {
-                        block.permit.record_certificate();
+                    if self.blocks.remove(&sequence).is_some() {
                         self.rounds.record_progress();
                         let certificate = Some(certificate);
                         let answer = || {
@@ -372,9 +371,8 @@ impl Driver {
                     .for_each(|call| call.has_held_round = true);
                 self.rounds.record_acceptance();
                 if let Event::Announced { sequence } = &event
-                    && let Some(block) = self.blocks.get_mut(sequence)
+                    && let Some(block) = self.blocks.get(sequence)
                 {
-                    block.record_announcement(&self.context);
                     self.view_index = self.view_index.max(block.view_index);
                 }
                 if let Event::Marked = event {
@@ -472,7 +470,7 @@ impl Driver {
             post.reservation = None;
         }
         let error = match result {
-            Ok(Prepared::New(mut block)) => {
+            Ok(Prepared::New(mut block, permit)) => {
                 let Some(announcement) = self.chain.append_block(block.blob_id, block.state_root)
                 else {
                     return;
@@ -488,10 +486,10 @@ impl Driver {
                 return self.start_step(async move {
                     match storage {
                         BlobStorage::Unsent(blob) => {
-                            announcement.prepare_intent(&context, blob).await
+                            announcement.prepare_intent(&context, blob, permit).await
                         }
                         BlobStorage::Certified(own) => {
-                            announcement.announce_state(&context, own).await
+                            announcement.announce_state(&context, own, permit).await
                         }
                     }
                     .map(|()| Event::Announced { sequence })

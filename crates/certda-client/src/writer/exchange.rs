@@ -336,6 +336,11 @@ impl Exchange {
             if self.collector().find_permanent_refusal().is_some() {
                 return Err(Interruption::Failed(self.collector().create_error()));
             }
+            let refusal_count =
+                (self.collector()).count_refusals(|own| *own == Refusal::Overloaded);
+            if refusal_count > context.thresholds().max_faulty() {
+                (context.client.congestion_window).record_overload(self.attempt.started_at);
+            }
             self.start_head_check();
             self.start_blob_fetch();
         }

@@ -14,6 +14,7 @@ mod calls;
 mod chain;
 mod clock_offset;
 mod collector;
+mod congestion_window;
 mod context;
 mod driver;
 mod error;
@@ -34,6 +35,7 @@ mod state_post;
 mod submission;
 mod takeover;
 
+pub use congestion_window::CongestionWindow;
 pub use error::WriteError;
 pub use expected_posts::AnnouncedPost;
 pub use legacy_log::{LOG_FILES, read_pending_blocks};
@@ -162,11 +164,11 @@ impl Writer {
         context.start_grant_refresh();
         let (deadline, size) = (context.compute_deadline(), context.check_blob_size(&bytes)?);
         let reservation = (context.admission).reserve_write(Some(size), None, deadline)?;
-        let permit = reservation.acquire_permit(1).await?;
+        let permit = reservation.acquire_permit().await?;
         drop(reservation);
         let blob = context.encode_blob(bytes).await?;
         let certificate = ballot::certify_blob(context, blob, Fragments::Upload, deadline).await?;
-        permit.record_certificate();
+        permit.record_quorum();
         Ok(certificate)
     }
 

@@ -26,8 +26,6 @@ pub(super) struct Observations {
     /// How long the last proposal or round took to reach its quorum.
     pub quorum_latency: Duration,
     pub response_times: ResponseTimes,
-    /// The last block took a third round trip.
-    pub was_last_block_confirmed: bool,
     /// The writes that will not wait for a fast quorum, and how many will not after the next miss.
     skipped_wait_count: u32,
     miss_penalty: u32,

@@ -2,7 +2,7 @@
 //!
 //! One call is prepared at a time, which gives the calls their order.
 
-use super::admission::{Permit, STATE_ROUND_TRIP_COUNT};
+use super::admission::Permit;
 use super::calls::{BlobSource, Post, WINDOW_LENGTH};
 use super::context::Context;
 use super::error::WriteError;
@@ -31,25 +31,11 @@ pub(super) struct Block {
     pub started_at: Timestamp,
     /// The calls before this index arrived before its intent was sent.
     pub view_index: u64,
-    pub permit: Permit,
     _window_permit: OwnedSemaphorePermit,
 }
 
-/// As the last upload took them.
-fn count_round_trips(context: &Context, is_upload: bool) -> u32 {
-    let is_confirmed = is_upload && context.observations.lock().was_last_block_confirmed;
-    STATE_ROUND_TRIP_COUNT + u32::from(is_confirmed)
-}
-
-impl Block {
-    pub fn record_announcement(&mut self, context: &Context) {
-        let is_upload = matches!(self.storage, BlobStorage::Unsent(_));
-        (self.permit).set_round_trip_count(count_round_trips(context, is_upload));
-    }
-}
-
 pub(super) enum Prepared {
-    New(Box<Block>),
+    New(Box<Block>, Permit),
     Repeated(FirstAttempt),
 }
 
@@ -107,21 +93,22 @@ impl Preparation {
             let cause = "the window is full of earlier states that await a quorum".to_owned();
             return Err(WriteError::Overloaded { cause });
         };
-        let round_trip_count = count_round_trips(context, size.is_some());
-        let permit = reservation.acquire_permit(round_trip_count).await?;
+        let permit = reservation.acquire_permit().await?;
         let blob_id = source.get_blob_id().await?;
         let storage = match source {
             BlobSource::Block { blob, .. } => BlobStorage::Unsent(blob.await?),
             BlobSource::Certified(own) => BlobStorage::Certified(own),
         };
-        Ok(Prepared::New(Box::new(Block {
-            blob_id,
-            state_root,
-            storage,
-            started_at: context.client.environment.now(),
-            view_index: 0,
+        Ok(Prepared::New(
+            Box::new(Block {
+                blob_id,
+                state_root,
+                storage,
+                started_at: context.client.environment.now(),
+                view_index: 0,
+                _window_permit,
+            }),
             permit,
-            _window_permit,
-        })))
+        ))
     }
 }

@@ -52,6 +52,7 @@ impl ScriptedNetwork {
             network: self.network.clone(),
             transport: self.clone(),
             environment: self.clone(),
+            congestion_window: Default::default(),
             timeout: TIMEOUT,
         })
     }

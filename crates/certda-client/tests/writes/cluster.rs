@@ -124,6 +124,7 @@ impl Cluster {
             network: self.network.clone(),
             transport: connection,
             environment: self.clone(),
+            congestion_window: Default::default(),
             timeout: TIMEOUT,
         }
     }

@@ -4,7 +4,7 @@ use crate::cluster::*;
 use crate::sequences::list_retrieved_blobs;
 use crate::validator::Fault;
 use assert_matches::assert_matches;
-use certda_client::{DEFAULT_TIMEOUT, WriteError, Writer};
+use certda_client::{CongestionWindow, DEFAULT_TIMEOUT, WriteError, Writer};
 use certda_core::*;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -357,12 +357,16 @@ async fn retries_after_timeouts_upload_each_block_once() {
 }
 
 /// The certified blocks in each 10 s, of 30 apps with 64 blocks in flight each. The link carries about 150.
-async fn measure_shared_uplink_goodput(interval_count: usize) -> Vec<u32> {
+async fn measure_shared_uplink_goodput(interval_count: usize, has_one_client: bool) -> Vec<u32> {
     let (busy_until, block_count) = (Arc::new(Mutex::new(Instant::now())), Mutex::new(0));
+    let shared_window = CongestionWindow::default();
     let run_app = async |_| {
         let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
         *cluster.uplink_busy_until.lock() = Some(busy_until.clone());
-        let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+        let mut client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+        if has_one_client {
+            client.congestion_window = shared_window.clone();
+        }
         let (key, grant) = (cluster.key.clone(), cluster.grant.clone());
         let writer = Writer::new(client, key, grant).unwrap();
         let retry_post = async |sequence: u64| {
@@ -394,7 +398,7 @@ async fn measure_shared_uplink_goodput(interval_count: usize) -> Vec<u32> {
 
 #[tokio::test(start_paused = true)]
 async fn after_their_start_apps_on_a_saturated_uplink_certify_blocks_in_every_interval() {
-    let block_counts = measure_shared_uplink_goodput(16).await;
+    let block_counts = measure_shared_uplink_goodput(16, false).await;
     assert!(
         block_counts[4..].iter().sum::<u32>() >= 12 * 135,
         "{block_counts:?}"
@@ -406,28 +410,31 @@ async fn after_their_start_apps_on_a_saturated_uplink_certify_blocks_in_every_in
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the first windows fill a saturated uplink")]
-async fn known_issue_apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
-    let block_counts = measure_shared_uplink_goodput(5).await;
-    assert!(block_counts.iter().sum::<u32>() >= 300, "{block_counts:?}");
-    assert!(
-        block_counts.iter().all(|count| *count >= 30),
-        "known issue: the first windows fill a saturated uplink: {block_counts:?}"
-    );
+async fn apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
+    for has_one_client in [true, false] {
+        let block_counts = measure_shared_uplink_goodput(5, has_one_client).await;
+        assert!(block_counts.iter().sum::<u32>() >= 300, "{block_counts:?}");
+        assert!(
+            block_counts.iter().all(|count| *count >= 30),
+            "{block_counts:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: writes stall on a saturated uplink")]
-async fn known_issue_apps_on_a_saturated_uplink_make_steady_progress() {
-    let block_counts = measure_shared_uplink_goodput(12).await;
-    assert!(
-        block_counts[4..].iter().sum::<u32>() >= 800,
-        "{block_counts:?}"
-    );
-    assert!(
-        block_counts[4..].iter().all(|count| *count >= 100),
-        "known issue: writes stall on a saturated uplink: {block_counts:?}"
-    );
+async fn apps_on_a_saturated_uplink_make_steady_progress() {
+    for has_one_client in [true, false] {
+        let block_counts = measure_shared_uplink_goodput(12, has_one_client).await;
+        eprintln!("{block_counts:?}");
+        assert!(
+            block_counts[4..].iter().sum::<u32>() >= 800,
+            "{block_counts:?}"
+        );
+        assert!(
+            block_counts[4..].iter().all(|count| *count >= 100),
+            "{block_counts:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -451,8 +458,7 @@ async fn large_blobs_that_take_three_seconds_are_uploaded_concurrently() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: large blocks are written one at a time")]
-async fn known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_at_a_time() {
+async fn large_blocks_at_a_round_trip_above_2500_ms_are_pipelined() {
     const BLOCK_COUNT: u8 = 90;
     let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
     let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
@@ -468,16 +474,12 @@ async fn known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_
     let results = join_all((0..BLOCK_COUNT).map(post_later)).await;
     assert!(results[0].is_ok());
     let certified_count = results.iter().flatten().count();
-    assert!(
-        certified_count > usize::from(BLOCK_COUNT / 2),
-        "known issue: large blocks are written one at a time: {certified_count} were certified"
-    );
+    assert_eq!(certified_count, usize::from(BLOCK_COUNT));
 }
 
 /// The blocks take 61% of the link.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a backlog on a distant, busy link does not drain")]
-async fn known_issue_a_backlog_on_a_distant_and_busy_link_does_not_drain() {
+async fn a_backlog_on_a_distant_and_busy_link_drains() {
     let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
     *cluster.uplink_busy_until.lock() = Some(Arc::new(Mutex::new(Instant::now())));
     cluster.set_round_trip(Duration::from_secs(1));
@@ -504,8 +506,5 @@ async fn known_issue_a_backlog_on_a_distant_and_busy_link_does_not_drain() {
     let posts = join_all((0..120).map(measure_post));
     let (latencies, ()) = futures::future::join(posts, run_outage).await;
     assert!(latencies[10] < Duration::from_secs(5), "{latencies:?}");
-    assert!(
-        latencies[100] < Duration::from_secs(10),
-        "known issue: a backlog on a distant, busy link does not drain: {latencies:?}"
-    );
+    assert!(latencies[100] < Duration::from_secs(10), "{latencies:?}");
 }

@@ -291,6 +291,7 @@ impl World {
             network: self.network.clone(),
             transport: SimulatedTransport::new(process, reachable_validators),
             environment: process.clone(),
+            congestion_window: Default::default(),
             timeout: CLIENT_TIMEOUT,
         }
     }

@@ -175,8 +175,7 @@ async fn an_app_above_its_quota_gets_its_quota_from_slow_validators() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: short timeouts and slow retries keep a backlog")]
-async fn known_issue_with_short_timeouts_and_slow_retries_an_app_drains_its_backlog() {
+async fn with_short_timeouts_and_slow_retries_an_app_drains_its_backlog() {
     let mut latencies = Vec::new();
     for is_two_call in [false, true] {
         let mut app = App::start(is_two_call, 1500..=1500, 10 * SECOND).await;
@@ -186,6 +185,6 @@ async fn known_issue_with_short_timeouts_and_slow_retries_an_app_drains_its_back
     }
     assert!(
         latencies.iter().all(|latency| *latency <= 5 * SECOND),
-        "known issue: short timeouts and slow retries keep a backlog: {latencies:?}"
+        "{latencies:?}"
     );
 }

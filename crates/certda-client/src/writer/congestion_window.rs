@@ -1,0 +1,250 @@
+//! The limit on the writes that all of a client's apps have in flight, and the order in which they start.
+//!
+//! A write is in flight until a quorum has answered its first request. If it took `latency` behind
+//! `in_flight` bytes, the path carries `in_flight * target / latency` bytes within the target latency.
+//! That is the window. See journal/writer-window.md.
+
+use certda_core::AppId;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// The bytes that stand for the signatures and messages of one write.
+const WRITE_OVERHEAD_BYTES: u64 = 4 << 10;
+/// 64 blocks of 4 KiB.
+const INITIAL_WINDOW_BYTES: u64 = 512 << 10;
+/// The target latency is the path's minimum, an eighth of that for jitter, and this.
+const QUEUEING_TARGET: Duration = Duration::from_millis(500);
+/// One round trip raises the window to at most this multiple of the bytes in flight.
+const MAX_GAIN: f64 = 4.0;
+/// Replaces `MAX_GAIN` for `OVERLOAD_MEMORY` after the validators have refused a write.
+const MAX_GAIN_AFTER_OVERLOAD: f64 = 1.125;
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
+/// An app without a write in flight may exceed the window while fewer apps than this have one, so that
+/// another app's large or stalled writes do not block it.
+const MIN_ACTIVE_APP_COUNT: usize = 4;
+
+/// The congestion state of one [`Client`](crate::Client) and its clones.
+#[derive(Clone, Default)]
+pub struct CongestionWindow(Arc<Mutex<WindowState>>);
+
+/// A write that asks for a share of the window.
+#[derive(Clone, Copy)]
+pub(super) struct WriteRequest {
+    pub app_id: AppId,
+    /// `None` for the state of a certified blob, which finishes a block.
+    pub upload_bytes: Option<u64>,
+    /// Caps the target latency, so that a queue leaves the write time for its other round trips.
+    pub max_latency: Duration,
+}
+
+/// States precede uploads. Then by start tag, and in the order of arrival.
+type WaiterKey = (bool, u64, u64);
+
+struct WindowState {
+    window_bytes: u64,
+    in_flight_bytes: u64,
+    /// The shortest latency since the window last held a single write.
+    base_latency: Option<Duration>,
+    smoothed_latency: Duration,
+    overloaded_at: Option<Instant>,
+    /// Only the apps with a write in flight.
+    apps: BTreeMap<AppId, AppShare>,
+    waiters: BTreeMap<WaiterKey, (WriteRequest, oneshot::Sender<WindowPermit>)>,
+    arrival_count: u64,
+    /// Start-time fair queueing: the start tag of the last write that has started.
+    virtual_time: u64,
+}
+
+#[derive(Default)]
+struct AppShare {
+    write_count: usize,
+    finish_tag: u64,
+}
+
+/// A write in flight.
+pub(super) struct WindowPermit {
+    window: CongestionWindow,
+    request: WriteRequest,
+    started_at: Instant,
+    /// At its start, with its own.
+    in_flight_bytes: u64,
+    /// It filled the window by itself, so no smaller window could have shortened its latency.
+    is_probe: bool,
+    has_quorum: bool,
+}
+
+impl WriteRequest {
+    fn compute_cost(&self) -> u64 {
+        self.upload_bytes.unwrap_or(0) + WRITE_OVERHEAD_BYTES
+    }
+}
+
+impl Default for WindowState {
+    fn default() -> Self {
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            in_flight_bytes: 0,
+            base_latency: None,
+            smoothed_latency: Duration::ZERO,
+            overloaded_at: None,
+            apps: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            arrival_count: 0,
+            virtual_time: 0,
+        }
+    }
+}
+
+impl WindowState {
+    /// A state may exceed the window by as much again, so it does not wait behind uploads.
+    fn has_room(&self, request: &WriteRequest) -> bool {
+        let factor = if request.upload_bytes.is_some() { 1 } else { 2 };
+        self.in_flight_bytes < self.window_bytes.saturating_mul(factor)
+            || (self.apps.len() < MIN_ACTIVE_APP_COUNT && !self.apps.contains_key(&request.app_id))
+    }
+
+    fn update_window(&mut self, write: &WindowPermit) {
+        let latency = write.started_at.elapsed().max(Duration::from_micros(1));
+        if write.has_quorum {
+            let base_latency = self.base_latency.filter(|_| !write.is_probe);
+            self.smoothed_latency =
+                base_latency.map_or(latency, |_| (self.smoothed_latency * 7 + latency) / 8);
+            self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
+        }
+        let base_latency = self.base_latency.unwrap_or_default();
+        let unqueued_latency = base_latency * 9 / 8;
+        let mut target = unqueued_latency + QUEUEING_TARGET;
+        // Without a queue, the sample does not show the path's rate.
+        if latency <= unqueued_latency {
+            target = target.max(2 * latency);
+        }
+        let gain = (target.min(write.request.max_latency)).div_duration_f64(latency);
+        let max_gain = match self.overloaded_at {
+            Some(time) if write.started_at <= time => 0.0,
+            Some(time) if time.elapsed() < OVERLOAD_MEMORY => MAX_GAIN_AFTER_OVERLOAD,
+            _ => MAX_GAIN,
+        };
+        #[expect(
+            clippy::cast_possible_truncation,
+            clippy::cast_sign_loss,
+            reason = "the product is not negative, and the cast saturates"
+        )]
+        let scale = |gain: f64| (write.in_flight_bytes as f64 * gain) as u64;
+        if gain < 1.0 {
+            self.window_bytes = self.window_bytes.min(scale(gain));
+        } else if write.has_quorum {
+            self.window_bytes = self.window_bytes.max(scale(gain.min(max_gain)));
+        }
+    }
+}
+
+impl CongestionWindow {
+    /// The recent time from a write's start to its first quorum.
+    pub(super) fn get_latency(&self) -> Duration {
+        self.0.lock().smoothed_latency
+    }
+
+    /// Waits for the write's turn. Cancel safe.
+    pub(super) async fn acquire_permit(&self, request: WriteRequest) -> WindowPermit {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.0.lock();
+            let finish_tag = (state.apps.get(&request.app_id)).map_or(0, |app| app.finish_tag);
+            let start_tag = state.virtual_time.max(finish_tag);
+            if state.waiters.is_empty() && state.has_room(&request) {
+                return self.start_write(&mut state, request, start_tag);
+            }
+            state.arrival_count += 1;
+            let is_upload = request.upload_bytes.is_some();
+            let key = (is_upload, start_tag, state.arrival_count);
+            state.waiters.insert(key, (request, sender));
+        }
+        self.start_waiters();
+        (receiver.await).expect("a waiter is removed only with a permit or after its receiver")
+    }
+
+    /// More than `f` validators have refused a request from `sent_at` as overloaded. Halves the window,
+    /// once for all requests that were in flight together.
+    pub(super) fn record_overload(&self, sent_at: Instant) {
+        let mut state = self.0.lock();
+        if state.overloaded_at < Some(sent_at) {
+            state.overloaded_at = Some(Instant::now());
+            state.window_bytes = state.window_bytes.min(state.in_flight_bytes) / 2;
+        }
+    }
+
+    fn start_write(
+        &self,
+        state: &mut WindowState,
+        request: WriteRequest,
+        tag: u64,
+    ) -> WindowPermit {
+        let (cost, app) = (
+            request.compute_cost(),
+            state.apps.entry(request.app_id).or_default(),
+        );
+        (app.write_count, app.finish_tag) = (app.write_count + 1, tag + cost);
+        state.virtual_time = state.virtual_time.max(tag);
+        state.in_flight_bytes += cost;
+        WindowPermit {
+            window: self.clone(),
+            request,
+            started_at: Instant::now(),
+            in_flight_bytes: state.in_flight_bytes,
+            is_probe: state.window_bytes <= cost,
+            has_quorum: false,
+        }
+    }
+
+    fn start_waiters(&self) {
+        loop {
+            let mut state = self.0.lock();
+            // With more apps in flight, a later waiter has room only if the first one has.
+            let scanned_count = match state.apps.len() < MIN_ACTIVE_APP_COUNT {
+                true => usize::MAX,
+                false => 1,
+            };
+            let next = (state.waiters.iter().take(scanned_count))
+                .find(|(_, (request, sender))| sender.is_closed() || state.has_room(request))
+                .map(|(key, _)| *key);
+            let Some((key, (request, sender))) =
+                next.and_then(|key| state.waiters.remove_entry(&key))
+            else {
+                return;
+            };
+            if !sender.is_closed() {
+                let permit = self.start_write(&mut state, request, key.1);
+                // A permit that cannot be sent is dropped, which takes the lock.
+                drop(state);
+                let _ = sender.send(permit);
+            }
+        }
+    }
+}
+
+impl WindowPermit {
+    /// Ends the write, whose latency is then a sample of the path.
+    pub fn record_quorum(mut self) {
+        self.has_quorum = true;
+    }
+}
+
+impl Drop for WindowPermit {
+    fn drop(&mut self) {
+        let mut state = self.window.0.lock();
+        state.update_window(self);
+        state.in_flight_bytes -= self.request.compute_cost();
+        if let Some(app) = state.apps.get_mut(&self.request.app_id) {
+            app.write_count -= 1;
+            if app.write_count == 0 {
+                state.apps.remove(&self.request.app_id);
+            }
+        }
+        drop(state);
+        self.window.start_waiters();
+    }
+}
