@@ -60,7 +60,7 @@ pub struct GatewayLimits {
     /// Blob bytes in flight. Writes and reads each have this budget, so that anonymous readers
     /// cannot starve writers. [`Self::fit_to_memory`] derives it from a total.
     pub max_buffered_bytes: u64,
-    /// Further connections wait in the listen backlog.
+    /// A further connection replaces an idle one, or waits in the listen backlog.
     pub max_connections: usize,
     /// The process's limit on open descriptors, which may lower `max_connections`.
     pub max_descriptors: usize,

@@ -21,6 +21,7 @@ mod download;
 mod error;
 mod half_close;
 mod held_apps;
+mod idle_connections;
 mod lookup_shares;
 mod memory;
 mod metrics;

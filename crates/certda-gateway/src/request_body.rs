@@ -98,6 +98,10 @@ impl RequestBody {
         })
     }
 
+    pub fn get_declared_size(&self) -> Option<u64> {
+        self.declared_size
+    }
+
     /// Reserves the body's size before its memory is allocated. A body of unknown length reserves the
     /// largest size of its class, and returns the excess at its end. The reservation lasts until the last
     /// slice of the result is dropped, so it also covers the writer's window and background uploads.

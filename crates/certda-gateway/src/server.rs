@@ -3,6 +3,7 @@
 use crate::app_scanner::AppScanner;
 use crate::context::GatewayContext;
 use crate::half_close::HalfClose;
+use crate::idle_connections::{ConnectionActivity, IdleConnections};
 use crate::routes::create_router;
 use crate::status::serve_status_refreshes;
 use crate::transfer_deadline::DeadlineStream;
@@ -13,6 +14,7 @@ use axum::serve::Listener;
 use certda_client::{Client, Writer};
 use certda_core::AppId;
 use certda_net::ConnectionOwner;
+use futures::FutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -27,7 +29,6 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio_util::sync::CancellationToken;
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Bounds a connection's read buffer, and with it the size of a request's headers.
@@ -35,6 +36,8 @@ const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// Proxies and tracing add to a client's own.
 const MAX_HEADER_COUNT: usize = 256;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// At the connection limit, a further idle connection is closed if none has ended for this long.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
@@ -98,24 +101,39 @@ impl Gateway {
         let shutdown_token = context.shutdown.clone();
         let mut connections = JoinSet::new();
         let mut shutdown = pin!(shutdown);
+        let mut idle_connections = IdleConnections::default();
+        // Beyond the limit. The later ones wait in the listen backlog.
+        let mut accepted: Option<(TcpStream, SocketAddr)> = None;
         loop {
             let has_room = connections.len() < context.limits.max_connections;
+            if let Some((socket, address)) = accepted.take_if(|_| has_room) {
+                context.metrics.open_connections.inc();
+                let activity = idle_connections.register_connection(shutdown_token.child_token());
+                let (router, activity) = (router.clone(), Arc::new(activity));
+                connections.spawn(serve_connection(
+                    socket,
+address.ip(), self.trusted_proxies.clone(),
+                    router,
+                    client_timeout,
+                    activity,
+                ));
+            } else if accepted.is_some() {
+                idle_connections.close_oldest_connection();
+            }
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
                 Some(_) = connections.join_next() => {
                     context.metrics.open_connections.dec();
                 }
-                (socket, address) = Listener::accept(&mut self.listener), if has_room => {
-                    context.metrics.open_connections.inc();
-                    let (router, token) = (router.clone(), shutdown_token.clone());
-                    let proxies = self.trusted_proxies.clone();
-                    connections.spawn(serve_connection(socket, address.ip(), proxies, router, client_timeout, token));
+                connection = Listener::accept(&mut self.listener), if accepted.is_none() => {
+                    accepted = Some(connection);
                 }
+                () = tokio::time::sleep(EVICTION_INTERVAL), if accepted.is_some() => {}
             }
         }
 
-        drop(self.listener);
+        drop((self.listener, accepted));
         shutdown_token.cancel();
         let drain_timeout = client_timeout.max(context.client.timeout);
         context.write_requests.close();
@@ -171,14 +189,16 @@ async fn serve_connection(
     trusted_proxies: Arc<[TrustedProxy]>,
     router: Router,
     client_timeout: Duration,
-    shutdown_token: CancellationToken,
+    activity: Arc<ConnectionActivity>,
 ) {
     let router = TowerToHyperService::new(router);
     let half_close = HalfClose::default();
     let service = service_fn(|mut request: Request<Incoming>| {
         let client = find_client_address(&trusted_proxies, peer, request.headers());
         (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
-        router.call(half_close.observe_request(request))
+        activity.record_request();
+        let activity = activity.clone();
+        (router.call(half_close.observe_request(request))).inspect(move |_| activity.record_response())
     });
     let result = {
         let stream =
@@ -191,8 +211,14 @@ async fn serve_connection(
                 .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
                 .serve_connection(stream, service)
         );
-        match shutdown_token.run_until_cancelled(&mut connection).await {
+        match activity
+            .close_token
+            .run_until_cancelled(&mut connection)
+            .await
+        {
             Some(result) => result,
+            // A graceful shutdown would wait for the rest of partial headers.
+            None if !activity.has_request() => return,
             None => {
                 connection.as_mut().graceful_shutdown();
                 connection.await
@@ -209,5 +235,5 @@ async fn serve_connection(
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
     };
     let linger = tokio::time::timeout(LINGER_TIMEOUT, discard_input);
-    shutdown_token.run_until_cancelled(linger).await;
+    activity.close_token.run_until_cancelled(linger).await;
 }

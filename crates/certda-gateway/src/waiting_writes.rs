@@ -9,7 +9,11 @@ use crate::write_budget::MAX_WAITING_WRITES_PER_APP;
 use certda_core::AppId;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tokio::sync::oneshot;
+
+/// An app's only write usually waits just for the writer's task or a takeover, so it is displaced this much later.
+const ONLY_WRITE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// A sequence, and the order of arrival.
 type WriteKey = (u64, u64);
@@ -21,8 +25,8 @@ pub struct WaitingWrites {
 
 #[derive(Default)]
 struct State {
-    /// Dropping a sender ends its wait. An app without a waiting write has no entry.
-    apps: BTreeMap<AppId, BTreeMap<WriteKey, oneshot::Sender<()>>>,
+    /// A sender ends its wait after a grace period. An app without a waiting write has no entry.
+    apps: BTreeMap<AppId, BTreeMap<WriteKey, oneshot::Sender<Duration>>>,
     write_count: usize,
     arrival_count: u64,
 }
@@ -49,7 +53,7 @@ impl WaitingWrites {
         let wait_for_displacement = async {
             let (sender, receiver) = oneshot::channel();
             let _registration = self.register_write(app_id, sequence, sender);
-            let _ = receiver.await;
+            certda_net::sleep_unless_zero(receiver.await.unwrap_or_default()).await;
         };
         tokio::select! {
             biased;
@@ -65,7 +69,7 @@ impl WaitingWrites {
         &self,
         app_id: AppId,
         sequence: u64,
-        sender: oneshot::Sender<()>,
+        sender: oneshot::Sender<Duration>,
     ) -> Registration<'_> {
         let mut state = self.state.lock();
         state.arrival_count += 1;
@@ -88,20 +92,21 @@ impl State {
             let (key, _) = writes.last_key_value()?;
             Some((writes.len(), key.1, *app_id, *key))
         });
-        if let Some((_, _, app_id, key)) = candidates.max() {
-            self.remove_write(app_id, key);
+        if let Some((write_count, _, app_id, key)) = candidates.max()
+            && let Some(sender) = self.remove_write(app_id, key)
+        {
+            let _ = sender.send(ONLY_WRITE_GRACE_PERIOD * u32::from(write_count == 1));
         }
     }
 
-    fn remove_write(&mut self, app_id: AppId, key: WriteKey) {
-        if let Some(writes) = self.apps.get_mut(&app_id)
-            && writes.remove(&key).is_some()
-        {
-            self.write_count -= 1;
-            if writes.is_empty() {
-                self.apps.remove(&app_id);
-            }
+    fn remove_write(&mut self, app_id: AppId, key: WriteKey) -> Option<oneshot::Sender<Duration>> {
+        let writes = self.apps.get_mut(&app_id)?;
+        let sender = writes.remove(&key)?;
+        self.write_count -= 1;
+        if writes.is_empty() {
+            self.apps.remove(&app_id);
         }
+        Some(sender)
     }
 }
 
@@ -115,7 +120,6 @@ impl Drop for Registration<'_> {
 mod tests {
     use super::*;
     use futures::future::join_all;
-    use std::time::Duration;
 
     /// Starts `writes`, each an app and a sequence, in order. Returns those that were displaced.
     async fn list_displaced_writes(max_count: usize, writes: &[(u8, u64)]) -> Vec<(u8, u64)> {
@@ -135,6 +139,18 @@ mod tests {
     async fn the_app_with_the_most_waiting_writes_loses_its_highest_sequences() {
         let writes = [(0, 9), (0, 7), (0, 8), (1, 50), (0, 6), (2, 90)];
         assert_eq!(list_displaced_writes(4, &writes).await, [(0, 9), (0, 8)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_only_write_of_an_app_is_displaced_after_a_grace_period() {
+        assert_eq!(
+            list_displaced_writes(1, &[(0, 0), (1, 0), (2, 0)]).await,
+            []
+        );
+        let (waiting_writes, started_at) = (WaitingWrites::new(0), tokio::time::Instant::now());
+        let wait = waiting_writes.run_wait(AppId([0; 32]), 1, std::future::pending::<()>());
+        assert!(wait.await.is_err());
+        assert_eq!(started_at.elapsed(), ONLY_WRITE_GRACE_PERIOD);
     }
 
     #[tokio::test(start_paused = true)]

@@ -31,6 +31,8 @@ struct SizeClasses {
     promotions: ByteBudget,
     /// The part of `small` that [`WriteKind::Blob`] may hold.
     small_blobs: ByteBudget,
+    /// The part of `small` that blocks may hold while they wait for earlier sequences.
+    read_ahead: ByteBudget,
 }
 
 impl SizeClasses {
@@ -41,6 +43,7 @@ impl SizeClasses {
             small: ByteBudget::new(names[0], capacities[0].max(max_small_bytes)),
             large: ByteBudget::new(names[1], capacities[1].max(max_blob_bytes)),
             small_blobs: ByteBudget::new(names[0], (capacities[0] / 4 * 3).max(max_small_bytes)),
+            read_ahead: ByteBudget::new("read-ahead", capacities[0] / 4),
             promotions: ByteBudget::new(
                 "waiting chunked write",
                 (capacities[0] / 2).max(max_small_bytes),
@@ -149,6 +152,24 @@ impl WriteBudget {
             }
         }
         Ok(reservations)
+    }
+
+    /// Permits a small block to be received before its turn. `None` unless that leaves room for the
+    /// largest small block of an earlier sequence.
+    pub fn try_reserve_read_ahead(
+        &self,
+        share: Option<&AppShare>,
+        size: u64,
+    ) -> Option<Vec<Reservation>> {
+        let max_small_bytes = MAX_SMALL_BODY_BYTES.min(self.max_blob_bytes);
+        let reserve = |classes: &SizeClasses| {
+            let required_bytes = classes.read_ahead.get_capacity_bytes() + max_small_bytes;
+            (size <= max_small_bytes && required_bytes <= classes.small.get_capacity_bytes())
+                .then(|| classes.read_ahead.try_reserve(size).ok())?
+        };
+        ((share.map(|share| &share.classes).into_iter()).chain([&self.total]))
+            .map(reserve)
+            .collect()
     }
 
     /// Like [`Self::reserve_body`], for a body that has outgrown the small reservation that it holds.

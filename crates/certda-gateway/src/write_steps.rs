@@ -1,7 +1,7 @@
 //! The steps that every write goes through: authorization, its turn, memory, and a task of its own.
 //!
-//! The writer alone orders an app's states. A block gets memory only once all earlier ones are in
-//! the writer's window, so a later sequence never holds memory that an earlier one needs.
+//! The writer alone orders an app's states. Until all earlier blocks are in the writer's window, a
+//! block gets memory only from a small part of the budget, so it never holds what an earlier one needs.
 
 use crate::context::GatewayContext;
 use crate::error::{ApiError, Reason};
@@ -9,7 +9,7 @@ use crate::held_apps::HeldApp;
 use crate::preemption::PreemptionSignal;
 use crate::request_body::RequestBody;
 use crate::token_file::Token;
-use crate::write_budget::WriteKind;
+use crate::write_budget::{AppShare, WriteKind};
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use certda_client::WriteError;
@@ -47,13 +47,41 @@ impl GatewayContext {
         })
     }
 
+    fn select_share<'a>(&self, app: &'a HeldApp) -> Option<&'a AppShare> {
+        (self.apps.count_apps() > 1).then_some(&app.share)
+    }
+
+    /// Returns the block once it is the turn of `sequence`. Small blocks are received meanwhile, so a
+    /// distant client's uploads overlap.
+    pub async fn receive_block(
+        &self,
+        app: &HeldApp,
+        sequence: u64,
+        body: RequestBody,
+    ) -> Result<Bytes, ApiError> {
+        let read_ahead = (body.get_declared_size()).and_then(|size| {
+            (self.write_budget).try_reserve_read_ahead(self.select_share(app), size)
+        });
+        let (turn, bytes) = (
+            self.wait_for_turn(app, sequence),
+            self.receive_body(app, body, WriteKind::State),
+        );
+        match read_ahead {
+            Some(_reservations) => Ok(tokio::try_join!(biased; turn, bytes)?.1),
+            None => {
+                turn.await?;
+                bytes.await
+            }
+        }
+    }
+
     pub async fn receive_body(
         &self,
         app: &HeldApp,
         body: RequestBody,
         kind: WriteKind,
     ) -> Result<Bytes, ApiError> {
-        let share = (self.apps.count_apps() > 1).then_some(&app.share);
+        let share = self.select_share(app);
         (body.receive_bytes(kind, &self.write_budget, share, self.limits.client_timeout)).await
     }
 

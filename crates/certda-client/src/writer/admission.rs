@@ -252,10 +252,13 @@ impl Reservation {
     /// An app's only write passes if it has hardly waited, or an outdated latency would never be measured again.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
         let remaining_time = self.deadline.saturating_duration_since(Instant::now());
-        let block_duration = self.admission.window.get_latency() * BLOCK_ROUND_TRIP_COUNT;
-        let is_only_write = self.admission.state.lock().start_times.len() == 1;
+        let running_count = self.admission.state.lock().start_times.len();
+        // A state takes two round trips, so the chain passes half of its window in each.
+        let round_trip_count =
+            BLOCK_ROUND_TRIP_COUNT + u32::from(running_count > MAX_RUNNING_COUNT / 2);
+        let block_duration = self.admission.window.get_latency() * round_trip_count;
         if block_duration <= remaining_time
-            || (is_only_write && remaining_time >= self.timeout / 10 * 9)
+            || (running_count == 1 && remaining_time >= self.timeout / 10 * 9)
         {
             return Ok(());
         }

@@ -89,8 +89,8 @@ pub(super) struct Gap {
     pub since: Instant,
     /// For the calls before this index, a quorum has shown that no other writer has filled the gap.
     pub view_index: u64,
-    /// A post of `sequence` is being received, or will probably be retried.
-    pub is_expected: bool,
+    /// Until then, the retry of a post of `sequence` is expected.
+    pub retry_deadline: Option<Instant>,
     /// A post of `sequence` is being received.
     pub is_announced: bool,
 }
@@ -168,8 +168,11 @@ impl Calls {
             true => call.arrived_at.max(gap.since),
             false => call.arrived_at,
         };
-        let max_wait = (call.deadline - call.arrived_at) / 2;
-        Some(since + if gap.is_expected && sequence <= self.compute_max_sequence(gap) { max_wait } else { GAP_TIMEOUT.min(max_wait) })
+        // A shorter wait would refuse new calls for as long as each retry follows its predecessor's.
+        let retry_deadline =
+            (gap.retry_deadline).filter(|_| sequence <= self.compute_max_sequence(gap));
+        let expiry = (since + GAP_TIMEOUT).max(retry_deadline.unwrap_or(since));
+        Some(expiry.min(since + (call.deadline - call.arrived_at) / 2))
     }
 
     /// Fails the calls whose time is up, and returns when that of the next one is.
@@ -194,7 +197,8 @@ impl Calls {
                 match gap.zip(call.sequence).filter(|_| call.deadline > now) {
                     Some((gap, sequence))
                         if call.index < gap.view_index
-                            && (!gap.is_expected || Some(sequence) > max_sequence) =>
+                            && (!(gap.is_announced || gap.retry_deadline.is_some())
+                                || Some(sequence) > max_sequence) =>
                     {
                         WriteError::SequenceGap {
                             sequence,

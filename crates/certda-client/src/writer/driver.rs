@@ -195,7 +195,7 @@ impl Driver {
             sequence,
             since: self.advanced_at,
             view_index: self.view_index,
-            is_expected: self.expected_posts.is_expected(sequence),
+            retry_deadline: self.expected_posts.get_retry_deadline(sequence),
             is_announced: self.expected_posts.is_announced(sequence),
         })
     }

@@ -44,10 +44,10 @@ impl ExpectedPosts {
         self.0.lock().announced_counts.contains_key(&sequence)
     }
 
-    pub fn is_expected(&self, sequence: u64) -> bool {
-        let state = self.0.lock();
-        state.announced_counts.contains_key(&sequence)
-            || state.retry_deadlines.get(&sequence) > Some(&Instant::now())
+    /// `None` unless a retry of `sequence` is still expected.
+    pub fn get_retry_deadline(&self, sequence: u64) -> Option<Instant> {
+        let deadline = self.0.lock().retry_deadlines.get(&sequence).copied();
+        deadline.filter(|deadline| *deadline > Instant::now())
     }
 }
 

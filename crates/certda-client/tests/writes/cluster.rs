@@ -71,7 +71,12 @@ impl Cluster {
         Self::with_quota(parameters, quota)
     }
 
-    pub fn with_quota(mut parameters: Parameters, quota: Quota) -> Arc<Self> {
+    pub fn with_quota(parameters: Parameters, quota: Quota) -> Arc<Self> {
+        Self::with_app(parameters, quota, 0)
+    }
+
+    /// Clusters with different values of `app_index` have different apps.
+    pub fn with_app(mut parameters: Parameters, quota: Quota, app_index: u8) -> Arc<Self> {
         parameters.max_blob_bytes = MAX_BLOB_BYTES as u64;
         let create_validator = |index| Validator {
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
@@ -91,7 +96,7 @@ impl Cluster {
         let mut validators: Vec<_> = ALL.map(create_validator).collect();
         let (admin_key, key) = (
             testing::create_admin_key(),
-            Ed25519SecretKey::from_seed([101; 32]),
+            Ed25519SecretKey::from_seed([101 + app_index; 32]),
         );
         let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
         let label = String::new();

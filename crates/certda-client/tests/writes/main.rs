@@ -6,6 +6,7 @@ mod blob_storage;
 mod block_cost;
 mod clocks;
 mod cluster;
+mod congestion;
 mod dispersal;
 mod failover;
 mod fast_quorum;

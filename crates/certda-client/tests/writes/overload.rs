@@ -243,16 +243,16 @@ async fn one_pause_of_the_quorum_causes_no_refusal() {
 #[tokio::test(start_paused = true)]
 async fn a_backlog_starts_gradually_after_a_single_slow_write() {
     let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
+    let writer = start_writer_with_one_state(&cluster).await;
     let round_trip = Duration::from_millis(1100);
     cluster.set_round_trip(round_trip);
-    post_block(&writer, 0).await.unwrap();
+    post_block(&writer, 1).await.unwrap();
     cluster.clear_requests();
     let posts = offer_blocks(&writer, false, 64, Duration::ZERO);
     tokio::time::timeout(round_trip / 2, posts)
         .await
         .unwrap_err();
-    assert_eq!(cluster.get_validator(0).count_uploads(), 9);
+    assert_eq!(cluster.get_validator(0).count_uploads(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -281,12 +281,18 @@ async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it(
     let cluster = Cluster::new();
     let writer = cluster.open_writer();
     writer.synchronize().await.unwrap();
-    cluster.set_round_trip(Duration::from_secs(2));
+    // Equal latencies would be the path's distance.
+    cluster.map_validators(ALL, |validator| {
+        validator.service_duration = Duration::from_millis(100)
+    });
     offer_blocks(&writer, false, 20, Duration::ZERO).await;
+    cluster.map_validators(ALL, |validator| validator.service_duration = Duration::ZERO);
+    cluster.set_round_trip(Duration::from_secs(2));
     cluster.clear_requests();
     let restore_latency = async {
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(cluster.get_validator(0).count_uploads(), 1);
+        // The validators answer 6.2 requests within the target latency.
+        assert_eq!(cluster.get_validator(0).count_uploads(), 7);
         cluster.set_round_trip(Duration::from_millis(100));
     };
     let (results, ()) = tokio::join!(
@@ -360,8 +366,8 @@ async fn retries_after_timeouts_upload_each_block_once() {
 async fn measure_shared_uplink_goodput(interval_count: usize, has_one_client: bool) -> Vec<u32> {
     let (busy_until, block_count) = (Arc::new(Mutex::new(Instant::now())), Mutex::new(0));
     let shared_window = CongestionWindow::default();
-    let run_app = async |_| {
-        let cluster = Cluster::with_quota(Parameters::default(), Quota::default());
+    let run_app = async |app_index| {
+        let cluster = Cluster::with_app(Parameters::default(), Quota::default(), app_index);
         *cluster.uplink_busy_until.lock() = Some(busy_until.clone());
         let mut client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
         if has_one_client {
@@ -411,21 +417,24 @@ async fn after_their_start_apps_on_a_saturated_uplink_certify_blocks_in_every_in
 
 #[tokio::test(start_paused = true)]
 async fn apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
-    for has_one_client in [true, false] {
-        let block_counts = measure_shared_uplink_goodput(5, has_one_client).await;
-        assert!(block_counts.iter().sum::<u32>() >= 300, "{block_counts:?}");
-        assert!(
-            block_counts.iter().all(|count| *count >= 30),
-            "{block_counts:?}"
-        );
-    }
+    let block_counts = measure_shared_uplink_goodput(5, true).await;
+    assert!(
+        block_counts.iter().all(|count| *count >= 135),
+        "{block_counts:?}"
+    );
+    // Separate clients each send an initial window first.
+    let block_counts = measure_shared_uplink_goodput(5, false).await;
+    assert!(block_counts.iter().sum::<u32>() >= 300, "{block_counts:?}");
+    assert!(
+        block_counts[1..].iter().all(|count| *count >= 30),
+        "{block_counts:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn apps_on_a_saturated_uplink_make_steady_progress() {
     for has_one_client in [true, false] {
         let block_counts = measure_shared_uplink_goodput(12, has_one_client).await;
-        eprintln!("{block_counts:?}");
         assert!(
             block_counts[4..].iter().sum::<u32>() >= 800,
             "{block_counts:?}"

@@ -129,8 +129,7 @@ async fn write_block(
     signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
     let body = RequestBody::from_request(request, context.get_max_blob_bytes())?;
-    context.wait_for_turn(app, sequence).await?;
-    let bytes = context.receive_body(app, body, WriteKind::State).await?;
+    let bytes = context.receive_block(app, sequence, body).await?;
     let size = bytes.len() as u64;
     let write = post.post_block(bytes, state_root);
     context.spawn_write(size, signal.run_write(write)).await

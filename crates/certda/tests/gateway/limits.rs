@@ -244,6 +244,35 @@ async fn a_connection_beyond_the_limit_waits_for_a_free_one() {
 }
 
 #[tokio::test]
+async fn idle_connections_at_the_limit_are_closed_for_a_write_and_busy_ones_are_not() {
+    const CONNECTION_COUNT: usize = 8;
+    let network = TestNetwork::start();
+    let options =
+        format!("--app-dir apps/app-0 --client-timeout 10m --max-connections {CONNECTION_COUNT}");
+    let gateway = network.start_gateway(&options).await;
+    let mut upload = gateway
+        .begin_request("PUT", BLOB_PATH, EXPECT_HEADERS)
+        .await;
+    upload.read_u8().await.unwrap();
+    let mut idle_connections = Vec::new();
+    let (whole, partial) = (
+        "GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n",
+        "GET /health HT",
+    );
+    for (sequence, request) in (0..).zip([whole, "", partial, &format!("{whole}{partial}")]) {
+        for _ in 0..2 * CONNECTION_COUNT {
+            let mut socket = gateway.connect().await;
+            socket.write_all(request.as_bytes()).await.unwrap();
+            idle_connections.push(socket);
+        }
+        expect_json(gateway.put_block(sequence, "block")).await;
+    }
+    upload.write_all(b"x").await.unwrap();
+    let response = read_until_closed(upload).await;
+    assert!(response.contains("HTTP/1.1 200"), "{response}");
+}
+
+#[tokio::test]
 async fn idle_connections_leave_descriptors_for_the_validators() {
     const DESCRIPTOR_LIMIT: u64 = 100;
     let network = TestNetwork::start();

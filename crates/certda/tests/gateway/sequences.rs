@@ -74,3 +74,23 @@ async fn writes_that_wait_for_a_predecessor_leave_connections_to_other_requests(
         assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     }
 }
+
+#[tokio::test]
+async fn later_blocks_are_received_before_their_turn_and_leave_memory_to_their_predecessor() {
+    const BLOCK_BYTES: usize = 512 << 10;
+    let network = TestNetwork::start_with("--max-blob-size 1MiB --quota 1GiB/s");
+    // The small budget has 6 MiB, of which 1.5 MiB are for such blocks.
+    let gateway =
+        (network.start_gateway(&format!("{OPTIONS} --timeout 10m --max-buffered 8MiB"))).await;
+    let headers = "Content-Length: 1\r\nExpect: 100-continue\r\nConnection: close";
+    let mut stalled = (gateway.begin_request("PUT", &build_block_path(0), headers)).await;
+    stalled.read_u8().await.unwrap();
+    let later_blocks =
+        (1..20).map(|sequence| expect_json(gateway.put_block(sequence, vec![1; BLOCK_BYTES])));
+    let retry_first_block = async {
+        // The stalled upload takes 64 KiB, and with them the room of one block.
+        (gateway.wait_for_metric("buffered_write_bytes", 2 * BLOCK_BYTES + (64 << 10))).await;
+        expect_json(gateway.put_block(0, vec![0; MAX_BLOB_BYTES])).await
+    };
+    tokio::join!(futures::future::join_all(later_blocks), retry_first_block);
+}

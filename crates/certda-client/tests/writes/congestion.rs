@@ -1,0 +1,156 @@
+//! Several apps behind one client's congestion window.
+
+use crate::cluster::*;
+use crate::validator::Fault;
+use bytes::Bytes;
+use certda_client::{CongestionWindow, DEFAULT_TIMEOUT, Writer};
+use certda_core::*;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Each app has validators of its own, behind one uplink of 2.5 MB/s.
+fn open_apps(app_count: u8) -> Vec<(Arc<Cluster>, Writer)> {
+    let (window, uplink) = (
+        CongestionWindow::default(),
+        Arc::new(Mutex::new(Instant::now())),
+    );
+    let open_app = |app_index| {
+        let cluster = Cluster::with_app(Parameters::default(), Quota::default(), app_index);
+        *cluster.uplink_busy_until.lock() = Some(uplink.clone());
+        let mut client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+        client.congestion_window = window.clone();
+        let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone());
+        (cluster, writer.unwrap())
+    };
+    (0..app_count).map(open_app).collect()
+}
+
+/// Keeps `concurrency` blocks of `size` bytes in flight for `duration`, and returns the certified bytes.
+async fn measure_goodput(
+    writer: &Writer,
+    is_two_call: bool,
+    (size, concurrency): (usize, usize),
+    duration: Duration,
+) -> usize {
+    let (block_number, byte_count) = (Cell::new(0u64), Cell::new(0));
+    let post_blocks = async |_| loop {
+        let block = Bytes::from(
+            block_number
+                .replace(block_number.get() + 1)
+                .to_le_bytes()
+                .repeat(size / 8),
+        );
+        match post_in_flow(writer, is_two_call, block, None).await {
+            Ok(_) => byte_count.set(byte_count.get() + size),
+            Err(error) => {
+                assert_matches::assert_matches!(error, certda_client::WriteError::Overloaded { .. })
+            }
+        }
+    };
+    let _ = timeout(duration, join_all((0..concurrency).map(post_blocks))).await;
+    byte_count.get()
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_apps_get_equal_bytes_whatever_their_sizes_and_concurrency() {
+    for is_two_call in [false, true] {
+        let apps = open_apps(3);
+        let loads = [(256 << 10, 60), (64 << 10, 20), (32 << 10, 60)];
+        let measurements = (apps.iter().zip(loads))
+            .map(|((_, writer), load)| measure_goodput(writer, is_two_call, load, 60 * SECOND));
+        let byte_counts = join_all(measurements).await;
+        // The link carries 62 MB of blocks, in 7 fragments of a third each.
+        assert!(
+            byte_counts.iter().sum::<usize>() >= 56_000_000,
+            "{byte_counts:?}"
+        );
+        assert!(
+            byte_counts.iter().all(|count| *count >= 17_000_000),
+            "{byte_counts:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_app_waits_for_no_backlog_of_other_apps() {
+    let apps = open_apps(11);
+    let busy_apps = (apps[1..].iter())
+        .map(|(_, writer)| measure_goodput(writer, false, (64 << 10, 60), 40 * SECOND));
+    let light_app = async {
+        sleep(5 * SECOND).await;
+        offer_blocks(&apps[0].1, false, 30, SECOND).await
+    };
+    for (result, latency) in &join(join_all(busy_apps), light_app).await.1[5..] {
+        assert!(result.is_ok() && *latency <= 2 * SECOND, "{latency:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_app_whose_writes_stall_does_not_block_the_others() {
+    let apps = open_apps(2);
+    let ((cluster, stalled_writer), (_, writer)) = (&apps[0], &apps[1]);
+    cluster.set_fault(ALL, Fault::Silent);
+    let stalled_posts =
+        join_all((0..20).map(|byte| stalled_writer.post_blob(vec![byte; 64 << 10].into())));
+    let posts = async {
+        sleep(SECOND).await;
+        offer_blocks(writer, false, 400, SECOND / 10).await
+    };
+    for (result, latency) in join(stalled_posts, posts).await.1 {
+        assert!(result.is_ok() && latency <= SECOND / 10, "{latency:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_more_than_f_overloaded_validators_halve_the_window() {
+    for (overloaded_count, expected_upload_count) in [(2, 40), (3, 8)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        cluster.set_fault(0..overloaded_count, Fault::Refuses(Refusal::Overloaded));
+        let post_blobs =
+            |count| join_all((0..count).map(|number| writer.post_blob(create_block(number))));
+        let end_overload = async {
+            sleep(ROUND_TRIP).await;
+            cluster.clear_faults();
+        };
+        assert!(
+            join(post_blobs(16), end_overload)
+                .await
+                .0
+                .iter()
+                .all(Result::is_ok)
+        );
+        cluster.clear_requests();
+        let _ = timeout(ROUND_TRIP / 2, post_blobs(40)).await;
+        assert_eq!(
+            cluster.get_validator(6).count_uploads(),
+            expected_upload_count
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hundred_blocks_a_second_at_150_ms_take_only_their_round_trips() {
+    for (unreachable_count, round_trip_count) in
+        [(0, BLOCK_ROUND_TRIPS), (1, SLOW_BLOCK_ROUND_TRIPS)]
+    {
+        let (cluster, round_trip) = (Cluster::new(), Duration::from_millis(150));
+        cluster.set_round_trip(round_trip);
+        cluster.set_fault(0..unreachable_count, Fault::Unreachable);
+        let writer = cluster.start_writer().await;
+        let measure_post = async |index: u32| {
+            sleep(SECOND / 100 * index).await;
+            let (block, started_at) = (index.to_le_bytes().repeat(4 << 10).into(), Instant::now());
+            writer.post_block(block, ROOT, None).await.unwrap();
+            started_at.elapsed()
+        };
+        let max_latency = join_all((0..500).map(measure_post)).await.into_iter().max();
+        assert_eq!(max_latency, Some(round_trip * round_trip_count));
+    }
+}

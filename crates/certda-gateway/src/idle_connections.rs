@@ -1,0 +1,83 @@
+//! The HTTP connections without a request in progress. At the connection limit, the one that has been
+//! idle longest is closed for a new one.
+
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// A new connection has this long for the headers of its first request.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// From when a connection may be closed, and its index in the order of acceptance.
+type IdleKey = (Instant, u64);
+type IdleTable = Arc<Mutex<BTreeMap<IdleKey, CancellationToken>>>;
+
+#[derive(Default)]
+pub struct IdleConnections {
+    table: IdleTable,
+    connection_count: u64,
+}
+
+pub struct ConnectionActivity {
+    table: IdleTable,
+    /// Of its last entry in `table`.
+    key: Mutex<IdleKey>,
+    has_request: AtomicBool,
+    /// Once it is cancelled, the connection takes no further request.
+    pub close_token: CancellationToken,
+}
+
+impl IdleConnections {
+    pub fn register_connection(&mut self, close_token: CancellationToken) -> ConnectionActivity {
+        self.connection_count += 1;
+        let key = (
+            Instant::now() + FIRST_REQUEST_TIMEOUT,
+            self.connection_count,
+        );
+        self.table.lock().insert(key, close_token.clone());
+        ConnectionActivity {
+            table: self.table.clone(),
+            key: Mutex::new(key),
+            has_request: AtomicBool::new(false),
+            close_token,
+        }
+    }
+
+    /// The connection first finishes a response that it is still sending.
+    pub fn close_oldest_connection(&self) {
+        if let Some(entry) = self.table.lock().first_entry()
+            && entry.key().0 <= Instant::now()
+        {
+            entry.remove().cancel();
+        }
+    }
+}
+
+impl ConnectionActivity {
+    /// Whether the headers of a first request have arrived.
+    pub fn has_request(&self) -> bool {
+        self.has_request.load(Ordering::Relaxed)
+    }
+
+    pub fn record_request(&self) {
+        self.has_request.store(true, Ordering::Relaxed);
+        let key = *self.key.lock();
+        self.table.lock().remove(&key);
+    }
+
+    pub fn record_response(&self) {
+        let mut key = self.key.lock();
+        key.0 = Instant::now();
+        self.table.lock().insert(*key, self.close_token.clone());
+    }
+}
+
+impl Drop for ConnectionActivity {
+    fn drop(&mut self) {
+        self.table.lock().remove(self.key.get_mut());
+    }
+}
