@@ -5,8 +5,9 @@
 //! That is the window. See journal/writer-window.md.
 
 use certda_core::AppId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -26,6 +27,8 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// An app without a write in flight may exceed the window while fewer apps than this have one, so that
 /// another app's large or stalled writes do not block it.
 const MIN_ACTIVE_APP_COUNT: usize = 4;
+/// Only this many waiters are checked for room within their apps' shares. With more, shares are small.
+const MAX_SCANNED_WAITER_COUNT: usize = 16;
 
 /// The congestion state of one [`Client`](crate::Client) and its clones.
 #[derive(Clone, Default)]
@@ -41,8 +44,9 @@ pub(super) struct WriteRequest {
     pub max_latency: Duration,
 }
 
-/// States precede uploads. Then by start tag, and in the order of arrival.
-type WaiterKey = (bool, u64, u64);
+/// States precede uploads, each in the order of arrival.
+type WaiterKey = (bool, u64);
+type Waiter = (WriteRequest, oneshot::Sender<WindowPermit>);
 
 struct WindowState {
     window_bytes: u64,
@@ -51,18 +55,10 @@ struct WindowState {
     base_latency: Option<Duration>,
     smoothed_latency: Duration,
     overloaded_at: Option<Instant>,
-    /// Only the apps with a write in flight.
-    apps: BTreeMap<AppId, AppShare>,
-    waiters: BTreeMap<WaiterKey, (WriteRequest, oneshot::Sender<WindowPermit>)>,
+    /// The bytes in flight of each app that has any.
+    apps: BTreeMap<AppId, u64>,
+    waiters: BTreeMap<WaiterKey, Waiter>,
     arrival_count: u64,
-    /// Start-time fair queueing: the start tag of the last write that has started.
-    virtual_time: u64,
-}
-
-#[derive(Default)]
-struct AppShare {
-    write_count: usize,
-    finish_tag: u64,
 }
 
 /// A write in flight.
@@ -94,17 +90,31 @@ impl Default for WindowState {
             apps: BTreeMap::new(),
             waiters: BTreeMap::new(),
             arrival_count: 0,
-            virtual_time: 0,
         }
     }
 }
 
 impl WindowState {
-    /// A state may exceed the window by as much again, so it does not wait behind uploads.
+    /// A state, and an app within its equal share, may exceed the window by as much again. So they do
+    /// not wait behind other uploads, which get only what they leave.
     fn has_room(&self, request: &WriteRequest) -> bool {
-        let factor = if request.upload_bytes.is_some() { 1 } else { 2 };
-        self.in_flight_bytes < self.window_bytes.saturating_mul(factor)
-            || (self.apps.len() < MIN_ACTIVE_APP_COUNT && !self.apps.contains_key(&request.app_id))
+        let app_bytes = self.apps.get(&request.app_id).copied();
+        let app_count = self.apps.len() + usize::from(app_bytes.is_none());
+        let has_priority = request.upload_bytes.is_none()
+            || app_bytes.unwrap_or(0) + request.compute_cost()
+                <= self.window_bytes / app_count as u64;
+        self.in_flight_bytes
+            < self
+                .window_bytes
+                .saturating_mul(1 + u64::from(has_priority))
+            || (app_bytes.is_none() && app_count <= MIN_ACTIVE_APP_COUNT)
+    }
+
+    /// The first that has room or was cancelled.
+    fn take_next_waiter(&mut self) -> Option<Waiter> {
+        let (&key, _) = (self.waiters.iter().take(MAX_SCANNED_WAITER_COUNT))
+            .find(|(_, (request, sender))| sender.is_closed() || self.has_room(request))?;
+        self.waiters.remove(&key)
     }
 
     fn update_window(&mut self, write: &WindowPermit) {
@@ -150,20 +160,17 @@ impl CongestionWindow {
 
     /// Waits for the write's turn. Cancel safe.
     pub(super) async fn acquire_permit(&self, request: WriteRequest) -> WindowPermit {
-        let (sender, receiver) = oneshot::channel();
-        {
+        let receiver = {
             let mut state = self.0.lock();
-            let finish_tag = (state.apps.get(&request.app_id)).map_or(0, |app| app.finish_tag);
-            let start_tag = state.virtual_time.max(finish_tag);
-            if state.waiters.is_empty() && state.has_room(&request) {
-                return self.start_write(&mut state, request, start_tag);
+            if state.has_room(&request) {
+                return self.start_write(&mut state, request);
             }
+            let (sender, receiver) = oneshot::channel();
             state.arrival_count += 1;
-            let is_upload = request.upload_bytes.is_some();
-            let key = (is_upload, start_tag, state.arrival_count);
+            let key = (request.upload_bytes.is_some(), state.arrival_count);
             state.waiters.insert(key, (request, sender));
-        }
-        self.start_waiters();
+            receiver
+        };
         (receiver.await).expect("a waiter is removed only with a permit or after its receiver")
     }
 
@@ -177,18 +184,9 @@ impl CongestionWindow {
         }
     }
 
-    fn start_write(
-        &self,
-        state: &mut WindowState,
-        request: WriteRequest,
-        tag: u64,
-    ) -> WindowPermit {
-        let (cost, app) = (
-            request.compute_cost(),
-            state.apps.entry(request.app_id).or_default(),
-        );
-        (app.write_count, app.finish_tag) = (app.write_count + 1, tag + cost);
-        state.virtual_time = state.virtual_time.max(tag);
+    fn start_write(&self, state: &mut WindowState, request: WriteRequest) -> WindowPermit {
+        let cost = request.compute_cost();
+        *state.apps.entry(request.app_id).or_default() += cost;
         state.in_flight_bytes += cost;
         WindowPermit {
             window: self.clone(),
@@ -200,28 +198,18 @@ impl CongestionWindow {
         }
     }
 
-    fn start_waiters(&self) {
-        loop {
-            let mut state = self.0.lock();
-            // With more apps in flight, a later waiter has room only if the first one has.
-            let scanned_count = match state.apps.len() < MIN_ACTIVE_APP_COUNT {
-                true => usize::MAX,
-                false => 1,
-            };
-            let next = (state.waiters.iter().take(scanned_count))
-                .find(|(_, (request, sender))| sender.is_closed() || state.has_room(request))
-                .map(|(key, _)| *key);
-            let Some((key, (request, sender))) =
-                next.and_then(|key| state.waiters.remove_entry(&key))
-            else {
-                return;
-            };
+    /// Takes the lock from the release, so that no new write overtakes the waiters.
+    fn start_waiters(&self, mut state: MutexGuard<'_, WindowState>) {
+        let mut started = Vec::new();
+        while let Some((request, sender)) = state.take_next_waiter() {
             if !sender.is_closed() {
-                let permit = self.start_write(&mut state, request, key.1);
-                // A permit that cannot be sent is dropped, which takes the lock.
-                drop(state);
-                let _ = sender.send(permit);
+                started.push((sender, self.start_write(&mut state, request)));
             }
+        }
+        // A permit that cannot be sent is dropped, which takes the lock.
+        drop(state);
+        for (sender, permit) in started {
+            let _ = sender.send(permit);
         }
     }
 }
@@ -237,14 +225,14 @@ impl Drop for WindowPermit {
     fn drop(&mut self) {
         let mut state = self.window.0.lock();
         state.update_window(self);
-        state.in_flight_bytes -= self.request.compute_cost();
-        if let Some(app) = state.apps.get_mut(&self.request.app_id) {
-            app.write_count -= 1;
-            if app.write_count == 0 {
-                state.apps.remove(&self.request.app_id);
+        let cost = self.request.compute_cost();
+        state.in_flight_bytes -= cost;
+        if let Entry::Occupied(mut app_bytes) = state.apps.entry(self.request.app_id) {
+            *app_bytes.get_mut() -= cost;
+            if *app_bytes.get() == 0 {
+                app_bytes.remove();
             }
         }
-        drop(state);
-        self.window.start_waiters();
+        self.window.start_waiters(state);
     }
 }

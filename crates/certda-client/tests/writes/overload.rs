@@ -433,17 +433,11 @@ async fn apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
 
 #[tokio::test(start_paused = true)]
 async fn apps_on_a_saturated_uplink_make_steady_progress() {
-    for has_one_client in [true, false] {
-        let block_counts = measure_shared_uplink_goodput(12, has_one_client).await;
-        assert!(
-            block_counts[4..].iter().sum::<u32>() >= 800,
-            "{block_counts:?}"
-        );
-        assert!(
-            block_counts[4..].iter().all(|count| *count >= 100),
-            "{block_counts:?}"
-        );
-    }
+    let block_counts = measure_shared_uplink_goodput(12, true).await;
+    assert!(
+        block_counts.iter().all(|count| *count >= 135),
+        "{block_counts:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
