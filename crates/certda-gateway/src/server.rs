@@ -112,7 +112,8 @@ impl Gateway {
                 let (router, activity) = (router.clone(), Arc::new(activity));
                 connections.spawn(serve_connection(
                     socket,
-address.ip(), self.trusted_proxies.clone(),
+                    address.ip(),
+                    self.trusted_proxies.clone(),
                     router,
                     client_timeout,
                     activity,
@@ -198,7 +199,8 @@ async fn serve_connection(
         (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
         activity.record_request();
         let activity = activity.clone();
-        (router.call(half_close.observe_request(request))).inspect(move |_| activity.record_response())
+        (router.call(half_close.observe_request(request)))
+            .inspect(move |_| activity.record_response())
     });
     let result = {
         let stream =
