@@ -9,8 +9,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// A new connection has this long for the headers of its first request.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection has this long for the headers of its next request. Without it, a full listen backlog
+/// would close every connection after one response.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// From when a connection may be closed, and its index in the order of acceptance.
 type IdleKey = (Instant, u64);
@@ -34,10 +35,7 @@ pub struct ConnectionActivity {
 impl IdleConnections {
     pub fn register_connection(&mut self, close_token: CancellationToken) -> ConnectionActivity {
         self.connection_count += 1;
-        let key = (
-            Instant::now() + FIRST_REQUEST_TIMEOUT,
-            self.connection_count,
-        );
+        let key = (Instant::now() + MIN_IDLE_DURATION, self.connection_count);
         self.table.lock().insert(key, close_token.clone());
         ConnectionActivity {
             table: self.table.clone(),
@@ -71,7 +69,7 @@ impl ConnectionActivity {
 
     pub fn record_response(&self) {
         let mut key = self.key.lock();
-        key.0 = Instant::now();
+        key.0 = Instant::now() + MIN_IDLE_DURATION;
         self.table.lock().insert(*key, self.close_token.clone());
     }
 }
