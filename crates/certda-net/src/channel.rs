@@ -1,6 +1,7 @@
 //! An established TLS connection, with one system call for each message in each direction.
 
 use crate::Permit;
+use crate::channel_socket::ChannelSocket;
 use crate::congestion::{
     LARGE_WRITE_BYTES, WindowStrategy, raise_pacing_rate, select_window_strategy,
 };
@@ -9,7 +10,6 @@ use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
-use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 /// The plaintext that is encrypted for one system call.
@@ -40,9 +40,9 @@ impl SendQueue {
     }
 
     /// Moves the frames of `other`, none of which is partly written, to the end.
-    pub fn append_queue(&mut self, other: Self) {
-        self.byte_count += other.byte_count;
-        self.frames.extend(other.frames);
+    pub fn append_queue(&mut self, other: &mut Self) {
+        self.byte_count += std::mem::take(&mut other.byte_count);
+        self.frames.append(&mut other.frames);
     }
 
     pub fn frame_count(&self) -> usize {
@@ -54,8 +54,8 @@ impl SendQueue {
     }
 }
 
-pub(crate) struct Channel {
-    socket: TcpStream,
+pub(crate) struct Channel<Socket = TcpStream> {
+    socket: Socket,
     tls: rustls::Connection,
     read_buffer: ReadBuffer,
     /// The ciphertext in `read_buffer` that rustls has not taken yet.
@@ -68,8 +68,8 @@ pub(crate) struct Channel {
     window_strategy: WindowStrategy,
 }
 
-impl Channel {
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
+impl<Socket: ChannelSocket> Channel<Socket> {
+    pub fn new(socket: Socket, mut tls: rustls::Connection) -> Self {
         tls.set_buffer_limit(Some(WRITE_BATCH_BYTES));
         Self {
             window_strategy: select_window_strategy(&socket),
@@ -82,6 +82,10 @@ impl Channel {
             received_bytes: 0,
             written_bytes: 0,
         }
+    }
+
+    pub fn socket_mut(&mut self) -> &mut Socket {
+        &mut self.socket
     }
 
     /// The ciphertext bytes that were read from the socket.
@@ -138,35 +142,17 @@ impl Channel {
     /// Fills `read_buffer` with at least one byte.
     fn poll_ciphertext(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.socket.poll_read_ready(context))?;
+            ready!(self.socket.poll_readable(context))?;
             let mut buffer = ReadBuffer::acquire();
-            let mut length = None;
-            let result = self.socket.try_io(Interest::READABLE, || {
-                let (count, _) = rustix::net::recv(
-                    &self.socket,
-                    buffer.as_mut(),
-                    rustix::net::RecvFlags::empty(),
-                )?;
-                length = Some(count);
-                // A short read has emptied the socket. Reporting that clears the readiness, and
-                // saves the read that would return EAGAIN.
-                if count < buffer.as_mut().len() {
-                    return Err(io::ErrorKind::WouldBlock.into());
+            match self.socket.receive_bytes(buffer.as_mut()) {
+                Ok(0) => return Poll::Ready(Err(create_closed_error())),
+                Ok(length) => {
+                    (self.read_buffer, self.unprocessed) = (buffer, 0..length);
+                    self.received_bytes += length as u64;
+                    return Poll::Ready(Ok(()));
                 }
-                Ok(())
-            });
-            if let Some(length @ 1..) = length {
-                self.read_buffer = buffer;
-                self.unprocessed = 0..length;
-                self.received_bytes += length as u64;
-                return Poll::Ready(Ok(()));
-            }
-            match result {
-                _ if length.is_some() => return Poll::Ready(Err(create_closed_error())),
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
-                    return Poll::Ready(Err(error));
-                }
-                _ => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Poll::Ready(Err(error)),
             }
         }
     }
@@ -182,7 +168,7 @@ impl Channel {
             self.encrypt_batch(queue)?;
         }
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
+            match self.tls.write_tls(&mut SocketWriter(&mut self.socket)) {
                 Ok(byte_count) => self.written_bytes += byte_count as u64,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 Err(error) => return Err(error),
@@ -202,7 +188,7 @@ impl Channel {
             if self.write_batch(queue)? {
                 return Poll::Ready(Ok(()));
             }
-            ready!(self.socket.poll_write_ready(context))?;
+            ready!(self.socket.poll_writable(context))?;
         }
         context.waker().wake_by_ref();
         Poll::Pending
@@ -233,7 +219,7 @@ impl Channel {
         self.tls.send_close_notify();
         self.write_batch(&mut SendQueue::default())?;
         rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Write)?;
-        tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await?;
+        tokio::io::copy(&mut self.socket.into_stream()?, &mut tokio::io::sink()).await?;
         Ok(())
     }
 }
@@ -242,24 +228,15 @@ fn create_closed_error() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer")
 }
 
-/// Sends without waiting. Unlike `writev`, `sendmsg` never raises SIGPIPE.
-struct SocketWriter<'socket>(&'socket TcpStream);
+struct SocketWriter<'socket, Socket>(&'socket mut Socket);
 
-impl Write for SocketWriter<'_> {
+impl<Socket: ChannelSocket> Write for SocketWriter<'_, Socket> {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(buffer)])
     }
 
     fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.try_io(Interest::WRITABLE, || {
-            let flags = rustix::net::SendFlags::NOSIGNAL;
-            Ok(rustix::net::sendmsg(
-                self.0,
-                buffers,
-                &mut Default::default(),
-                flags,
-            )?)
-        })
+        self.0.send_bytes(buffers)
     }
 
     fn flush(&mut self) -> io::Result<()> {

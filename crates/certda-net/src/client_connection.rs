@@ -1,6 +1,7 @@
 //! The client's end of one connection: authentication, and matching responses to calls.
 
 use crate::channel::{Channel, SendQueue};
+use crate::channel_socket::PolledSocket;
 use crate::heartbeat::{HEARTBEAT_REQUEST_ID, SILENCE_TIMEOUT, SilenceDetector};
 use crate::link::PoolContext;
 use crate::replies::ReplySender;
@@ -89,7 +90,7 @@ pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
 }
 
 pub(crate) struct ClientConnection {
-    pub channel: Channel,
+    pub channel: Channel<PolledSocket>,
     context: Arc<PoolContext>,
     decoder: FrameDecoder<ResponseHeader>,
     binding: ChannelBinding,
@@ -98,11 +99,15 @@ pub(crate) struct ClientConnection {
     refused_authentications: BTreeMap<Option<AppId>, (IndexedCredential, Refusal)>,
     is_authenticated: bool,
     window_warmer: WindowWarmer,
-    silence_detector: SilenceDetector,
+    pub silence_detector: SilenceDetector,
 }
 
 impl ClientConnection {
-    pub fn new(context: Arc<PoolContext>, channel: Channel, binding: ChannelBinding) -> Self {
+    pub fn new(
+        context: Arc<PoolContext>,
+        channel: Channel<PolledSocket>,
+        binding: ChannelBinding,
+    ) -> Self {
         Self {
             window_warmer: WindowWarmer::new(channel.window_strategy()),
             silence_detector: SilenceDetector::default(),
@@ -140,7 +145,7 @@ impl ClientConnection {
     ) -> Result<(), CallError> {
         for _ in 0..MAX_STEPS_PER_POLL {
             let Poll::Ready(plaintext) = self.channel.poll_plaintext(context) else {
-                return self.check_silence(context, calls);
+                return self.check_silence(calls);
             };
             let plaintext = plaintext.map_err(|error| CallError::Unreachable {
                 cause: error.to_string(),
@@ -164,19 +169,9 @@ impl ClientConnection {
         Ok(())
     }
 
-    /// Returns whether the connection's task must be woken.
-    pub fn record_call(&mut self) -> bool {
-        self.silence_detector.record_call()
-    }
-
-    fn check_silence(
-        &mut self,
-        context: &mut Context<'_>,
-        calls: &PendingCalls,
-    ) -> Result<(), CallError> {
-        let received_bytes = self.channel.received_bytes();
-        let detector = &mut self.silence_detector;
-        if (detector.poll_timeout(context, received_bytes, !calls.is_empty())).is_ready() {
+    fn check_silence(&mut self, calls: &PendingCalls) -> Result<(), CallError> {
+        (self.silence_detector).record_read(self.channel.received_bytes(), !calls.is_empty());
+        if self.silence_detector.has_timed_out() {
             let cause = format!("no response or heartbeat within {SILENCE_TIMEOUT:?}");
             return Err(CallError::Unreachable { cause });
         }

@@ -5,9 +5,8 @@
 //! `journal/tcp-idle-restart.md`.
 
 use rustix::net::sockopt::set_tcp_congestion;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
-use tokio::net::TcpStream;
 
 /// Below this round-trip time, the delay that a strategy saves is not worth its system calls.
 const MIN_DISTANT_RTT: Duration = Duration::from_millis(10);
@@ -29,7 +28,7 @@ pub(crate) enum WindowStrategy {
 }
 
 /// Switches `socket` to BBR if that is permitted, and chooses by the handshake's round-trip time.
-pub(crate) fn select_window_strategy(socket: &TcpStream) -> WindowStrategy {
+pub(crate) fn select_window_strategy(socket: &impl AsFd) -> WindowStrategy {
     let rtt = Duration::from_micros(get_tcp_info(socket).tcpi_min_rtt.into());
     let uses_bbr = set_tcp_congestion(socket, "bbr").is_ok();
     if rtt < MIN_DISTANT_RTT {
@@ -47,7 +46,7 @@ pub(crate) fn select_window_strategy(socket: &TcpStream) -> WindowStrategy {
 /// BBR paces at 2.89 times the delivery rate, which for one fragment a round trip reflects the
 /// application and not the link. A restart sets the rate to 2.89 windows a round trip instead. The
 /// window itself, and the reaction to loss, are unchanged.
-pub(crate) fn raise_pacing_rate(socket: &TcpStream) {
+pub(crate) fn raise_pacing_rate(socket: &impl AsFd) {
     let info = get_tcp_info(socket);
     let bytes_per_rtt = info.tcpi_pacing_rate.saturating_mul(info.tcpi_rtt.into()) / 1_000_000;
     let window_bytes = u64::from(info.tcpi_snd_cwnd) * u64::from(info.tcpi_snd_mss);
@@ -58,13 +57,13 @@ pub(crate) fn raise_pacing_rate(socket: &TcpStream) {
 }
 
 /// Fields that the kernel does not report are zero.
-fn get_tcp_info(socket: &TcpStream) -> libc::tcp_info {
+fn get_tcp_info(socket: &impl AsFd) -> libc::tcp_info {
     let mut length = libc::socklen_t::try_from(size_of::<libc::tcp_info>()).unwrap_or(0);
     // SAFETY: `tcp_info` consists of integers, so any bytes are valid. The descriptor is open, and
     // the kernel writes at most `length` bytes.
     unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
-        let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
+        let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
         libc::getsockopt(
             descriptor,
             libc::IPPROTO_TCP,

@@ -7,13 +7,13 @@ use crate::channel::{Channel, SendQueue};
 use crate::{ResponseHeader, encode_frame};
 use certda_core::Response;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::Context;
 use std::time::Duration;
 use tokio::time::{Sleep, sleep};
 
 pub(crate) const HEARTBEAT_REQUEST_ID: u64 = u64::MAX;
 /// A busy validator is silent for at most two intervals.
-const INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
 /// Intervals are counted, so that a pause of the client itself is only one.
 const MAX_SILENT_INTERVALS: u32 = 6;
 pub(crate) const SILENCE_TIMEOUT: Duration = INTERVAL.saturating_mul(MAX_SILENT_INTERVALS);
@@ -60,11 +60,10 @@ impl HeartbeatSender {
     }
 }
 
-/// The client's side.
+/// The client's side. One timer serves all connections of a pool.
 #[derive(Default)]
 pub(crate) struct SilenceDetector {
-    timer: Option<Pin<Box<Sleep>>>,
-    /// The channel's count at the last poll.
+    /// The channel's count at the last read.
     received_bytes: u64,
     /// A call, which may have been abandoned, has been pending since the last received byte.
     is_response_due: bool,
@@ -72,32 +71,25 @@ pub(crate) struct SilenceDetector {
 }
 
 impl SilenceDetector {
-    /// Returns whether [`Self::poll_timeout`] must be called to start the timer.
-    pub fn record_call(&mut self) -> bool {
+    pub fn record_call(&mut self) {
         self.is_response_due = true;
-        self.timer.is_none()
     }
 
-    /// Ready once a response has been due for [`SILENCE_TIMEOUT`], and `received_bytes` is unchanged.
-    pub fn poll_timeout(
-        &mut self,
-        context: &mut Context<'_>,
-        received_bytes: u64,
-        has_pending_calls: bool,
-    ) -> Poll<()> {
+    pub fn record_read(&mut self, received_bytes: u64, has_pending_calls: bool) {
         if std::mem::replace(&mut self.received_bytes, received_bytes) != received_bytes {
             (self.is_response_due, self.silent_interval_count) = (false, 0);
         }
         self.is_response_due |= has_pending_calls;
-        while self.silent_interval_count < MAX_SILENT_INTERVALS {
-            if self.timer.is_none() && !self.is_response_due {
-                return Poll::Pending;
-            }
-            let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(INTERVAL)));
-            ready!(timer.as_mut().poll(context));
-            self.timer = None;
-            self.silent_interval_count += u32::from(self.is_response_due);
-        }
-        Poll::Ready(())
+    }
+
+    /// Must be called once for each [`INTERVAL`], for as long as it returns `true`.
+    pub fn count_interval(&mut self) -> bool {
+        self.silent_interval_count += u32::from(self.is_response_due);
+        self.is_response_due
+    }
+
+    /// Whether a response has been due for [`SILENCE_TIMEOUT`] without a received byte.
+    pub fn has_timed_out(&self) -> bool {
+        self.silent_interval_count >= MAX_SILENT_INTERVALS
     }
 }

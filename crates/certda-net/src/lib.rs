@@ -4,6 +4,7 @@
 //! [`Environment`], so the simulation runs the same code as production.
 
 mod channel;
+mod channel_socket;
 mod client_connection;
 mod congestion;
 mod connection_table;
@@ -15,6 +16,8 @@ mod header;
 mod header_check;
 mod heartbeat;
 mod link;
+mod poll_schedule;
+mod poller;
 mod pool;
 mod process;
 mod randomness;

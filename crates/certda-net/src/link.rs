@@ -1,25 +1,26 @@
 //! A client's relation to one validator: the request queue, connection attempts and backoff.
 //!
-//! A task exists only while the link is connecting or connected. After a failure, the first request
+//! A task exists only while the link is connecting or connected. It sleeps through a healthy write:
+//! the caller writes to the socket, and the pool's poller reads from it. After a failure, the first request
 //! past the backoff starts the next attempt, so idle clients do not poll a validator that is down.
 
 use crate::channel::{Channel, SendQueue};
+use crate::channel_socket::PolledSocket;
 use crate::client_connection::{
     ClientConnection, IndexedCredential, PendingCall, PendingCalls, decode_payload,
     get_principal_key,
 };
+use crate::poller::Poller;
 use crate::replies::ReplySender;
 use crate::tls::open_raw_stream;
-use crate::{
-    AppIndex, CallError, MAX_NOTIFICATION_DELAY, RequestHeader, SharedRequest, classify_request,
-    encode_frame,
-};
+use crate::{AppIndex, CallError, RequestHeader, SharedRequest, classify_request, encode_frame};
 use borsh::BorshSerialize;
 use certda_core::{
     AppId, Credential, Ed25519PublicKey, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request,
     Response, ValidatorInfo, compute_max_response_bytes,
 };
 use parking_lot::Mutex;
+use rustix::event::epoll::EventFlags;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::future::poll_fn;
@@ -38,6 +39,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUEUED_FRAMES: usize = 8192;
 /// More would not fit in one system call with the next request.
 const MAX_DEFERRED_FRAMES: usize = 31;
+/// Sharing a system call saves little of the cost of more bytes, which are in the cache now.
+const MAX_DEFERRED_BYTES: usize = 12 << 10;
 /// The queue holds this many fragments of the largest blob.
 const MAX_QUEUED_LARGE_FRAMES: usize = 4;
 /// Holds a burst of 1,000 fragments of 16 KB, as a gateway sends them.
@@ -49,7 +52,8 @@ pub(crate) struct PoolContext {
     pub max_response_bytes: usize,
     pub received_bytes: AtomicU64,
     max_queue_bytes: usize,
-    pub runtime: tokio::runtime::Handle,
+    runtime: tokio::runtime::Handle,
+    pub poller: Poller,
 }
 
 /// The most bytes that a connection pool queues for one validator.
@@ -68,12 +72,15 @@ impl PoolContext {
             received_bytes: AtomicU64::new(0),
             max_queue_bytes: compute_max_queue_bytes(network),
             runtime: tokio::runtime::Handle::current(),
+            poller: Poller::default(),
         }
     }
 }
 
 pub(crate) struct Link {
     context: Arc<PoolContext>,
+    /// Among the links of the pool.
+    index: usize,
     address: String,
     identity_key: Ed25519PublicKey,
     next_request_id: AtomicU64,
@@ -84,7 +91,7 @@ pub(crate) struct Link {
 struct LinkState {
     phase: Phase,
     queue: SendQueue,
-    /// One-way frames that follow `queue`, and enter it with the next request or flush.
+    /// Frames that follow `queue`, and enter it with the next request or flush.
     deferred_frames: SendQueue,
     /// When the first of `deferred_frames` is due.
     flush_deadline: Option<Instant>,
@@ -92,6 +99,8 @@ struct LinkState {
     credentials: BTreeMap<Option<AppId>, IndexedCredential>,
     backoff: Duration,
     task_waker: Option<Waker>,
+    /// Met by the poller. The task ends with it.
+    error: Option<CallError>,
     /// Set when the pool is dropped.
     close_deadline: Option<Instant>,
 }
@@ -109,9 +118,10 @@ enum Phase {
 }
 
 impl Link {
-    pub fn new(context: Arc<PoolContext>, validator: &ValidatorInfo) -> Self {
+    pub fn new(context: Arc<PoolContext>, index: usize, validator: &ValidatorInfo) -> Self {
         Self {
             context,
+            index,
             address: validator.address.clone(),
             identity_key: validator.identity_key,
             next_request_id: AtomicU64::new(0),
@@ -154,8 +164,9 @@ impl Link {
     ) -> Result<Call, CallError> {
         let (sender, receiver) = oneshot::channel();
         let call = PendingCall::Future { sender, permit };
-        let request_id =
-            self.send_frame(self.encode_request(request, request, false), Some(call))?;
+        let frame = self.encode_request(request, request, false);
+        let request_id = self.send_frame(frame, Some(call), None)?;
+        self.context.poller.schedule.begin_single_call();
         Ok(Call {
             link: Some(self.clone()),
             request_id,
@@ -169,10 +180,11 @@ impl Link {
         request: &SharedRequest,
         fragment: Option<Fragment>,
         sender: ReplySender,
+        deadline: Option<Instant>,
     ) -> Result<u64, CallError> {
         let frame =
             self.encode_request(request.request(), &request.create_payload(fragment), false);
-        self.send_frame(frame, Some(PendingCall::Shared(sender)))
+        self.send_frame(frame, Some(PendingCall::Shared(sender)), deadline)
     }
 
     /// Discards the response when it arrives.
@@ -184,37 +196,52 @@ impl Link {
         }
     }
 
-    pub fn send_one_way(self: &Arc<Self>, request: &SharedRequest) {
+    pub fn send_one_way(self: &Arc<Self>, request: &SharedRequest, deadline: Option<Instant>) {
         let frame = self.encode_request(request.request(), &request.create_payload(None), true);
         // A one-way request has no report of a failure.
-        let _ = self.send_frame(frame, None);
+        let _ = self.send_frame(frame, None, deadline);
     }
 
-    /// The caller must call [`Self::flush_due_frames`] later.
-    pub fn send_deferred(self: &Arc<Self>, request: &SharedRequest) {
+    /// Writes the deferred frames if they are due at `now`.
+    pub fn flush_due_frames(&self, now: Instant) {
         let mut state = self.state.lock();
-        // Behind queued frames it shares a write anyway, and the limits of the queue apply.
-        if !matches!(state.phase, Phase::Connected(_))
-            || state.queue.frame_count() > 0
-            || state.deferred_frames.frame_count() >= MAX_DEFERRED_FRAMES
-        {
-            drop(state);
-            return self.send_one_way(request);
-        }
-        let frame = self.encode_request(request.request(), &request.create_payload(None), true);
-        let bytes = frame.finish_header(&state);
-        state.deferred_frames.push_frame(bytes, None);
-        (state.flush_deadline).get_or_insert_with(|| Instant::now() + MAX_NOTIFICATION_DELAY);
-    }
-
-    /// Writes the deferred frames if they are due, and returns their deadline otherwise.
-    pub fn flush_due_frames(&self) -> Option<Instant> {
-        let mut state = self.state.lock();
-        if state.flush_deadline? <= Instant::now() {
+        if state.flush_deadline.is_some_and(|deadline| deadline <= now) {
             state.queue_deferred_frames();
             state.write_directly();
         }
-        state.flush_deadline
+    }
+
+    /// Reads and writes on the caller's thread if `is_inline`, and otherwise on the link's task.
+    pub fn handle_event(&self, flags: EventFlags, is_inline: bool) {
+        let mut state = self.state.lock();
+        let Phase::Connected(connection) = &mut state.phase else {
+            return;
+        };
+        connection.channel.socket_mut().record_event(flags);
+        let is_inline = is_inline && state.close_deadline.is_none() && state.error.is_none();
+        // With the task's waker, timers and work beyond the limits of one poll pass to the task.
+        let Some(waker) = state.task_waker.take_if(|_| is_inline) else {
+            return state.wake_task();
+        };
+        let result = self.poll_flush(&mut state, &mut Context::from_waker(&waker));
+        if let Poll::Ready(Err(error)) = result {
+            state.error = Some(error);
+            waker.wake_by_ref();
+        }
+        state.task_waker = Some(waker);
+    }
+
+    /// Counts one heartbeat interval, and returns whether a response is due.
+    pub fn count_silent_interval(&self) -> bool {
+        let mut state = self.state.lock();
+        let Phase::Connected(connection) = &mut state.phase else {
+            return false;
+        };
+        let is_response_due = connection.silence_detector.count_interval();
+        if connection.silence_detector.has_timed_out() {
+            state.wake_task();
+        }
+        is_response_due
     }
 
     pub fn close(&self) {
@@ -244,10 +271,12 @@ impl Link {
         }
     }
 
+    /// A small frame may wait for a later one until `deadline`, which the pool's schedule has issued.
     fn send_frame(
         self: &Arc<Self>,
         frame: RequestFrame,
         call: Option<PendingCall>,
+        deadline: Option<Instant>,
     ) -> Result<u64, CallError> {
         let mut state = self.state.lock();
         let (request_id, frame) = (frame.request_id, frame.finish_header(&state));
@@ -261,11 +290,19 @@ impl Link {
         let needs_task = state.begin_connecting()?;
         if let Some(call) = call {
             state.calls.insert(request_id, call);
-            if let Phase::Connected(connection) = &mut state.phase
-                && connection.record_call()
-            {
-                state.wake_task();
+            if let Phase::Connected(connection) = &mut state.phase {
+                connection.silence_detector.record_call();
+                self.context.poller.schedule.start_silence_checks();
             }
+        }
+        // The time is read under the lock, so the poller's pass at `deadline` finds the frame.
+        if let Some(deadline) = deadline
+            && state.can_defer_frame(frame.len())
+            && Instant::now() < deadline
+        {
+            state.deferred_frames.push_frame(frame, None);
+            state.flush_deadline = Some(state.flush_deadline.unwrap_or(deadline).min(deadline));
+            return Ok(request_id);
         }
         state.queue_deferred_frames();
         state.queue.push_frame(frame, None);
@@ -302,15 +339,21 @@ impl Link {
             .await
             .map_err(|error| self.create_unreachable_error(error))?;
         let (socket, tls) = stream.into_inner();
-        let channel = Channel::new(socket, tls.into());
-        let mut connection = ClientConnection::new(self.context.clone(), channel, binding);
+        let socket = PolledSocket::from_stream(socket);
+        let socket = socket.map_err(|error| self.create_unreachable_error(error))?;
+        // Held from the registration on, so that the socket's first event finds the connection.
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let requests = std::mem::take(&mut state.queue);
+        (self.context.poller.register_socket(&socket, self.index))
+            .map_err(|error| self.create_unreachable_error(error))?;
+        let channel = Channel::new(socket, tls.into());
+        let mut connection = ClientConnection::new(self.context.clone(), channel, binding);
+        self.context.poller.schedule.start_silence_checks();
+        let mut requests = std::mem::take(&mut state.queue);
         for credential in state.credentials.values() {
             connection.queue_authentication(credential.clone(), &mut state.queue);
         }
-        state.queue.append_queue(requests);
+        state.queue.append_queue(&mut requests);
         state.phase = Phase::Connected(Box::new(connection));
         Ok(())
     }
@@ -340,6 +383,7 @@ impl Link {
         let Phase::Connected(connection) = &mut state.phase else {
             return Poll::Ready(Ok(()));
         };
+        state.error.take().map_or(Ok(()), Err)?;
         // Reading comes first, so that a refusal sent before a close is not lost to a write error.
         connection
             .receive_responses(context, &mut state.calls, &mut state.queue)
@@ -404,10 +448,18 @@ impl LinkState {
         }
     }
 
+    /// Behind queued frames it shares a write anyway.
+    fn can_defer_frame(&self, frame_bytes: usize) -> bool {
+        matches!(self.phase, Phase::Connected(_))
+            && self.queue.frame_count() == 0
+            && self.deferred_frames.frame_count() < MAX_DEFERRED_FRAMES
+            && self.deferred_frames.byte_count() + frame_bytes <= MAX_DEFERRED_BYTES
+    }
+
     fn queue_deferred_frames(&mut self) {
-        self.flush_deadline = None;
-        self.queue
-            .append_queue(std::mem::take(&mut self.deferred_frames));
+        if self.flush_deadline.take().is_some() {
+            self.queue.append_queue(&mut self.deferred_frames);
+        }
     }
 
     /// Writes on the caller's thread, which saves a wake-up. The task takes over what remains, and
@@ -473,7 +525,7 @@ impl Drop for LinkTask {
             error: self.error.clone(),
         };
         (state.queue, state.deferred_frames, state.flush_deadline) = Default::default();
-        state.task_waker = None;
+        (state.task_waker, state.error) = (None, None);
         let calls = std::mem::take(&mut state.calls);
         drop(state);
         for call in calls.into_values() {
@@ -501,7 +553,9 @@ impl Future for Call {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = ready!(Pin::new(&mut self.receiver).poll(context));
-        self.link = None;
+        if let Some(link) = self.link.take() {
+            link.context.poller.schedule.end_single_call();
+        }
         let payload = result.map_err(|error| CallError::Unreachable {
             cause: error.to_string(),
         })??;
@@ -513,6 +567,7 @@ impl Drop for Call {
     fn drop(&mut self) {
         if let Some(link) = &self.link {
             link.abandon_call(self.request_id);
+            link.context.poller.schedule.end_single_call();
         }
     }
 }

@@ -1,17 +1,13 @@
 //! One lazily opened, self-reconnecting TLS connection to each validator.
 
 use crate::link::{Link, PoolContext};
-use crate::{
-    CallError, MAX_NOTIFICATION_DELAY, Replies, ReplyTag, SharedRequest, SharedTransport, Transport,
-};
+use crate::{CallError, Replies, ReplyTag, SharedRequest, SharedTransport, Transport};
 use certda_core::{Credential, Fragment, Network, Request, Response, ValidatorIndex};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
 
 /// Connects over TCP and TLS, on the current tokio runtime. Dropping the last handle closes the
 /// connections, after a bounded attempt to deliver the queued requests.
@@ -36,26 +32,22 @@ pub fn create_bounded_pool(network: &Network, max_call_count: usize) -> SharedTr
 
 fn create_pool(network: &Network, call_windows: Vec<Arc<Semaphore>>) -> SharedTransport {
     let context = Arc::new(PoolContext::new(network));
-    let links = network
-        .validators()
-        .iter()
-        .map(|validator| Arc::new(Link::new(context.clone(), validator)))
+    let links: Vec<_> = (network.validators().iter().enumerate())
+        .map(|(index, validator)| Arc::new(Link::new(context.clone(), index, validator)))
         .collect();
+    context.poller.start(&links);
     Arc::new(ConnectionPool {
         context,
         links,
         call_windows,
-        is_flush_scheduled: Arc::default(),
     })
 }
 
 struct ConnectionPool {
     context: Arc<PoolContext>,
-    links: Arc<[Arc<Link>]>,
+    links: Vec<Arc<Link>>,
     /// A permit for each unanswered call, by validator index. Empty if their number has no bound.
     call_windows: Vec<Arc<Semaphore>>,
-    /// One timer serves the deferred notifications of all links.
-    is_flush_scheduled: Arc<Mutex<bool>>,
 }
 
 impl ConnectionPool {
@@ -65,27 +57,6 @@ impl ConnectionPool {
         link.ok_or_else(|| CallError::Unreachable {
             cause: format!("validator index {validator} is not below the validator count {count}"),
         })
-    }
-
-    /// Starts the task that flushes each link at its deadline. It ends once no frame is deferred.
-    fn schedule_flush(&self) {
-        if std::mem::replace(&mut *self.is_flush_scheduled.lock(), true) {
-            return;
-        }
-        let (links, is_scheduled) = (self.links.clone(), self.is_flush_scheduled.clone());
-        let mut next_deadline = Some(Instant::now() + MAX_NOTIFICATION_DELAY);
-        self.context.runtime.spawn(async move {
-            while let Some(deadline) = next_deadline {
-                sleep_until(deadline).await;
-                // Held during the pass, so that a frame which the pass misses starts a new task.
-                let mut is_scheduled = is_scheduled.lock();
-                next_deadline = links
-                    .iter()
-                    .filter_map(|link| link.flush_due_frames())
-                    .min();
-                *is_scheduled = next_deadline.is_some();
-            }
-        });
     }
 }
 
@@ -121,7 +92,7 @@ impl Transport for ConnectionPool {
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
         if let Ok(link) = self.get_link(validator) {
-            link.send_one_way(&SharedRequest::new(request.clone()));
+            link.send_one_way(&SharedRequest::new(request.clone()), None);
         }
     }
 
@@ -134,8 +105,9 @@ impl Transport for ConnectionPool {
     ) {
         match self.get_link(tag.validator) {
             Ok(link) if self.call_windows.is_empty() => {
+                let deadline = replies.join_schedule(&self.context.poller.schedule);
                 replies.add_link_call(tag, link, |sender| {
-                    link.send_shared(request, fragment, sender)
+                    link.send_shared(request, fragment, sender, deadline)
                 });
             }
             _ => replies.add_future(
@@ -149,16 +121,10 @@ impl Transport for ConnectionPool {
         &self,
         validators: &mut dyn Iterator<Item = ValidatorIndex>,
         request: &SharedRequest,
-        is_deferred: bool,
     ) {
+        let deadline = self.context.poller.schedule.select_notification_deadline();
         for link in validators.filter_map(|validator| self.get_link(validator).ok()) {
-            match is_deferred {
-                true => link.send_deferred(request),
-                false => link.send_one_way(request),
-            }
-        }
-        if is_deferred {
-            self.schedule_flush();
+            link.send_one_way(request, deadline);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use crate::CallError;
 use crate::link::Link;
+use crate::poll_schedule::{Broadcast, PollSchedule};
 use borsh::BorshSerialize;
 use certda_core::{Fragment, Request, Response, ValidatorIndex, encode};
 use futures::future::BoxFuture;
@@ -84,11 +85,22 @@ pub struct Reply {
 }
 
 #[derive(Default)]
-struct Inbox {
+pub(crate) struct Inbox {
     /// Each with its index in `Replies::link_calls`.
     replies: Vec<(usize, Reply)>,
     wake_count: usize,
     waker: Option<Waker>,
+    is_background: bool,
+    /// Set by the first request that a pool sends.
+    pub broadcast: Option<Broadcast>,
+}
+
+impl Inbox {
+    /// The replies that must still arrive before the task is woken. `None` if none is urgent.
+    pub fn count_missing_replies(&self) -> Option<usize> {
+        (self.waker.is_some() && !self.is_background)
+            .then(|| self.wake_count.saturating_sub(self.replies.len()))
+    }
 }
 
 /// Where a link puts one reply.
@@ -101,9 +113,11 @@ pub(crate) struct ReplySender {
 impl ReplySender {
     pub fn send_reply(self, result: Result<Response, CallError>) {
         let (is_error, mut inbox) = (result.is_err(), self.inbox.lock());
-        inbox
-            .replies
-            .push((self.index, create_reply(self.tag, result)));
+        let reply = create_reply(self.tag, result);
+        if let Some(broadcast) = &mut inbox.broadcast {
+            broadcast.record_reply(reply.received_at);
+        }
+        inbox.replies.push((self.index, reply));
         if (is_error || inbox.replies.len() >= inbox.wake_count)
             && let Some(waker) = inbox.waker.take()
         {
@@ -128,6 +142,8 @@ pub struct Replies {
     inbox: Arc<Mutex<Inbox>>,
     /// The link and the request id, until the reply is taken.
     link_calls: Vec<Option<(Arc<Link>, u64)>>,
+    /// The pool's schedule, and until when the requests may wait for others.
+    schedule: Option<(Arc<PollSchedule>, Option<Instant>)>,
     /// Those of a transport that has only futures.
     future_calls: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
@@ -139,6 +155,17 @@ impl Replies {
         call: impl Future<Output = Result<Response, CallError>> + Send + 'static,
     ) {
         (self.future_calls).push(call.map(move |result| create_reply(tag, result)).boxed());
+    }
+
+    /// Lets the remaining replies wait for a few milliseconds, so that more share a wake-up.
+    pub fn lower_priority(&self) {
+        self.inbox.lock().is_background = true;
+    }
+
+    /// Returns until when a request may wait to share a system call.
+    pub(crate) fn join_schedule(&mut self, schedule: &Arc<PollSchedule>) -> Option<Instant> {
+        let join = || (schedule.clone(), schedule.add_broadcast(&self.inbox));
+        self.schedule.get_or_insert_with(join).1
     }
 
     /// `send` queues the request on `link`, and returns its id.
@@ -175,6 +202,9 @@ impl Replies {
         inbox.wake_count = wake_count;
         inbox.waker = replies.is_empty().then(|| context.waker().clone());
         drop(inbox);
+        if let Some((schedule, _)) = self.schedule.as_ref().filter(|_| replies.is_empty()) {
+            schedule.limit_pause(&self.inbox);
+        }
         while let Poll::Ready(Some(reply)) = self.future_calls.poll_next_unpin(context) {
             replies.push(reply);
         }
@@ -187,6 +217,9 @@ impl Replies {
 
 impl Drop for Replies {
     fn drop(&mut self) {
+        if let Some((schedule, _)) = &self.schedule {
+            schedule.remove_broadcast(&self.inbox);
+        }
         for (link, request_id) in self.link_calls.iter().flatten() {
             link.abandon_call(*request_id);
         }

@@ -53,13 +53,12 @@ pub trait Transport: Send + Sync + 'static {
     /// Queues `request` one-way: there is no response, and no report of a failure.
     fn notify(&self, validator: ValidatorIndex, request: &Request);
 
-    /// [`Self::notify`] for each of `validators`. If `is_deferred`, `request` may wait up to
+    /// [`Self::notify`] for each of `validators`. On a busy transport, `request` may wait up to
     /// [`MAX_NOTIFICATION_DELAY`] to share a system call, and a wake-up, with the next request.
     fn notify_all(
         &self,
         validators: &mut dyn Iterator<Item = ValidatorIndex>,
         request: &SharedRequest,
-        _is_deferred: bool,
     ) {
         validators.for_each(|validator| self.notify(validator, request.request()));
     }

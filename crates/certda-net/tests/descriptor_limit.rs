@@ -14,6 +14,7 @@ async fn exhausted_descriptors_evict_one_idle_connection() {
     let fixture = Fixture::start();
     let mut idle_streams = [fixture.open_stream().await, fixture.open_stream().await];
     wait_until(|| fixture.service.count_sessions() == 2).await;
+    let pool = fixture.create_pool();
     let original_limit = getrlimit(Resource::Nofile);
     setrlimit(
         Resource::Nofile,
@@ -27,7 +28,6 @@ async fn exhausted_descriptors_evict_one_idle_connection() {
     // The client's socket takes this descriptor, and none is left for the server's.
     files.pop();
 
-    let pool = fixture.create_pool();
     assert_eq!(
         pool.call(VALIDATOR, &PLAIN_REQUEST).await,
         Ok(Response::Done)

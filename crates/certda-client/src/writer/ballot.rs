@@ -104,7 +104,6 @@ pub(super) async fn certify_header(
     };
     let exchange =
         Exchange::new(context, fragments, create_request).in_chain(header.sequence, None);
-    context.submissions.record_proposal(Instant::now());
     // Its signers need no copy. A predecessor that is not submitted yet is awaited by the validators.
     if let Some(ancestor) = context.submissions.find_ancestor(header.sequence)
         && header.is_successor_of(ancestor.subject.state_header())
@@ -232,6 +231,7 @@ impl Ballot {
                 tracing::debug!(app_id = %context.app_id, latency_ms, "reached a quorum");
                 context.observations.lock().quorum_latency = latency;
                 self.exchange.limit_retries();
+                self.exchange.lower_priority();
                 return Ok(certificate);
             }
         }

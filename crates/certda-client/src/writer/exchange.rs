@@ -23,14 +23,15 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Queuing a larger fragment takes long enough that other tasks run between two validators.
 const MAX_UNINTERRUPTED_FRAGMENT_BYTES: usize = 64 << 10;
 
-/// Until then, acceptances wake the task only once they are enough. Later each one does, so that the
-/// error of a call that times out counts them all.
-const BATCHING_PERIOD: Duration = Duration::from_millis(100);
+/// Until then, acceptances wake the task only once they are enough, and at each interval. Later each
+/// one does. So the error of a call that times out counts them.
+const BATCHING_PERIOD: Duration = Duration::from_secs(2);
+const BATCHING_INTERVAL: Duration = Duration::from_millis(100);
 
 type CreateRequest = Box<dyn Fn(&Context, Timestamp) -> Request + Send>;
 type Pending<T> = Fuse<BoxFuture<'static, T>>;
@@ -191,6 +192,11 @@ impl Exchange {
         self.collector().limit_retries();
     }
 
+    /// For an exchange that no call waits for.
+    pub fn lower_priority(&self) {
+        self.attempt.replies.lower_priority();
+    }
+
     /// Returns once `count` validators have accepted in one attempt. Cancel safe.
     pub async fn collect_acceptances(&mut self, count: usize) -> Result<(), Interruption> {
         while self.collector().accepted_count() < count {
@@ -226,17 +232,15 @@ impl Exchange {
             let wake_count = target_count.saturating_sub(collector.accepted_count());
             (collector.find_next_due_time(), wake_count)
         };
-        let batch_end =
-            Some(self.attempt.started_at + BATCHING_PERIOD).filter(|end| *end > Instant::now());
-        let wake_count = batch_end.map_or(0, |_| wake_count);
-        let wake_at = [due_at, self.attempt.ends_at, batch_end, deadline]
+        let batch_end = self.attempt.started_at + BATCHING_PERIOD;
+        let wake_at = [due_at, self.attempt.ends_at, deadline]
             .into_iter()
             .flatten()
             .min();
         let replies = &mut self.attempt.replies;
         tokio::select! {
             biased;
-            replies = poll_fn(|waker| replies.poll_replies(waker, wake_count)) => {
+            replies = wait_for_replies(replies, wake_count, batch_end) => {
                 return self.handle_replies(replies);
             }
             blob = &mut self.blob_fetch => {
@@ -468,6 +472,16 @@ impl Exchange {
         self.attempt = Attempt::new(context, &self.create_request, attempt.index.wrapping_add(1));
         self.collector().restart_count(Instant::now());
     }
+}
+
+async fn wait_for_replies(replies: &mut Replies, count: usize, batch_end: Instant) -> Vec<Reply> {
+    while Instant::now() < batch_end {
+        let batch = poll_fn(|waker| replies.poll_replies(waker, count));
+        if let Ok(batch) = timeout(BATCHING_INTERVAL, batch).await {
+            return batch;
+        }
+    }
+    poll_fn(|waker| replies.poll_replies(waker, 0)).await
 }
 
 async fn read_blob(

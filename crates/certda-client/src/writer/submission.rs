@@ -2,12 +2,11 @@
 
 use crate::Client;
 use certda_core::{Certificate, Request, Subject, Timestamp};
-use certda_net::{MAX_NOTIFICATION_DELAY, SharedRequest};
+use certda_net::SharedRequest;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
 
 /// A background task takes one permit for each started unit of its blob.
 const BYTES_PER_PERMIT: u64 = 256 << 10;
@@ -33,8 +32,6 @@ struct SubmissionState {
     /// In sequence order, each with its final form once that is known.
     scheduled_states: VecDeque<(CertificateKey, Option<Certificate>)>,
     last_submitted_state: Option<Certificate>,
-    /// When the last two headers were signed, the earlier one first.
-    proposal_times: [Option<Instant>; 2],
     /// The latest state certificate and blob certificate that no flush has sent.
     unacknowledged_state: Option<Certificate>,
     unacknowledged_blob: Option<Certificate>,
@@ -55,11 +52,6 @@ impl Submissions {
         let state = self.state.lock();
         let submitted = state.last_submitted_state.as_ref()?;
         (submitted.subject.state_header()?.sequence < sequence).then(|| submitted.clone())
-    }
-
-    pub fn record_proposal(&self, now: Instant) {
-        let times = &mut self.state.lock().proposal_times;
-        *times = [times[1], Some(now)];
     }
 
     /// `None` beyond the memory bound of the background tasks, and during a flush.
@@ -110,11 +102,8 @@ impl Submissions {
     pub fn submit_if_scheduled(&self, certificate: &Certificate) {
         // Held while sending, so that a proposal which omits this certificate is queued after it.
         let (mut state, key) = (self.state.lock(), get_key(certificate));
-        // An app that proposes often lets a certificate share its next proposal's write.
-        let is_deferred = matches!(state.proposal_times, [Some(earlier), Some(later)]
-            if (later - earlier).max(later.elapsed()) < MAX_NOTIFICATION_DELAY);
         if state.scheduled_blobs.remove(&key) {
-            self.broadcast_certificate(certificate, is_deferred);
+            self.broadcast_certificate(certificate);
             state.unacknowledged_blob = Some(certificate.clone());
         }
         for (_, final_form) in (state.scheduled_states.iter_mut()).filter(|own| own.0 == key) {
@@ -123,18 +112,18 @@ impl Submissions {
         while let Some((_, Some(certificate))) =
             state.scheduled_states.pop_front_if(|own| own.1.is_some())
         {
-            self.broadcast_certificate(&certificate, is_deferred);
+            self.broadcast_certificate(&certificate);
             state.last_submitted_state = Some(certificate.clone());
             state.unacknowledged_state = Some(certificate);
         }
     }
 
-    fn broadcast_certificate(&self, certificate: &Certificate, is_deferred: bool) {
+    fn broadcast_certificate(&self, certificate: &Certificate) {
         let request = SharedRequest::new(Request::SubmitCertificate {
             certificate: certificate.clone(),
             signature_hint: certificate.signature.compute_hint(),
         });
         let mut validators = self.client.network.thresholds().validator_indexes();
-        (self.client.transport).notify_all(&mut validators, &request, is_deferred);
+        (self.client.transport).notify_all(&mut validators, &request);
     }
 }

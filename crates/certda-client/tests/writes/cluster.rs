@@ -5,7 +5,7 @@ use assert_matches::assert_matches;
 use bytes::Bytes;
 use certda_client::{APP_GRANT_FILE, APP_KEY_FILE, Client, WriteError, Writer, write_grant_file};
 use certda_core::*;
-use certda_net::{CallError, Environment, JobClass, SharedRequest, Transport};
+use certda_net::{CallError, Environment, JobClass, Transport};
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +38,6 @@ pub struct Cluster {
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
     seed_count: AtomicUsize,
-    pub deferred_count: AtomicUsize,
     /// When a link that all requests cross becomes idle. Clusters may share it.
     pub uplink_busy_until: Mutex<Option<Arc<Mutex<Instant>>>>,
     validators: Mutex<Vec<Validator>>,
@@ -112,7 +111,6 @@ impl Cluster {
             key,
             validators: Mutex::new(validators),
             seed_count: AtomicUsize::new(0),
-            deferred_count: AtomicUsize::new(0),
             uplink_busy_until: Mutex::default(),
             connections: Mutex::default(),
             started_at: Instant::now(),
@@ -421,18 +419,6 @@ impl Transport for Connection {
 
     fn notify(&self, index: ValidatorIndex, request: &Request) {
         drop(self.call(index, request));
-    }
-
-    fn notify_all(
-        &self,
-        validators: &mut dyn Iterator<Item = ValidatorIndex>,
-        request: &SharedRequest,
-        is_deferred: bool,
-    ) {
-        for index in validators {
-            (self.cluster.deferred_count).fetch_add(is_deferred.into(), Ordering::Relaxed);
-            self.notify(index, request.request());
-        }
     }
 
     fn received_bytes(&self) -> u64 {

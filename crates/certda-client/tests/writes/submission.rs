@@ -3,7 +3,6 @@
 use crate::cluster::*;
 use crate::validator::Fault;
 use certda_core::*;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -50,30 +49,6 @@ async fn consecutive_proposals_do_not_wait_for_a_submission() {
             assert_eq!(cluster.get_validator(index).states.len(), 4);
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_an_app_that_proposes_often_defers_its_certificates() {
-    let cluster = Cluster::new();
-    let writer = cluster.start_writer().await;
-    cluster.set_round_trip(Duration::from_millis(5));
-    for block_number in 0..3 {
-        sleep(BLOCK_INTERVAL).await;
-        let blob = writer.post_blob(create_block(block_number)).await.unwrap();
-        writer.post_state(&blob, ROOT, None).await.unwrap();
-    }
-    sleep(Duration::from_millis(10)).await;
-    assert_eq!(cluster.deferred_count.load(Ordering::Relaxed), 0);
-    for block_number in 3..6 {
-        post_block(&writer, block_number).await.unwrap();
-    }
-    sleep(BLOCK_INTERVAL).await;
-    post_block(&writer, 6).await.unwrap();
-    sleep(BLOCK_INTERVAL).await;
-    assert_eq!(
-        cluster.deferred_count.load(Ordering::Relaxed),
-        3 * ALL.len()
-    );
 }
 
 #[tokio::test(start_paused = true)]

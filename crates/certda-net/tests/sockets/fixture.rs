@@ -341,3 +341,19 @@ pub async fn write_bytes(stream: &mut (impl AsyncWriteExt + Unpin), bytes: &[u8]
 pub async fn read_response(stream: &mut RawStream) -> Option<(u64, Response)> {
     read_raw_response(stream).await.ok()
 }
+
+/// Enough of them that `pool` counts as busy, and defers small frames.
+pub fn start_broadcasts(pool: &SharedTransport, request: &Request) -> Vec<Replies> {
+    let (validator, request) = (VALIDATOR, SharedRequest::new(request.clone()));
+    let start_broadcast = |attempt| {
+        let mut replies = Replies::default();
+        pool.send(
+            ReplyTag { validator, attempt },
+            &request,
+            None,
+            &mut replies,
+        );
+        replies
+    };
+    (0..8).map(start_broadcast).collect()
+}

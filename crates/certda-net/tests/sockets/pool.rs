@@ -70,9 +70,10 @@ async fn deferred_notifications_keep_their_order_and_need_no_later_request() {
             .eq(0..count)
     };
     let defer_requests = |sequences: std::ops::Range<u16>| {
+        drop(start_broadcasts(&pool, &PLAIN_REQUEST));
         for sequence in sequences {
             let request = SharedRequest::new(create_numbered_request(sequence));
-            pool.notify_all(&mut [VALIDATOR].into_iter(), &request, true);
+            pool.notify_all(&mut [VALIDATOR].into_iter(), &request);
         }
     };
     // Before the connection, before a call, and beyond the limit on deferred frames.

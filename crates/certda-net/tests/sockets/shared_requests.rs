@@ -168,12 +168,40 @@ async fn a_notification_reaches_each_listed_validator_once_with_its_app() {
     let credential = fixture.create_credential(0, &create_admin_key());
     pool.add_credential(credential.clone());
     let request = SharedRequest::new(create_upload(&credential, None));
-    for is_deferred in [false, true] {
+    for _is_busy in [false, true] {
         for (validators, expected_count) in [(0..5, 1), (1..5, 0)] {
-            pool.notify_all(&mut validators.map(ValidatorIndex), &request, is_deferred);
+            pool.notify_all(&mut validators.map(ValidatorIndex), &request);
             pool.call(VALIDATOR, &PLAIN_REQUEST).await.unwrap();
             let uploads = std::mem::take(&mut *fixture.service.uploads.lock());
             assert_eq!(uploads, vec![request.request().clone(); expected_count]);
         }
+        drop(start_broadcasts(&pool, &PLAIN_REQUEST));
     }
+}
+
+#[tokio::test]
+async fn concurrent_broadcasts_keep_their_order_and_all_get_replies() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    pool.call(VALIDATOR, &PLAIN_REQUEST).await.unwrap();
+    let _open_broadcasts = start_broadcasts(&pool, &HELD_REQUEST);
+    let mut broadcasts = Vec::new();
+    for sequence in 0..200 {
+        let (request, mut replies) = (create_numbered_request(sequence), Replies::default());
+        pool.send(
+            create_tag(0, 0),
+            &SharedRequest::new(request),
+            None,
+            &mut replies,
+        );
+        broadcasts.push((sequence, replies));
+        if sequence % 10 == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        }
+    }
+    for (attempted_count, mut replies) in broadcasts {
+        let result = &take_replies(&mut replies, 1).await[0].result;
+        assert_eq!(*result, Ok(Response::Repaired { attempted_count }));
+    }
+    assert!(fixture.service.sequences.lock().iter().copied().eq(0..200));
 }

@@ -202,9 +202,8 @@ impl Transport for Traced<SharedTransport> {
         &self,
         validators: &mut dyn Iterator<Item = ValidatorIndex>,
         request: &SharedRequest,
-        is_deferred: bool,
     ) {
-        self.0.notify_all(validators, request, is_deferred);
+        self.0.notify_all(validators, request);
     }
 
     fn received_bytes(&self) -> u64 {

@@ -1,0 +1,182 @@
+//! One task that reads all sockets of a pool, and can pause so that replies share a wake-up.
+//!
+//! tokio wakes a thread for every message on a socket that it watches. So the sockets are in an
+//! epoll instance of the pool, and tokio watches only an outer instance, which holds that one and a
+//! timer. During a pause the inner instance is masked, and an arriving message wakes nobody.
+
+use crate::heartbeat::INTERVAL;
+use crate::link::Link;
+use crate::poll_schedule::PollSchedule;
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
+
+const EVENT_BATCH_LENGTH: usize = 256;
+/// The outer instance's events are never read.
+const UNUSED_DATA: EventData = EventData::new_u64(0);
+
+/// Its task ends once the last link is dropped.
+#[derive(Default)]
+pub(crate) struct Poller {
+    pub schedule: Arc<PollSchedule>,
+    links: OnceLock<Vec<Weak<Link>>>,
+    task: Mutex<Option<(Arc<OwnedFd>, AbortHandle)>>,
+}
+
+impl Poller {
+    /// Takes its three descriptors now, so that a connection later needs only its own. If that fails,
+    /// each connection attempt tries again, and reports the error.
+    pub fn start(&self, links: &[Arc<Link>]) {
+        (self.links).get_or_init(|| links.iter().map(Arc::downgrade).collect());
+        let _ = self.ensure_task();
+    }
+
+    /// Returns the inner epoll instance.
+    fn ensure_task(&self) -> io::Result<Arc<OwnedFd>> {
+        let mut guard = self.task.lock();
+        if let Some((sockets, _)) = &*guard {
+            return Ok(sockets.clone());
+        }
+        let links = self.links.get().cloned().unwrap_or_default();
+        let task = PollerTask::new(self.schedule.clone(), links)?;
+        let sockets = task.sockets.clone();
+        *guard = Some((sockets.clone(), tokio::spawn(task.run()).abort_handle()));
+        Ok(sockets)
+    }
+
+    /// The socket's events go to the link at `link_index`, until the socket is closed.
+    pub fn register_socket(&self, socket: &impl AsFd, link_index: usize) -> io::Result<()> {
+        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+        let data = EventData::new_u64(link_index as u64);
+        Ok(epoll::add(self.ensure_task()?, socket, data, flags)?)
+    }
+}
+
+impl Drop for Poller {
+    fn drop(&mut self) {
+        if let Some((_, task)) = self.task.get_mut() {
+            task.abort();
+        }
+    }
+}
+
+struct PollerTask {
+    schedule: Arc<PollSchedule>,
+    links: Vec<Weak<Link>>,
+    /// The inner epoll instance.
+    sockets: Arc<OwnedFd>,
+    /// tokio's timers are too coarse for a pause.
+    pause_timer: OwnedFd,
+    outer_epoll: AsyncFd<OwnedFd>,
+    is_paused: bool,
+    silence_check_at: Option<Instant>,
+}
+
+impl PollerTask {
+    fn new(schedule: Arc<PollSchedule>, links: Vec<Weak<Link>>) -> io::Result<Self> {
+        let sockets = epoll::create(CreateFlags::CLOEXEC)?;
+        let pause_timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let outer_epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        epoll::add(&outer_epoll, &sockets, UNUSED_DATA, EventFlags::IN)?;
+        epoll::add(&outer_epoll, &pause_timer, UNUSED_DATA, EventFlags::IN)?;
+        Ok(Self {
+            schedule,
+            links,
+            sockets: Arc::new(sockets),
+            pause_timer,
+            // SAFETY: an `OwnedFd` keeps its descriptor open and unchanged until it is dropped.
+            outer_epoll: unsafe {
+                AsyncFd::register_with_interest(outer_epoll, Interest::READABLE)
+            }?,
+            is_paused: false,
+            silence_check_at: None,
+        })
+    }
+
+    async fn run(mut self) {
+        // Only a runtime that shuts down fails, and that ends the links too.
+        let Err(error) = self.poll_sockets().await;
+        tracing::debug!(%error, "the pool's poller ended");
+    }
+
+    async fn poll_sockets(&mut self) -> io::Result<std::convert::Infallible> {
+        loop {
+            let has_read = self.handle_events()?;
+            let wake_at = self.handle_timers();
+            self.set_pause(self.schedule.select_pause(has_read))?;
+            tokio::select! {
+                biased;
+                guard = self.outer_epoll.readable() => guard?.clear_ready(),
+                () = self.schedule.has_changed.notified() => {}
+                Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
+            }
+        }
+    }
+
+    /// Returns whether there were any.
+    fn handle_events(&self) -> io::Result<bool> {
+        let mut buffer = [MaybeUninit::<Event>::uninit(); EVENT_BATCH_LENGTH];
+        // More batches than every socket takes once would let a flood keep the thread.
+        let mut has_events = false;
+        for _ in 0..=self.links.len() / EVENT_BATCH_LENGTH {
+            let (events, _) = epoll::wait(&self.sockets, &mut buffer, Some(&Timespec::default()))?;
+            has_events |= !events.is_empty();
+            // Responses to single calls can be large, so the links' tasks decrypt them in parallel.
+            let is_inline = !self.schedule.has_single_calls();
+            for event in events {
+                let index = usize::try_from(event.data.u64()).unwrap_or(usize::MAX);
+                if let Some(link) = self.links.get(index).and_then(Weak::upgrade) {
+                    link.handle_event(event.flags, is_inline);
+                }
+            }
+        }
+        Ok(has_events)
+    }
+
+    /// Returns when to call it again.
+    fn handle_timers(&mut self) -> Option<Instant> {
+        let (now, links) = (Instant::now(), self.links.iter().filter_map(Weak::upgrade));
+        let (is_flush_due, flush_at) = self.schedule.take_flush_deadlines(now);
+        if is_flush_due {
+            links.clone().for_each(|link| link.flush_due_frames(now));
+        }
+        if self.silence_check_at.take_if(|time| *time <= now).is_some() {
+            self.schedule.stop_silence_checks();
+            if links.filter(|link| link.count_silent_interval()).count() > 0 {
+                self.schedule.start_silence_checks();
+            }
+        }
+        if self.schedule.needs_silence_checks() {
+            self.silence_check_at.get_or_insert(now + INTERVAL);
+        }
+        flush_at.into_iter().chain(self.silence_check_at).min()
+    }
+
+    fn set_pause(&mut self, pause: Option<Duration>) -> io::Result<()> {
+        if let Some(pause) = pause {
+            let timer = Itimerspec {
+                it_interval: Timespec::default(),
+                it_value: pause.try_into().map_err(io::Error::other)?,
+            };
+            timerfd_settime(&self.pause_timer, TimerfdTimerFlags::empty(), &timer)?;
+        }
+        if std::mem::replace(&mut self.is_paused, pause.is_some()) != pause.is_some() {
+            let flags = pause.map_or(EventFlags::IN, |_| EventFlags::empty());
+            epoll::modify(&self.outer_epoll, &self.sockets, UNUSED_DATA, flags)?;
+        }
+        Ok(())
+    }
+}
