@@ -7,8 +7,8 @@
 //! Validators that vote at random thus cannot force a Miller loop for each certificate.
 
 use crate::bls::{
-    Bisection, G1Point, Pair, Residual, compute_missing, decode_signatures, find_invalid_items,
-    find_points_outside_subgroup, generate_weights, hash_messages,
+    Bisection, G1Point, Pair, Residual, SubgroupResult, check_weighted_points, compute_missing,
+    decode_signatures, find_invalid_items, generate_weights, hash_messages,
 };
 use crate::{
     Certificate, CertificateError, Committee, Network, PointError, SignatureHint, SignerBitmap,
@@ -50,6 +50,14 @@ struct Claim<'a> {
     signature: G1Point,
 }
 
+struct Claims<'a> {
+    claims: Vec<Claim<'a>>,
+    /// The weighted sum of all their signatures, if the subgroup check has computed it.
+    signature_sum: Option<G1Point>,
+    /// For each item, the result of the checks before the pairing.
+    results: Vec<Result<(), CertificateError>>,
+}
+
 /// The weighted sum of the messages that have one bitmap.
 struct BitmapGroup<'a> {
     signers: &'a SignerBitmap,
@@ -62,10 +70,17 @@ pub fn verify_certificates(
     items: Vec<BatchItem>,
     random_seed: [u8; 32],
 ) -> Vec<Result<Verified<Certificate>, CertificateError>> {
-    let (claims, mut results) = decode_claims(network, &items, random_seed);
+    let Claims {
+        claims,
+        signature_sum,
+        mut results,
+    } = decode_claims(network, &items, random_seed);
+    let get_signature_sum =
+        |subset: &[Claim]| signature_sum.filter(|_| subset.len() == claims.len());
     for claims in split_by_epoch(&claims) {
-        let compute_batch_residual =
-            |subset: &[Claim]| compute_residual(claims[0].committee, subset);
+        let compute_batch_residual = |subset: &[Claim]| {
+            compute_residual(claims[0].committee, subset, get_signature_sum(subset))
+        };
         for index in find_invalid_items(claims, Bisection::Serial, compute_batch_residual) {
             results[claims[index].item_index] = Err(CertificateError::InvalidSignature);
         }
@@ -85,11 +100,17 @@ pub fn verify_all_certificates(
     random_seed: [u8; 32],
 ) -> Result<Vec<Verified<Certificate>>, CertificateError> {
     let items: Vec<_> = certificates.into_iter().map(BatchItem::from).collect();
-    let (claims, results) = decode_claims(network, &items, random_seed);
+    let Claims {
+        claims,
+        signature_sum,
+        results,
+    } = decode_claims(network, &items, random_seed);
     results.into_iter().collect::<Result<(), _>>()?;
-    if !split_by_epoch(&claims)
-        .all(|claims| compute_residual(claims[0].committee, claims).is_valid())
-    {
+    let is_valid = |subset: &[Claim]| {
+        let signature_sum = signature_sum.filter(|_| subset.len() == claims.len());
+        compute_residual(subset[0].committee, subset, signature_sum).is_valid()
+    };
+    if !split_by_epoch(&claims).all(is_valid) {
         return Err(CertificateError::InvalidSignature);
     }
     Ok((items.into_iter())
@@ -97,12 +118,11 @@ pub fn verify_all_certificates(
         .collect())
 }
 
-/// Returns the weighted claims, and for each item the result of the checks before the pairing.
 fn decode_claims<'a>(
     network: &'a Network,
     items: &'a [BatchItem],
     random_seed: [u8; 32],
-) -> (Vec<Claim<'a>>, Vec<Result<(), CertificateError>>) {
+) -> Claims<'a> {
     let mut results = vec![Ok(()); items.len()];
     let (mut candidates, mut encodings) = (Vec::new(), Vec::new());
     for (item_index, item) in items.iter().enumerate() {
@@ -130,33 +150,55 @@ fn decode_claims<'a>(
             Err(error) => results[item_index] = Err(error.into()),
         }
     }
-    let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
-    for index in find_points_outside_subgroup(&signatures, &random_seed) {
-        results[claims[index].item_index] = Err(PointError::NotInSubgroup.into());
-    }
-    claims.retain(|claim| results[claim.item_index].is_ok());
     // Equal epochs and bitmaps become adjacent, in every half of a bisection too.
     claims.sort_by_key(|claim| (claim.committee.epoch(), claim.signers));
+    for (claim, weight) in claims.iter_mut().zip(generate_weights(&random_seed)) {
+        claim.weight = weight;
+    }
+    let signature_sum = match check_weighted_points(&list_weighted_signatures(&claims)) {
+        SubgroupResult::Sum(sum) => Some(sum),
+        SubgroupResult::Each(are_inside) => {
+            for (claim, _) in (claims.iter().zip(are_inside)).filter(|(_, is_inside)| !is_inside) {
+                results[claim.item_index] = Err(PointError::NotInSubgroup.into());
+            }
+            claims.retain(|claim| results[claim.item_index].is_ok());
+            None
+        }
+    };
     let cached_messages = claims.iter().map(|claim| {
         let item = &items[claim.item_index];
         let bytes = item.certificate.encode_message(network.id());
         (item.message.and_then(|cached| cached.get_point_for(&bytes))).ok_or(bytes)
     });
     let messages = compute_missing(cached_messages, hash_messages);
-    let weights = generate_weights(&random_seed);
-    for (claim, (message, weight)) in claims.iter_mut().zip(messages.into_iter().zip(weights)) {
-        (claim.message, claim.weight) = (message, weight);
+    for (claim, message) in claims.iter_mut().zip(messages) {
+        claim.message = message;
     }
-    (claims, results)
+    Claims {
+        claims,
+        signature_sum,
+        results,
+    }
 }
 
 fn split_by_epoch<'a, 'b>(claims: &'a [Claim<'b>]) -> impl Iterator<Item = &'a [Claim<'b>]> {
     claims.chunk_by(|left, right| left.committee.epoch() == right.committee.epoch())
 }
 
-fn compute_residual(committee: &Committee, claims: &[Claim]) -> Residual {
+fn list_weighted_signatures(claims: &[Claim]) -> Vec<(u128, G1Point)> {
+    (claims.iter().map(|claim| (claim.weight, claim.signature))).collect()
+}
+
+fn compute_residual(
+    committee: &Committee,
+    claims: &[Claim],
+    signature_sum: Option<G1Point>,
+) -> Residual {
     let split_claims = || claims.chunk_by(|left, right| left.signers == right.signers);
-    let signatures = Vec::from_iter(claims.iter().map(|claim| (claim.weight, claim.signature)));
+    let signatures = match signature_sum {
+        Some(sum) => vec![(1, sum)],
+        None => list_weighted_signatures(claims),
+    };
     let messages = split_claims()
         .map(|group| Vec::from_iter(group.iter().map(|claim| (claim.weight, claim.message))));
     let sums = G1Point::sum_weighted_groups([signatures].into_iter().chain(messages));

@@ -4,8 +4,16 @@ use blst::blst_fp;
 use std::ops::{Add, Mul, Neg, Sub};
 
 /// Always fully reduced, so equal elements have equal words. The default is zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, Eq)]
 pub struct Element(pub blst_fp);
+
+impl PartialEq for Element {
+    /// The lowest word nearly always decides, without a call of `memcmp`.
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.0.l[0] == other.0.l[0] && self.0 == other.0
+    }
+}
 
 macro_rules! implement_operator {
     ($trait:ident, $method:ident, $function:ident) => {
@@ -58,6 +66,14 @@ impl Element {
         // SAFETY: blst writes exactly 48 bytes.
         unsafe { blst::blst_bendian_from_fp(bytes.as_mut_ptr(), &self.0) };
         bytes
+    }
+
+    #[inline]
+    pub fn square(self) -> Self {
+        let mut square = Self::default();
+        // SAFETY: both pointers are references.
+        unsafe { blst::blst_fp_sqr(&mut square.0, &self.0) };
+        square
     }
 
     pub fn is_zero(self) -> bool {

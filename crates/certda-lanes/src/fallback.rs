@@ -2,23 +2,27 @@
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
-use crate::element::Element;
+use crate::element::{Element, invert_elements};
+use crate::ternary::{Arena, DigitSums, Handle};
 use crate::{Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::{SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, blst_fp, blst_fp12, blst_p1, blst_scalar};
+use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_p1, blst_scalar};
 use std::ptr::null;
+use std::sync::LazyLock;
 
 const SCALAR_BITS: usize = 255;
 const HALF_WEIGHT_BITS: usize = u64::BITS as usize;
 /// A cube root of unity in the base field. Multiplying `x` by it multiplies a point by `lambda`.
-const BETA_WORDS: [u64; 6] = [
-    0x2e01_ffff_fffe_fffe,
-    0xde17_d813_620a_0002,
-    0xddb3_a93b_e6f8_9688,
-    0xba69_c607_6a0f_77ea,
-    0x5f19_672f_df76_ce51,
-    0,
-];
+static BETA: LazyLock<Element> = LazyLock::new(|| {
+    Element::from_words([
+        0x2e01_ffff_fffe_fffe,
+        0xde17_d813_620a_0002,
+        0xddb3_a93b_e6f8_9688,
+        0xba69_c607_6a0f_77ea,
+        0x5f19_672f_df76_ce51,
+        0,
+    ])
+});
 
 pub struct Blst;
 
@@ -52,17 +56,15 @@ impl Backend for Blst {
         points.iter().map(check_point).collect()
     }
 
+    fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
+        DigitSums::new(terms, BlstArena::default())
+    }
+
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {
-        let mut beta = blst_fp::default();
-        // SAFETY: blst reads exactly six words.
-        unsafe { blst::blst_fp_from_uint64(&mut beta, BETA_WORDS.as_ptr()) };
         let sum_group = |terms: &&[WeightedPoint]| {
             let (mut points, mut weights) = (Vec::new(), Vec::new());
             for (weight, point) in *terms {
-                let mut image = *point;
-                // SAFETY: all pointers are references. Zero, the `x` of infinity, stays zero.
-                unsafe { blst::blst_fp_mul(&mut image.x, &point.x, &beta) };
-                points.extend([*point, image]);
+                points.extend([*point, multiply_by_lambda(point)]);
                 weights.extend(weight.to_le_bytes());
             }
             match points.is_empty() {
@@ -75,6 +77,50 @@ impl Backend for Blst {
 
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
         crate::lines::multiply_pairings(factors)
+    }
+}
+
+#[derive(Default)]
+struct BlstArena(Vec<[Element; 2]>);
+
+impl BlstArena {
+    fn get_point(&self, handle: Handle) -> [Element; 2] {
+        let [x, y] = self.0[handle.index];
+        [x, if handle.is_negated { -y } else { y }]
+    }
+}
+
+impl Arena for BlstArena {
+    fn import_points(&mut self, points: &[Point], addition_count: usize) {
+        self.0.reserve(points.len() + addition_count);
+        (self.0).extend(points.iter().map(|point| [point.x, point.y].map(Element)));
+    }
+
+    fn add_pairs(&mut self, pairs: &[[Handle; 2]]) -> Vec<Option<Handle>> {
+        // Equal or opposite points take the tangent. No point has `y = 0`.
+        let compute_run = |pair: &[Handle; 2]| {
+            let [[x1, y1], [x2, _]] = pair.map(|handle| self.get_point(handle));
+            if x1 == x2 { y1 + y1 } else { x2 - x1 }
+        };
+        let mut inverses: Vec<_> = pairs.iter().map(compute_run).collect();
+        invert_elements(&mut inverses);
+        let add_pair = |(pair, inverse): (&[Handle; 2], Element)| {
+            let [[x1, y1], [x2, y2]] = pair.map(|handle| self.get_point(handle));
+            let slope = match (x1 == x2, y1 == y2) {
+                (false, _) => (y2 - y1) * inverse,
+                (true, true) => x1 * (x1 + x1 + x1) * inverse,
+                (true, false) => return None,
+            };
+            let x = slope.square() - x1 - x2;
+            self.0.push([x, slope * (x1 - x) - y1]);
+            Some(Handle::new(self.0.len() - 1))
+        };
+        pairs.iter().zip(inverses).map(add_pair).collect()
+    }
+
+    fn export_points(&self, handles: &[Handle]) -> Vec<Point> {
+        let points = handles.iter().map(|handle| self.get_point(*handle));
+        points.map(|[x, y]| Point { x: x.0, y: y.0 }).collect()
     }
 }
 
@@ -110,6 +156,12 @@ pub fn map_input(input: &[u8; 128]) -> blst_p1 {
     // SAFETY: all pointers are references.
     unsafe { blst::blst_map_to_g1(&mut point, &first, &second) };
     point
+}
+
+/// Zero, the `x` of infinity, stays zero.
+pub fn multiply_by_lambda(point: &Point) -> Point {
+    let x = (Element(point.x) * *BETA).0;
+    Point { x, ..*point }
 }
 
 pub fn decompress_point(encoding: &[u8; 48]) -> Result<Point, BLST_ERROR> {

@@ -19,6 +19,7 @@ mod ifma;
 mod key_digits;
 mod lines;
 mod self_test;
+mod ternary;
 
 pub use hint::{HintedMessage, RootHint, compute_root_hint};
 pub use lines::{Lines, PairingFactor};
@@ -91,6 +92,23 @@ pub trait Backend: Sync {
 
     /// Returns the weighted sum of each group.
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point>;
+
+    /// The step of [`Self::sum_and_check_subgroup`] that differs between backends.
+    #[doc(hidden)]
+    fn sum_digits(&self, terms: &[WeightedPoint]) -> ternary::DigitSums;
+
+    /// Returns the weighted sum of points on the curve, or `None` if one is outside G1. It takes 84
+    /// subgroup checks, whatever the number of terms.
+    ///
+    /// The weights must be random and secret, apart from at most one, which is 1. Then a point outside
+    /// G1 passes with probability at most 2^-128: the cofactor is odd, so the multiples of its other
+    /// component by -1, 0 and 1 differ, and the other terms cancel at most one in each digit's sum.
+    /// So at most one weight passes.
+    fn sum_and_check_subgroup(&self, terms: &[WeightedPoint]) -> Option<Point> {
+        let sums = self.sum_digits(terms);
+        let is_in_subgroup = !self.check_subgroup(&sums.0).contains(&false);
+        is_in_subgroup.then(|| sums.combine())
+    }
 
     /// Returns the product of the pairings, after the final exponentiation.
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12;

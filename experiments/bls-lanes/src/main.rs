@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::hint::black_box;
 
 const DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const BATCH_LENGTHS: [usize; 10] = [1, 2, 3, 4, 5, 6, 7, 8, 64, 256];
+const BATCH_LENGTHS: [usize; 11] = [1, 2, 3, 4, 5, 6, 7, 8, 16, 64, 256];
 const ROUND_COUNT: usize = 31;
 const MIN_ITEMS_PER_ROUND: usize = 16;
 
@@ -106,6 +106,9 @@ fn main() {
             }),
             create_case(format!("one weighted sum, {name}"), move |n| {
                 backend.sum_weighted(&[&terms[..n]])
+            }),
+            create_case(format!("weighted sum and subgroup, {name}"), move |n| {
+                backend.sum_and_check_subgroup(&terms[..n])
             }),
             create_case(format!("weighted points, {name}"), move |n| {
                 backend.sum_weighted(&Vec::from_iter(terms[..n].chunks(1)))

@@ -5,7 +5,7 @@ mod bisection;
 mod curve;
 mod pairing;
 
-pub(crate) use batch::{find_points_outside_subgroup, generate_weights};
+pub(crate) use batch::{SubgroupResult, check_weighted_points, generate_weights};
 pub(crate) use bisection::{Bisection, find_invalid_items};
 pub use certda_lanes::{FallbackReason, get_backend, get_fallback_reason};
 pub use curve::PointError;

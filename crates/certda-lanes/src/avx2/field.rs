@@ -309,6 +309,24 @@ impl Fp {
         Sum(columns).carry()
     }
 
+    /// Lane `i` of the result is lane `indexes[i] % LANE_COUNT` of `vectors[indexes[i] / LANE_COUNT]`.
+    /// The indexes must be public.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn gather_lanes(vectors: &[Fp], indexes: [usize; LANE_COUNT]) -> Fp {
+        let sources = indexes.map(|index| {
+            let words = std::ptr::from_ref(&vectors[index / LANE_COUNT]).cast::<u64>();
+            words.wrapping_add(index % LANE_COUNT)
+        });
+        let mut result = Fp::zero();
+        for_each_limb!(I, {
+            // SAFETY: each word is in the vector that `sources` has indexed.
+            let words = sources.map(|source| unsafe { *source.add(I * LANE_COUNT) });
+            result.0[I] = load_lanes(words);
+        });
+        result
+    }
+
     /// Lane `i` of the result is lane `indexes[i]`.
     #[inline]
     #[target_feature(enable = "avx2")]

@@ -13,6 +13,8 @@ macro_rules! enable_features {
     };
 }
 
+#[path = "../vector/affine.rs"]
+mod affine;
 #[path = "../vector/chunks.rs"]
 mod chunks;
 #[rustfmt::skip]
@@ -30,6 +32,7 @@ mod roots;
 mod wide;
 
 use crate::hint::expand_hinted_messages;
+use crate::ternary::DigitSums;
 use crate::{
     BLST_BACKEND, Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint,
 };
@@ -81,6 +84,11 @@ impl Backend for Avx2 {
     fn check_subgroup(&self, points: &[Point]) -> Vec<bool> {
         // SAFETY: `self` proves the target features.
         unsafe { chunks::check_points(points) }
+    }
+
+    fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
+        // SAFETY: `self` proves the target features.
+        DigitSums::new(terms, unsafe { affine::LaneArena::new() })
     }
 
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {

@@ -20,6 +20,7 @@ pub type LaneMask = u8;
 
 /// Every limb is below 2^52, as IFMA operands must be.
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 pub struct Fp([__m512i; 8]);
 
 /// An integer with signed limbs whose carries are not propagated. Limbs must stay below 2^63.
@@ -277,6 +278,24 @@ impl Fp {
             add_limb_product!(columns, 2 * i, self.0[i], self.0[i]);
         });
         reduce_columns!(columns).carry()
+    }
+
+    /// Lane `i` of the result is lane `indexes[i] % LANE_COUNT` of `vectors[indexes[i] / LANE_COUNT]`.
+    /// The indexes must be public.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn gather_lanes(vectors: &[Fp], indexes: [usize; LANE_COUNT]) -> Fp {
+        let sources = indexes.map(|index| {
+            let words = std::ptr::from_ref(&vectors[index / LANE_COUNT]).cast::<i64>();
+            words.wrapping_add(index % LANE_COUNT)
+        });
+        let mut result = Fp::zero();
+        for_each_limb!(i, {
+            // SAFETY: each word is in the vector that `sources` has indexed.
+            let words = sources.map(|source| unsafe { *source.add(i * LANE_COUNT) });
+            result.0[i] = load_lanes(words);
+        });
+        result
     }
 
     /// Lane `i` of the result is lane `indexes[i]`.

@@ -8,6 +8,8 @@ macro_rules! enable_features {
     };
 }
 
+#[path = "../vector/affine.rs"]
+mod affine;
 #[path = "../vector/chunks.rs"]
 mod chunks;
 #[rustfmt::skip]
@@ -29,6 +31,7 @@ mod weighted;
 mod wide;
 
 use crate::hint::expand_hinted_messages;
+use crate::ternary::DigitSums;
 use crate::{
     BLST_BACKEND, Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint,
 };
@@ -89,13 +92,17 @@ impl Backend for Ifma {
         unsafe { chunks::check_points(points) }
     }
 
-    fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {
-        let term_count: usize = groups.iter().map(|group| group.len()).sum();
-        if term_count <= 1 {
-            return BLST_BACKEND.sum_weighted(groups);
-        }
+    fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
         // SAFETY: `self` proves the target features.
-        unsafe { weighted::sum_groups(groups) }
+        DigitSums::new(terms, unsafe { affine::LaneArena::new() })
+    }
+
+    fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {
+        match groups.iter().map(|group| group.len()).sum() {
+            ..=1_usize => BLST_BACKEND.sum_weighted(groups),
+            // SAFETY: `self` proves the target features.
+            _ => unsafe { weighted::sum_groups(groups) },
+        }
     }
 
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {

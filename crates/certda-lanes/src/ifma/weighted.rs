@@ -1,4 +1,4 @@
-//! Weighted sums of few points, or of many short groups, with a table for each point.
+//! Weighted sums, with a table for each point.
 
 use super::constants::{BETA, ONE};
 use super::field::{Fp, LANE_COUNT, get_magnitude_mask, get_negative_mask};

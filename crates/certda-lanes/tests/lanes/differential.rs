@@ -141,15 +141,20 @@ fn compare_in_batches<T, R: PartialEq + std::fmt::Debug>(
     }
 }
 
+/// A point of the order `prime`, or infinity.
+fn generate_torsion_point(prime: u64, random: &mut Rng) -> Point {
+    let torsion = multiply_point(&generate_curve_point(random), &parse_hex::<32>(GROUP_ORDER));
+    let factor = COFACTOR_PRIMES.iter().product::<u64>() / prime;
+    multiply_point(&torsion, &factor.to_be_bytes())
+}
+
 /// Covers infinity, points of each small prime order, and their sums with points of G1.
 pub fn subgroup_checks_equal_those_of_blst(backend: &dyn Backend) {
     let random = &mut Rng::with_seed(2);
     let mut points = vec![Point::default()];
     for prime in COFACTOR_PRIMES.repeat(4) {
         let (outside, inside) = (generate_curve_point(random), generate_group_point(random));
-        let torsion = multiply_point(&outside, &parse_hex::<32>(GROUP_ORDER));
-        let factor = COFACTOR_PRIMES.iter().product::<u64>() / prime;
-        let torsion = multiply_point(&torsion, &factor.to_be_bytes());
+        let torsion = generate_torsion_point(prime, random);
         points.extend([outside, inside, torsion, add_points(&inside, &torsion)]);
     }
     let expected: Vec<_> = (points.iter())
@@ -201,7 +206,7 @@ pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
         &[1; 19],
         &[9],
         &[3, 0, 70, 1, 1, 12],
-        &[200],
+        &[200, 16, 900],
     ];
     for (shape, is_random) in shapes.iter().flat_map(|s| [(s, false), (s, true)]) {
         let mut generate_term = || match is_random {
@@ -217,6 +222,28 @@ pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
         };
         let actual = backend.sum_weighted(&groups.iter().map(Vec::as_slice).collect::<Vec<_>>());
         assert_eq!(actual, groups.iter().map(sum_group).collect::<Vec<_>>());
+        for (group, expected) in groups.iter().zip(actual) {
+            assert_eq!(backend.sum_and_check_subgroup(group), Some(expected));
+        }
+    }
+}
+
+/// One point, or two whose components cancel in a plain sum, at any index and of every prime order.
+pub fn checked_sums_refuse_points_outside_the_subgroup(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(7);
+    let points: Vec<_> = (0..100).map(|_| generate_group_point(random)).collect();
+    for (round, prime) in COFACTOR_PRIMES.repeat(8).into_iter().enumerate() {
+        let mut terms: Vec<_> = points.iter().map(|own| (random.u128(..), *own)).collect();
+        terms[0].0 = 1;
+        let torsion = std::iter::repeat_with(|| generate_torsion_point(prime, random))
+            .find(|point| *point != Point::default())
+            .expect("the iterator is endless");
+        let first_index = random.usize(..50) * (round % 3);
+        for (offset, torsion) in [torsion, negate_point(&torsion)].iter().enumerate() {
+            let point = &mut terms[first_index + offset].1;
+            *point = add_points(point, torsion);
+            assert_eq!(backend.sum_and_check_subgroup(&terms), None, "{round}");
+        }
     }
 }
 

@@ -20,6 +20,7 @@ const COMMON_TESTS: &[BackendTest] = list_tests![
     differential::subgroup_checks_equal_those_of_blst,
     differential::decompression_equals_that_of_blst,
     differential::weighted_sums_equal_those_of_blst,
+    differential::checked_sums_refuse_points_outside_the_subgroup,
     differential::pairings_equal_those_of_blst,
 ];
 const LANE_TESTS: &[BackendTest] = list_tests![
