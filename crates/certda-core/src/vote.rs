@@ -201,8 +201,16 @@ impl<S: Statement> VoteAggregator<S> {
             let key = self.network.vote_keys().sum_keys(validators);
             Residual::compute(sum_votes(votes), [(message, key)])
         };
-        let sum = sum_votes(&votes);
-        let residual = sum.is_in_subgroup().then(|| compute_residual(&votes));
+        let mut sum = sum_votes(&votes);
+        // The accepted votes do not change the residual. With them, few keys or none are absent.
+        let compute_union_residual = || {
+            let voters = (votes.iter().map(|vote| vote.validator))
+                .chain(self.accepted_voters.iter().copied());
+            let signers = SignerBitmap::from_signers(self.network.thresholds(), voters);
+            let signature = G1Point::sum([self.accepted_sum, sum]);
+            (self.network.vote_keys()).compute_residual(&signers, message, signature)
+        };
+        let residual = sum.is_in_subgroup().then(compute_union_residual);
         if !residual.is_some_and(|residual| residual.is_valid()) {
             // A pairing ignores components outside the subgroup, so bisection cannot find those.
             let vote_count = votes.len();
@@ -219,8 +227,9 @@ impl<S: Statement> VoteAggregator<S> {
             for index in invalid_indexes.into_iter().rev() {
                 self.invalid_voters.push(votes.remove(index).validator);
             }
+            sum = sum_votes(&votes);
         }
-        self.accepted_sum = G1Point::sum([self.accepted_sum, sum_votes(&votes)]);
+        self.accepted_sum = G1Point::sum([self.accepted_sum, sum]);
         self.accepted_voters
             .extend(votes.iter().map(|vote| vote.validator));
     }
