@@ -5,39 +5,30 @@
 
 use crate::{Ed25519PublicKey, Ed25519Signature};
 use aws_lc_rs::digest::{Context, SHA512};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::{EdwardsPoint, Scalar};
-use std::sync::LazyLock;
+use certda_lanes::{EdwardsBackend, EdwardsTable};
+use curve25519_dalek::Scalar;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// A table takes 20 KiB, so those of one process take at most 40 MiB.
-const MAX_TABLE_COUNT: usize = 2048;
-const SCALAR_BITS: usize = 256;
-/// A key's table has a row for every fourth digit of 4 bits. The digits between take doublings.
-const DIGITS_PER_KEY_ROW: usize = 4;
+/// A table takes 12 KiB, so those of one process take at most 48 MiB.
+const MAX_TABLE_COUNT: usize = 4096;
 
 static TABLE_COUNT: AtomicUsize = AtomicUsize::new(0);
-/// A row for each digit of 8 bits.
-static BASE_ROWS: LazyLock<Vec<[EdwardsPoint; 128]>> =
-    LazyLock::new(|| build_rows(ED25519_BASEPOINT_POINT, 8));
 
 pub struct KeyTable {
     key: Ed25519PublicKey,
-    /// Multiples of the negated key.
-    rows: Vec<[EdwardsPoint; 8]>,
+    /// `None` on a CPU without lanes, or unless `key` is the canonical encoding of a point. The plain
+    /// check then decides.
+    multiples: Option<(&'static dyn EdwardsBackend, EdwardsTable)>,
 }
 
 impl KeyTable {
-    /// `None` if `key` is not the canonical encoding of a point, or the process has
-    /// `MAX_TABLE_COUNT` tables.
+    /// `None` if the process has `MAX_TABLE_COUNT` tables.
     pub fn new(key: Ed25519PublicKey) -> Option<Self> {
-        let point = CompressedEdwardsY(key.0).decompress();
-        let point = point.filter(|point| point.compress().0 == key.0)?;
         let increment = |count| (count < MAX_TABLE_COUNT).then_some(count + 1);
         (TABLE_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)).ok()?;
-        let rows = build_rows(-point, 4 * DIGITS_PER_KEY_ROW);
-        Some(Self { key, rows })
+        let backend = certda_lanes::get_backend().get_edwards_backend();
+        let multiples = backend.and_then(|backend| Some((backend, backend.build_table(&key.0)?)));
+        Some(Self { key, multiples })
     }
 
     pub fn key(&self) -> Ed25519PublicKey {
@@ -45,21 +36,15 @@ impl KeyTable {
     }
 
     pub fn is_valid_signature(&self, message: &[u8], signature: &Ed25519Signature) -> bool {
+        let Some((backend, table)) = &self.multiples else {
+            return self.key.is_valid_signature(message, signature);
+        };
         let (halves, _) = signature.0.as_chunks::<32>();
         let Some(s) = Scalar::from_canonical_bytes(halves[1]).into_option() else {
             return false;
         };
         let h = compute_challenge(&halves[0], self.key, message);
-        let key_terms = select_multiples::<64, 8>(&self.rows, &h);
-        let base_terms = select_multiples::<32, 128>(&BASE_ROWS, &s);
-        let mut sum = EdwardsPoint::default();
-        for column in (0..DIGITS_PER_KEY_ROW).rev() {
-            sum = (key_terms[column..].iter().step_by(DIGITS_PER_KEY_ROW)).fold(sum, add_term);
-            if column > 0 {
-                sum = multiply_by_16(sum);
-            }
-        }
-        base_terms.iter().fold(sum, add_term).compress().0 == halves[0]
+        backend.compute_commitment(table, h.as_bytes(), s.as_bytes()) == halves[0]
     }
 }
 
@@ -78,73 +63,11 @@ fn compute_challenge(r: &[u8; 32], key: Ed25519PublicKey, message: &[u8]) -> Sca
     Scalar::from_bytes_mod_order_wide(&digest)
 }
 
-fn multiply_by_16(point: EdwardsPoint) -> EdwardsPoint {
-    (point + point).mul_by_cofactor()
-}
-
-/// Row `i` holds 1 to `LENGTH` times `2^(row_bits * i) * point`.
-fn build_rows<const LENGTH: usize>(
-    mut point: EdwardsPoint,
-    row_bits: usize,
-) -> Vec<[EdwardsPoint; LENGTH]> {
-    let build_row = |_| {
-        let mut multiple = EdwardsPoint::default();
-        let row = std::array::from_fn(|_| {
-            multiple += point;
-            multiple
-        });
-        point = (0..row_bits / 4).fold(point, |point, _| multiply_by_16(point));
-        row
-    };
-    (0..SCALAR_BITS / row_bits).map(build_row).collect()
-}
-
-/// Splits `scalar` into `COUNT` little-endian digits from `-LENGTH` to `LENGTH - 1`, and pairs each
-/// with its row's multiple by its magnitude. A scalar is below 2^253, so no carry remains.
-fn select_multiples<'a, const COUNT: usize, const LENGTH: usize>(
-    rows: &'a [[EdwardsPoint; LENGTH]],
-    scalar: &Scalar,
-) -> [(i32, &'a EdwardsPoint); COUNT] {
-    let (digit_bits, digits_per_row, mut carry) = (SCALAR_BITS / COUNT, COUNT / rows.len(), 0);
-    std::array::from_fn(|index| {
-        let offset = index * digit_bits;
-        let bits = i32::from(scalar.as_bytes()[offset / 8] >> (offset % 8));
-        let unsigned_digit = (bits & ((1 << digit_bits) - 1)) + carry;
-        carry = (unsigned_digit + (1 << (digit_bits - 1))) >> digit_bits;
-        let digit = unsigned_digit - (carry << digit_bits);
-        let magnitude = digit.unsigned_abs().max(1) as usize;
-        let multiple = &rows[index / digits_per_row][magnitude - 1];
-        prefetch_point(multiple);
-        (digit, multiple)
-    })
-}
-
-/// A table is seldom in the cache, and this makes the misses of one check overlap.
-#[cfg(target_arch = "x86_64")]
-fn prefetch_point(point: &EdwardsPoint) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    let address = std::ptr::from_ref(point).cast::<i8>();
-    for offset in [0, 64, 128, size_of::<EdwardsPoint>() - 1] {
-        // SAFETY: every x86-64 CPU has SSE, and a prefetch neither faults nor changes memory.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(offset)) };
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch_point(_: &EdwardsPoint) {}
-
-fn add_term(sum: EdwardsPoint, &(digit, multiple): &(i32, &EdwardsPoint)) -> EdwardsPoint {
-    match digit {
-        0 => sum,
-        1.. => sum + multiple,
-        _ => sum - multiple,
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
     use crate::Ed25519SecretKey;
+    use curve25519_dalek::EdwardsPoint;
     use curve25519_dalek::constants::EIGHT_TORSION;
     use fastrand::Rng;
     use parking_lot::Mutex;
@@ -230,7 +153,12 @@ pub(crate) mod tests {
             "0100000000000000000000000000000000000000000000000000000000000080",
             "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
         ] {
-            assert!(KeyTable::new(digits.parse().unwrap()).is_none());
+            assert!(
+                KeyTable::new(digits.parse().unwrap())
+                    .unwrap()
+                    .multiples
+                    .is_none()
+            );
         }
     }
 

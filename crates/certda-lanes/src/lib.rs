@@ -1,11 +1,17 @@
-//! Batched operations on G1 of BLS12-381, and pairings, in the lanes of AVX-512 IFMA or AVX2.
+//! Batched operations on G1 of BLS12-381, pairings, and the curve equation of Ed25519, in the lanes of
+//! AVX-512 IFMA or AVX2.
 //!
-//! blst is the fallback and the reference: all backends return the same bytes for every input.
+//! For BLS, blst is the fallback and the reference: all backends return the same bytes for every input.
 //! The secret key is used only by [`Backend::sign_messages`], with no branch or memory address
 //! that depends on it. Messages, and the number of inputs, are public.
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+#[cfg_attr(
+    not(target_arch = "x86_64"),
+    expect(dead_code, reason = "only lanes have tables")
+)]
+mod edwards;
 mod element;
 mod fallback;
 #[cfg_attr(
@@ -21,6 +27,7 @@ mod lines;
 mod self_test;
 mod ternary;
 
+pub use edwards::{EdwardsBackend, EdwardsTable};
 pub use hint::{HintedMessage, RootHint, compute_root_hint};
 pub use lines::{Lines, PairingFactor};
 
@@ -64,6 +71,11 @@ pub enum FallbackReason {
 /// An implementation of the operations. A batch's results are in the order of its inputs.
 pub trait Backend: Sync {
     fn get_name(&self) -> &'static str;
+
+    /// `None` without lanes.
+    fn get_edwards_backend(&self) -> Option<&dyn EdwardsBackend> {
+        None
+    }
 
     /// Hashes to G1 as RFC 9380 does for the suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
     fn hash_messages(&self, messages: &[&[u8]], domain: &[u8]) -> Vec<Point> {

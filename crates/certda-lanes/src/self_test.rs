@@ -1,5 +1,6 @@
-//! A known-answer test of every operation, in every lane. It takes about a millisecond.
+//! A known-answer test of every operation, in every lane. It takes about three milliseconds.
 
+use crate::edwards::{BASE_POINT, EdwardsBackend};
 use crate::{Backend, Lines, compute_root_hint};
 use blst::min_sig::{SecretKey, Signature};
 
@@ -14,6 +15,17 @@ const EXPECTED_CHECKSUM: [u8; 32] = [
 
 pub fn run_self_test(backend: &dyn Backend) -> bool {
     compute_checksum(backend) == Some(EXPECTED_CHECKSUM)
+        && backend
+            .get_edwards_backend()
+            .is_none_or(check_edwards_backend)
+}
+
+/// With the base point as the key, `(h + 1) B - hA` is the base point.
+fn check_edwards_backend(backend: &dyn EdwardsBackend) -> bool {
+    let (mut h, mut s) = (EXPECTED_CHECKSUM, EXPECTED_CHECKSUM);
+    (s[0], h[31], s[31]) = (h[0] + 1, 0x0b, 0x0b);
+    let table = backend.build_table(&BASE_POINT);
+    table.is_some_and(|table| backend.compute_commitment(&table, &h, &s) == BASE_POINT)
 }
 
 fn compute_checksum(backend: &dyn Backend) -> Option<[u8; 32]> {

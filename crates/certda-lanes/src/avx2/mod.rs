@@ -19,6 +19,11 @@ mod affine;
 mod chunks;
 #[rustfmt::skip]
 mod constants;
+#[path = "../vector/edwards.rs"]
+mod edwards;
+#[path = "../vector/edwards_field.rs"]
+mod edwards_field;
+mod edwards_limbs;
 mod field;
 #[path = "../vector/hash.rs"]
 mod hash;
@@ -31,6 +36,7 @@ mod roots;
 #[path = "../vector/wide.rs"]
 mod wide;
 
+use crate::edwards::{EdwardsBackend, EdwardsTable};
 use crate::hint::expand_hinted_messages;
 use crate::ternary::DigitSums;
 use crate::{
@@ -56,6 +62,10 @@ impl Avx2 {
 impl Backend for Avx2 {
     fn get_name(&self) -> &'static str {
         "AVX2"
+    }
+
+    fn get_edwards_backend(&self) -> Option<&dyn EdwardsBackend> {
+        Some(self)
     }
 
     fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point> {
@@ -97,5 +107,17 @@ impl Backend for Avx2 {
 
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
         BLST_BACKEND.multiply_pairings(factors)
+    }
+}
+
+impl EdwardsBackend for Avx2 {
+    fn build_table(&self, key: &[u8; 32]) -> Option<EdwardsTable> {
+        // SAFETY: `self` proves the target features.
+        unsafe { edwards::build_table(key) }
+    }
+
+    fn compute_commitment(&self, table: &EdwardsTable, h: &[u8; 32], s: &[u8; 32]) -> [u8; 32] {
+        // SAFETY: `self` proves the target features.
+        unsafe { edwards::compute_commitment(table, h, s) }
     }
 }

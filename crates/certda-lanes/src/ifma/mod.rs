@@ -15,6 +15,11 @@ mod chunks;
 #[rustfmt::skip]
 mod constants;
 mod decompression;
+#[path = "../vector/edwards.rs"]
+mod edwards;
+#[path = "../vector/edwards_field.rs"]
+mod edwards_field;
+mod edwards_limbs;
 mod extension;
 mod field;
 #[path = "../vector/hash.rs"]
@@ -30,6 +35,7 @@ mod weighted;
 #[path = "../vector/wide.rs"]
 mod wide;
 
+use crate::edwards::{EdwardsBackend, EdwardsTable};
 use crate::hint::expand_hinted_messages;
 use crate::ternary::DigitSums;
 use crate::{
@@ -57,6 +63,10 @@ impl Ifma {
 impl Backend for Ifma {
     fn get_name(&self) -> &'static str {
         "AVX-512 IFMA"
+    }
+
+    fn get_edwards_backend(&self) -> Option<&dyn EdwardsBackend> {
+        Some(self)
     }
 
     fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point> {
@@ -108,5 +118,17 @@ impl Backend for Ifma {
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
         // SAFETY: `self` proves the target features.
         unsafe { pairing::multiply_pairings(factors) }
+    }
+}
+
+impl EdwardsBackend for Ifma {
+    fn build_table(&self, key: &[u8; 32]) -> Option<EdwardsTable> {
+        // SAFETY: `self` proves the target features.
+        unsafe { edwards::build_table(key) }
+    }
+
+    fn compute_commitment(&self, table: &EdwardsTable, h: &[u8; 32], s: &[u8; 32]) -> [u8; 32] {
+        // SAFETY: `self` proves the target features.
+        unsafe { edwards::compute_commitment(table, h, s) }
     }
 }

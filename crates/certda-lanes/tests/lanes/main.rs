@@ -1,6 +1,7 @@
 //! Tests of all backends. Those of the lanes are reported as ignored on a CPU without them.
 
 mod differential;
+mod edwards;
 mod inputs;
 mod key_secrecy;
 
@@ -25,12 +26,15 @@ const COMMON_TESTS: &[BackendTest] = list_tests![
 ];
 const LANE_TESTS: &[BackendTest] = list_tests![
     self::lanes_pass_the_self_test_and_are_selected_unless_disabled,
+    edwards::commitments_equal_those_of_dalek,
+    edwards::only_canonical_encodings_of_points_have_tables,
     key_secrecy::signing_leaves_nothing_on_the_stack_that_depends_on_the_key,
 ];
 /// These take minutes: run them with `cargo test --release -p certda-lanes -- --ignored`.
 const LONG_TESTS: &[BackendTest] = list_tests![
     differential::millions_of_signatures_equal_those_of_blst,
     differential::many_pairings_equal_those_of_blst,
+    edwards::millions_of_commitments_equal_those_of_dalek,
     key_secrecy::signing_time_does_not_depend_on_the_key,
 ];
 
