@@ -52,3 +52,8 @@ verifying the opening 3 us. The whole block took 0.7 ms each way. The fuzz targe
 
 An opening of an invalid encoding verifies, and a test vector pins that. No short proof can exclude it with this commitment, since validity is a
 statement about all n fragments. Every verifier's output or documentation says so.
+
+## The limit on siblings was too low
+
+The limit of 64 counted only the two ends of a range. But the zero extension of each fragment inside it is up to three further siblings, so a proof of a whole block of 140 KB on 100 validators
+could be written and not read. A property test found it by chance. The limit is now 1,024 in all three verifiers, above the bound of 3 * 257 + 60. Test: `a_range_across_many_zero_extended_fragments_verifies`.

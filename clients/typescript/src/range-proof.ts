@@ -17,7 +17,7 @@ export const MAX_RANGE_BYTES = 1 << 20;
 
 const RANGE_PROOF_FILE_KIND = 3;
 const CODEC_VERSION = 1;
-const MAX_SIBLING_COUNT = 64;
+const MAX_SIBLING_COUNT = 1024;
 const LEAF_KEY_PREFIX = utf8ToBytes("certda/merkle-tree/leaf/index=");
 const NODE_KEY = utf8ToBytes("certda/merkle-tree/internal-node");
 

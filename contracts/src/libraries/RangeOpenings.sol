@@ -30,7 +30,7 @@ library RangeOpenings {
     }
 
     uint256 private constant HEADER_BYTES = 72;
-    uint256 private constant MAX_SIBLING_COUNT = 64;
+    uint256 private constant MAX_SIBLING_COUNT = 1024;
     uint256 private constant MAX_RANGE_BYTES = 1 << 20;
     /// Above the largest blob of any network.
     uint256 private constant MAX_BLOB_BYTES = 1 << 31;

@@ -18,7 +18,9 @@ use std::ops::Range;
 /// The largest `length` of one opening.
 pub const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// Each end of a range needs one hash a level: at most 10 in the Merkle tree and 20 in a fragment.
-const MAX_SIBLING_COUNT: usize = 64;
+/// The zero extension of each fragment in it needs up to 3. Only a fragment above 4 KiB has one, so
+/// a range covers at most 257 of those.
+const MAX_SIBLING_COUNT: usize = 1024;
 
 /// Shows that a blob id commits to `length` bytes at `offset`. It does not show that the blob is a
 /// valid encoding.

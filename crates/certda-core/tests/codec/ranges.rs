@@ -43,6 +43,18 @@ proptest! {
     }
 }
 
+/// Each fragment has just over 4 KiB, so its zero extension of 11 chunks needs three siblings.
+#[test]
+fn a_range_across_many_zero_extended_fragments_verifies() {
+    for (validator_count, size) in [(100, 34 * 4160), (1024, 342 * 4160)] {
+        assert_round_trip(
+            &Fixture::new(validator_count, size, 1),
+            1,
+            (size - 1).min(1 << 20),
+        );
+    }
+}
+
 /// The sizes give fragments of one block, one chunk and a partial chunk, on both sides of the
 /// zero-extension threshold, and with data fragments that are only padding.
 #[test]

@@ -154,7 +154,7 @@ fn generate_proofs(committee: &Committee) -> Vec<Value> {
             proof.opening.siblings.push(MerkleHash::ZERO);
         }),
         ("too_many_siblings", "malformed", &|proof| {
-            proof.opening.siblings.resize(65, MerkleHash::ZERO);
+            proof.opening.siblings.resize(1025, MerkleHash::ZERO);
         }),
     ];
     let describe_case = |(name, expected, edit): (_, _, Edit)| {
