@@ -11,6 +11,7 @@ The app's post at that sequence gets `Conflict`. Nothing forks, and no acknowled
 1. A validator that has promised a round casts no first vote for a header from before that round, unless it has the header's intent. With a mark, this holds below its `replacement_end`.
    The first mark then proves that q validators had no lock, and that the correct ones among them never will. So it needs no confirmation, even if only one validator has it.
 2. After a mark, a lock without an intent is never finished by itself, however many validators claim it. The takeover waits until q promises lack it, or the app posts that block again.
+   That also holds beside the intent of a replacement which those locks block. The first version chose the intent, and the model showed a chain that no block could continue.
 
 | Option | |
 |---|---|

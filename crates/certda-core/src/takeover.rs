@@ -212,16 +212,15 @@ impl Promises {
         if let Some((candidate, outranks_locks)) = intent {
             candidates.insert(if outranks_locks { 0 } else { candidates.len() }, candidate);
         }
-        let unblocked = candidates.iter().find(|own| !self.is_blocked(&own.header));
-        if let Some(candidate) = unblocked.or(candidates.first()) {
-            return Successor::Candidate(*candidate);
+        let is_unblocked = |own: &&Candidate| !self.is_blocked(&own.header);
+        let mut undecided = (dropped.iter()).filter(|own| self.may_be_certified(&own.header));
+        match (candidates.iter().find(is_unblocked), candidates.first()) {
+            (Some(candidate), _) => Successor::Candidate(*candidate),
+            // Recovered validators have adopted the dropped header, so only that can get a quorum.
+            (None, Some(blocked)) => (undecided.find(is_unblocked).copied())
+                .map_or(Successor::Candidate(*blocked), Successor::Dropped),
+            (None, None) => (undecided.next().copied()).map_or(Successor::Free, Successor::Dropped),
         }
-        let undecided = dropped
-            .iter()
-            .find(|own| self.may_be_certified(&own.header));
-        undecided
-            .copied()
-            .map_or(Successor::Free, Successor::Dropped)
     }
 
     /// Whether `q` promising validators have no binding lock on `header`, and `2f + 1` are among `absent`:

@@ -3,8 +3,9 @@
 use crate::fixtures::*;
 use certda_core::LockKind::{Loss, Own, Restart};
 use certda_core::{
-    AppState, BootId, CatchUp, Intent, LOCK_WINDOW, LockKind, Parameters, RESTART_GRACE_PERIOD,
-    Record, Refusal, Subject, Thresholds, Timestamp, ValidatorIndex, Verified,
+    AppId, AppState, BootId, CatchUp, Intent, LOCK_WINDOW, LockKind, Parameters, Promises,
+    RESTART_GRACE_PERIOD, Record, Refusal, Subject, Successor, Thresholds, Timestamp,
+    ValidatorIndex, Verified,
 };
 use std::time::Duration;
 
@@ -118,6 +119,24 @@ fn after_a_promise_an_older_header_without_an_intent_gets_no_first_vote() {
     mark.replacement_end = 0;
     state.apply_record(&Record::Mark(mark));
     assert!(vote(&state, false, 0));
+}
+
+#[test]
+fn a_dropped_header_whose_locks_block_its_replacement_waits_for_its_block() {
+    let mut promises = Promises::new(AppId::ZERO, Thresholds::new(4).unwrap(), None);
+    for (validator, kind) in (0..).zip([Some(Own), Some(Loss), None, None]) {
+        let mut state = AppState::default();
+        state.apply_record(&Record::Mark(create_mark(1, 0, LOCK_WINDOW)));
+        state.apply_record(&Record::Intent(create_intent("b", 1, true)));
+        state.locks = kind.iter().map(|kind| create_lock("a", *kind)).collect();
+        let promise = Verified::new_unchecked(state.create_round_promise());
+        promises.add_promise(ValidatorIndex(validator), promise);
+    }
+    let successor = promises.find_successor(None);
+    assert!(
+        matches!(successor, Successor::Dropped(own) if own.header == create_header("a")),
+        "{successor:?}"
+    );
 }
 
 #[test]

@@ -215,6 +215,12 @@ fn an_unseen_lock_of_an_earlier_release_takes_no_free_sequence() {
         unchecked_properties: &[NoSplitLocks],
         ..create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR_WITH_A_LIAR)
     });
+    // A validator that adopts the lock makes the chain wait for that block. See `limits` for split locks.
+    check_scenario(Scenario {
+        wipe_count: 1,
+        unchecked_properties: &[NoWait, NoSplitLocks],
+        ..create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR)
+    });
 }
 
 #[test]
