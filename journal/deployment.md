@@ -15,4 +15,7 @@ An independent test ran the release the way that operators do: behind nginx and 
 | `index/` can be removed | It is emptied | |
 | `O_DIRECT` works in blocks of 4 KiB | Files are buffered where `statx` reports a larger alignment | A larger block, which the stored format would have to record |
 
+A stalled app needs a series of its own, and there can be 30,000 apps. Exporting the longest-idle ones would fill the list with abandoned apps, and a validator cannot know how often an app means to post.
+So the operator names the apps.
+
 The control group's limit is tested only as an input of the calculation.

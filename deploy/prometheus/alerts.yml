@@ -90,6 +90,30 @@ groups:
         annotations:
           summary: Validator {{ $labels.instance }} takes over 250 ms for 1% of its votes
 
+      - alert: CertdaValidatorUnreachable
+        expr: certda_validator_unreachable == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Validator {{ $labels.instance }} reaches its peers, and they do not reach it
+          runbook: docs/runbooks.md#a-validator-does-not-vote
+
+      # One alert for each peer, however many validators are scraped.
+      - alert: CertdaPeerUnreachable
+        expr: count by (peer) (certda_validator_peer_reachable == 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.peer }} is unreachable from {{ $value }} of the scraped validators
+          runbook: docs/runbooks.md#a-validator-does-not-vote
+
+      - alert: CertdaAppStalled
+        expr: time() - max by (app_id) (certda_validator_app_head_timestamp_seconds) > 600
+        labels: {severity: critical}
+        annotations:
+          summary: App {{ $labels.app_id }} has had no new state for 10 minutes
+          runbook: docs/runbooks.md#an-app-has-stalled
+
       - alert: CertdaAppEquivocated
         expr: increase(certda_validator_equivocations_total[1h]) > 0
         labels: {severity: warning}

@@ -243,3 +243,36 @@ tests:
             exp_annotations:
               summary: Validator bad takes over 250 ms for each sync
               runbook: docs/runbooks.md#stalled-or-slow-disk
+
+  - interval: 1m
+    input_series:
+      - {series: 'certda_validator_unreachable{instance="bad"}', values: 0 1x30}
+      - {series: 'certda_validator_unreachable{instance="good"}', values: 0x30}
+      - {series: 'certda_validator_peer_reachable{instance="one",peer="bad"}', values: 1 0x30}
+      - {series: 'certda_validator_peer_reachable{instance="two",peer="bad"}', values: 1 0x30}
+      - {series: 'certda_validator_peer_reachable{instance="one",peer="good"}', values: 1x20 0x10}
+      - {series: 'certda_validator_app_head_timestamp_seconds{instance="one",app_id="bad"}', values: 60x30}
+      - {series: 'certda_validator_app_head_timestamp_seconds{instance="one",app_id="good"}', values: 60x30}
+      - {series: 'certda_validator_app_head_timestamp_seconds{instance="two",app_id="good"}', values: 0+60x30}
+    alert_rule_test:
+      - alertname: CertdaValidatorUnreachable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: Validator bad reaches its peers, and they do not reach it
+              runbook: docs/runbooks.md#a-validator-does-not-vote
+      - alertname: CertdaPeerUnreachable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {peer: bad, severity: warning}
+            exp_annotations:
+              summary: Validator bad is unreachable from 2 of the scraped validators
+              runbook: docs/runbooks.md#a-validator-does-not-vote
+      - alertname: CertdaAppStalled
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {app_id: bad, severity: critical}
+            exp_annotations:
+              summary: App bad has had no new state for 10 minutes
+              runbook: docs/runbooks.md#an-app-has-stalled

@@ -2,17 +2,23 @@
 
 use bytesize::ByteSize;
 use certda_client::{FileError, read_text_file};
-use certda_core::parse_toml;
+use certda_core::{AppId, parse_toml};
 use certda_net::DEFAULT_MAX_CONNECTIONS;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
+const MAX_MONITORED_APP_COUNT: usize = 10_000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorConfig {
+    /// The file that this was read from.
+    #[serde(skip)]
+    pub path: PathBuf,
     pub network: PathBuf,
     pub key: PathBuf,
     pub data_directory: PathBuf,
@@ -21,6 +27,9 @@ pub struct ValidatorConfig {
     pub listen: Option<SocketAddr>,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_listen: Option<SocketAddr>,
+    /// The apps that get a metric of their own. SIGHUP reloads it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub monitored_apps: BTreeSet<AppId>,
     /// Threads that serve connections and sign votes. By default, one for each core.
     pub worker_threads: Option<usize>,
     #[serde(default)]
@@ -33,6 +42,14 @@ impl ValidatorConfig {
         let text = read_text_file(path)?;
         let mut config: Self = parse_toml(&text).map_err(|cause| FileError::new(path, cause))?;
         (config.limits.check_ranges()).map_err(|cause| FileError::new(path, cause))?;
+        let app_count = config.monitored_apps.len();
+        if app_count > MAX_MONITORED_APP_COUNT {
+            let cause = format!(
+                "monitored_apps has {app_count} apps, and the limit is {MAX_MONITORED_APP_COUNT}"
+            );
+            return Err(FileError::new(path, cause));
+        }
+        config.path = path.to_owned();
         let directory = path.parent().unwrap_or(Path::new(""));
         for (name, field) in [
             ("network", &mut config.network),

@@ -24,6 +24,7 @@ mod grant_forwarding;
 mod group_commit;
 mod intent_omission;
 mod intents;
+mod labelled_metrics;
 mod link_monitor;
 mod log;
 mod maintenance;

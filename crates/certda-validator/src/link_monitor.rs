@@ -58,6 +58,11 @@ impl LinkMonitor {
         };
     }
 
+    /// False once two queries in a row have failed.
+    pub fn is_reachable(&self, peer: ValidatorIndex) -> bool {
+        self.links[peer.to_usize()].lock().consecutive_failure_count < 2
+    }
+
     fn list_peers(&self, condition: fn(&Link) -> bool) -> Vec<ValidatorIndex> {
         let links = (0..).map(ValidatorIndex).zip(&self.links);
         let matches = links.filter(|(_, link)| condition(&link.lock()));

@@ -2,7 +2,7 @@
 
 use crate::disk_monitor::DiskProblem;
 use crate::validator::Validator;
-use certda_core::{Refusal, ValidatorState};
+use certda_core::{AppId, Refusal, ValidatorState};
 use certda_store::StoreError;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -10,6 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -41,6 +42,7 @@ pub(crate) struct Metrics {
     pub stalled_repairs: Counter,
     pub scrub_passes: Counter,
     pub relocated_records: Counter,
+    pub monitored_apps: Mutex<BTreeSet<AppId>>,
     fewest_holders: Gauge,
     /// When the window began, the count of repaired fragments then, and the previous window's rate.
     repair_rate: Mutex<(Instant, u64, f64)>,
@@ -73,6 +75,7 @@ impl Default for Metrics {
             stalled_repairs: Counter::default(),
             scrub_passes: Counter::default(),
             relocated_records: Counter::default(),
+            monitored_apps: Mutex::default(),
             fewest_holders: Gauge::default(),
             repair_rate: Mutex::new((Instant::now(), 0, 0.0)),
         }
@@ -364,6 +367,7 @@ impl Validator {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        self.register_labelled_metrics(&mut registry);
         let mut text = String::new();
         // Writing to a `String` cannot fail.
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);

@@ -12,10 +12,11 @@ use certda_net::{
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Above what nominal load needs, because a release costs page faults afterwards.
@@ -54,8 +55,7 @@ pub fn run_wrapped_validator(
     let _context = runtime.enter();
     let mut terminate = signal(SignalKind::terminate()).map_err(StartError::Runtime)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(StartError::Runtime)?;
-
-    let _hangup_handler = signal(SignalKind::hangup()).map_err(StartError::Runtime)?;
+    let hangup = signal(SignalKind::hangup()).map_err(StartError::Runtime)?;
 
     // With a handler, a write past `RLIMIT_FSIZE` fails instead of ending the process.
     let file_size_signal = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
@@ -73,6 +73,7 @@ pub fn run_wrapped_validator(
         disk,
         recover,
     })?;
+    *validator.metrics.monitored_apps.lock() = config.monitored_apps.clone();
     runtime.block_on(async {
         if let Some(address) = config.metrics_listen {
             let listener = tokio::net::TcpListener::bind(address)
@@ -80,6 +81,7 @@ pub fn run_wrapped_validator(
                 .map_err(|cause| StartError::Listen { address, cause })?;
             (validator.environment).spawn(serve_monitoring(listener, validator.clone()));
         }
+        tokio::spawn(run_reloads(hangup, config.path.clone(), validator.clone()));
         tokio::spawn(run_memory_release(validator.environment.clone()));
         tracing::info!(%index, %address, network_id = %validator.network.id(), "listening");
         let shutdown = async move {
@@ -115,6 +117,22 @@ pub fn force_recovery(
         keys,
     })?;
     Ok(runtime.block_on(validator.force_recovery(skipped_peers))?)
+}
+
+async fn run_reloads(mut hangup: Signal, path: PathBuf, validator: Arc<Validator>) {
+    while hangup.recv().await.is_some() {
+        let path = path.clone();
+        let read = move || ValidatorConfig::read(&path);
+        match validator.environment.run_job(JobClass::Read, read).await {
+            Ok(config) => {
+                *validator.metrics.monitored_apps.lock() = config.monitored_apps;
+                tracing::info!(
+                    "reloaded monitored_apps; the other settings apply at the next start"
+                );
+            }
+            Err(error) => tracing::warn!(%error, "the previous settings stay in force"),
+        }
+    }
 }
 
 async fn run_memory_release(environment: SharedEnvironment) {
