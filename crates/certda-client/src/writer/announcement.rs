@@ -12,7 +12,7 @@ use certda_core::{
 };
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 /// A later writer may have to finish the header, so a blob is stored again once the retention divided
 /// by this has passed.
@@ -127,33 +127,31 @@ impl Announcement {
             .await?;
         permit.record_quorum();
         upload.limit_retries();
-        let (missing_count, unanswered) = {
-            let collector = upload.collector();
+        let (timestamp, latency) = (upload.timestamp(), upload.get_elapsed());
+        let (wait, is_waiting) = {
+            let (collector, observations) = (upload.collector(), context.observations.lock());
+            let mut expected = collector.list_unanswered();
+            expected.retain(|validator| !observations.silent_validators.contains(validator));
+            let is_possible = collector.accepted_count() + expected.len() >= fast_quorum;
+            let policy = &observations.fast_quorum_wait;
             (
-                fast_quorum.saturating_sub(collector.accepted_count()),
-                collector.list_unanswered(),
+                policy.compute_wait(latency),
+                is_possible && policy.is_enabled(),
             )
         };
-        let (timestamp, elapsed) = (upload.timestamp(), upload.get_elapsed());
-        let select_wait = || {
-            (context.observations.lock()).select_fast_quorum_wait(
-                &unanswered,
-                missing_count,
-                elapsed,
-            )
+        let confirm_later = async {
+            if is_waiting {
+                sleep(wait).await;
+            }
+            self.confirm_intent(context, timestamp).await
         };
-        if missing_count > 0
-            && let Some(wait) = select_wait()
-        {
-            let result = timeout(wait, upload.collect_acceptances(fast_quorum)).await;
-            let is_fast = result.ok().transpose()?.is_some();
-            let unanswered = upload.collector().list_unanswered();
-            (context.observations.lock()).record_fast_quorum_wait(is_fast, unanswered);
-        }
-        tokio::select! {
+        let is_fast = tokio::select! {
             biased;
-            result = upload.collect_acceptances(fast_quorum) => result,
-            result = self.confirm_intent(context, timestamp) => result,
-        }
+            result = upload.collect_acceptances(fast_quorum) => result.map(|()| true)?,
+            result = confirm_later => result.map(|()| false)?,
+        };
+        let is_in_time = is_fast && upload.get_elapsed() <= latency + wait;
+        (context.observations.lock().fast_quorum_wait).record_outcome(is_in_time);
+        Ok(())
     }
 }

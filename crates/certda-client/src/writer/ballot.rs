@@ -229,7 +229,7 @@ impl Ballot {
             if let Some(certificate) = certificate {
                 let latency_ms = to_milliseconds(latency);
                 tracing::debug!(app_id = %context.app_id, latency_ms, "reached a quorum");
-                context.observations.lock().quorum_latency = latency;
+                context.observations.lock().record_quorum_latency(latency);
                 self.exchange.limit_retries();
                 self.exchange.lower_priority();
                 return Ok(certificate);

@@ -20,6 +20,7 @@ mod driver;
 mod error;
 mod exchange;
 mod expected_posts;
+mod fast_quorum_wait;
 mod first_attempt;
 mod flush;
 mod history;

@@ -21,10 +21,6 @@ impl ResponseTimes {
         *estimate = response_time.min((*estimate * 7 + response_time) / 8);
     }
 
-    pub fn get_estimate(&self, validator: ValidatorIndex) -> Option<Duration> {
-        self.0.get(&validator).copied()
-    }
-
     /// A validator that has failed is not expected in the quorum until it votes again.
     pub fn record_failure(&mut self, validator: ValidatorIndex) {
         self.0.remove(&validator);

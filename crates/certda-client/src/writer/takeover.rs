@@ -71,7 +71,7 @@ pub(super) async fn collect_promises(
         }
         let (now, latency) = (Instant::now(), exchange.get_elapsed());
         let report_at = *report_at.get_or_insert_with(|| {
-            context.observations.lock().quorum_latency = latency;
+            context.observations.lock().record_quorum_latency(latency);
             now + compute_grace_period(latency)
         });
         let awaits_others = now < report_at

@@ -31,10 +31,7 @@ async fn a_clock_that_only_one_member_of_the_quorum_refuses_is_corrected() {
         writer.post_blob(create_block(0)).await.unwrap();
         let started_at = Instant::now();
         post_block(&writer, 1).await.unwrap();
-        assert_eq!(
-            started_at.elapsed(),
-            SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP + FAST_QUORUM_WAIT
-        );
+        assert_eq!(started_at.elapsed(), SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP);
     }
 }
 

@@ -22,7 +22,7 @@ pub const STATE_ROUND_TRIPS: u32 = 2;
 /// Of `post_block` if every validator answers, and otherwise.
 pub const BLOCK_ROUND_TRIPS: u32 = 2;
 pub const SLOW_BLOCK_ROUND_TRIPS: u32 = 3;
-/// The shortest wait for a fast quorum, which a write spends on a newly silent validator.
+/// The longest wait for a fast quorum without queueing, which a write spends on a newly silent validator.
 pub const FAST_QUORUM_WAIT: Duration = Duration::from_millis(25);
 /// The prepared intent and the header.
 pub const BLOCK_PROPOSAL_COUNT: usize = 2;

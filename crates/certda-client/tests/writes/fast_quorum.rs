@@ -41,8 +41,10 @@ async fn a_block_takes_two_round_trips_if_a_fast_quorum_answers_and_three_otherw
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_block_waits_for_the_last_validator_only_if_that_is_sooner_than_a_confirmation() {
-    for (round_trip_ms, expected_ms, expected_request_count) in [(150, 250, 3), (260, 300, 4)] {
+async fn a_confirmation_waits_only_for_a_validator_that_is_slightly_slower() {
+    for (round_trip_ms, expected_ms, expected_request_count) in
+        [(120, 220, 3), (150, 250, 4), (260, 300, 4)]
+    {
         let cluster = Cluster::new();
         cluster.set_round_trip(LONG_ROUND_TRIP);
         cluster.get_validator(0).round_trip = Duration::from_millis(round_trip_ms);
@@ -58,6 +60,47 @@ async fn a_block_waits_for_the_last_validator_only_if_that_is_sooner_than_a_conf
             expected_request_count
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_is_late_at_times_never_costs_a_fourth_round_trip() {
+    for late_period in [2, 3, 10] {
+        let cluster = Cluster::new();
+        cluster.set_round_trip(LONG_ROUND_TRIP);
+        let writer = cluster.start_writer().await;
+        for block_number in 0..30 {
+            let is_late = block_number % late_period == 1;
+            cluster.get_validator(0).round_trip = LONG_ROUND_TRIP * (1 + 2 * u32::from(is_late));
+            let latency = measure_block(&writer, block_number).await;
+            assert!(latency <= SLOW_BLOCK_ROUND_TRIPS * LONG_ROUND_TRIP + FAST_QUORUM_WAIT);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_local_network_a_newly_silent_validator_delays_one_block_by_two_round_trips() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    for block_number in 0..10 {
+        measure_block(&writer, block_number).await;
+    }
+    cluster.set_fault(0..2, Fault::Silent);
+    for (block_number, wait_round_trips) in [(10, 2), (11, 0)] {
+        let expected = (SLOW_BLOCK_ROUND_TRIPS + wait_round_trips) * ROUND_TRIP;
+        assert_eq!(measure_block(&writer, block_number).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queueing_prolongs_the_wait_so_that_no_confirmation_adds_to_it() {
+    let cluster = Cluster::new();
+    let writer = cluster.start_writer().await;
+    measure_block(&writer, 0).await;
+    cluster.set_round_trip(Duration::from_millis(50));
+    cluster.get_validator(0).round_trip = Duration::from_millis(110);
+    cluster.clear_requests();
+    measure_block(&writer, 1).await;
+    assert_eq!(cluster.get_validator(1).requests.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -32,8 +32,8 @@ async fn the_fullest_certificate_goes_to_each_validator_once() {
 #[tokio::test(start_paused = true)]
 async fn consecutive_proposals_do_not_wait_for_a_submission() {
     let slow_round_trip = 5 * ROUND_TRIP;
-    // With a fast quorum of `n`, a prepared intent waits for validators within `FAST_QUORUM_WAIT`.
-    for (fast_quorum, prepare_duration) in [(5, ROUND_TRIP), (7, slow_round_trip)] {
+    // With a fast quorum of `n`, the intent is confirmed before the slow validators answer.
+    for (fast_quorum, prepare_duration) in [(5, ROUND_TRIP), (7, 2 * ROUND_TRIP)] {
         let cluster = Cluster::new();
         let writer = cluster.start_writer().await;
         cluster.map_validators(0..2, |validator| validator.round_trip = slow_round_trip);
