@@ -4,7 +4,8 @@
 //! or a sum of two, is below `2p` as long as the operands are below `2^12 p`, and additions need no
 //! modular reduction. Nothing here branches on an element or a mask, or derives an address from one.
 
-use super::constants::{MODULUS, NEGATED_INVERSE, SUBTRACTION_OFFSET, TO_BLST, TO_INTEGER};
+use super::constants::{MODULUS, SUBTRACTION_OFFSET, TO_BLST, TO_INTEGER};
+use super::products;
 use blst::blst_fp;
 use std::arch::asm;
 use std::arch::x86_64::*;
@@ -13,7 +14,7 @@ pub const LANE_COUNT: usize = 4;
 pub const LIMB_BITS: usize = 29;
 const LIMB_COUNT: usize = 14;
 const HIGHEST_LIMB: usize = LIMB_COUNT - 1;
-const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
+pub const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 /// AVX2 has no arithmetic shift for a negative carry. So [`Sum::add_offset`] moves this many units
 /// of each limb into the one below, where they outweigh every subtracted limb.
 const BORROWED_UNITS: u64 = 1 << 11;
@@ -22,7 +23,7 @@ const BORROWED_UNITS: u64 = 1 << 11;
 pub type Limbs = [u64; LIMB_COUNT];
 /// Bit `i` stands for lane `i`.
 pub type LaneMask = u8;
-type Columns = [__m256i; LIMB_COUNT];
+pub type Columns = [__m256i; LIMB_COUNT];
 
 /// Every limb is below 2^29, so a column of 64 bits holds the 42 products of [`Fp::sum_products`].
 #[derive(Clone, Copy)]
@@ -33,59 +34,10 @@ pub struct Fp(Columns);
 #[derive(Clone, Copy)]
 pub struct Sum(Columns);
 
-static MODULUS_LANES: Fp = Fp::splat(&MODULUS);
-
-/// `$index` is a constant, which the assembly needs for its offsets.
+/// The compiler does not unroll these loops by itself.
 macro_rules! for_each_limb {
     ($index:ident, $body:block) => { for_each_limb!($index, $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13) };
     ($index:ident, $body:block, $($value:literal)*) => { $({ const $index: usize = $value; $body })* };
-}
-
-/// Adds `$factor` times the limbs of `$element`, from `$first_limb` on, to `$columns`.
-macro_rules! add_row {
-    ($columns:ident, $factor:expr, $element:expr, $first_limb:expr) => {
-        for_each_limb!(J, {
-            if ($first_limb..LIMB_COUNT).contains(&J) {
-                $columns[J] = multiply_add::<J>($columns[J], $factor, $element);
-            }
-        })
-    };
-}
-
-/// One step of the Montgomery reduction, which divides by 2^29. A macro, because a function with
-/// target features cannot force its inlining.
-macro_rules! reduce_row {
-    ($columns:ident) => {
-        let quotient = mask_limb(_mm256_mul_epu32($columns[0], splat_word(NEGATED_INVERSE)));
-        add_row!($columns, quotient, &MODULUS_LANES, 0);
-        $columns[1] = _mm256_add_epi64($columns[1], _mm256_srli_epi64::<29>($columns[0]));
-        for_each_limb!(J, {
-            $columns[J] = $columns.get(J + 1).copied().unwrap_or(splat_word(0));
-        });
-    };
-}
-
-/// Returns `sum + factor * element[INDEX]`. With intrinsics, the compiler reorders the products and
-/// spills the columns, which takes a fifth longer.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn multiply_add<const INDEX: usize>(sum: __m256i, factor: __m256i, element: &Fp) -> __m256i {
-    const { assert!(INDEX < LIMB_COUNT) };
-    let result;
-    // SAFETY: the memory operand is the limb `INDEX` of `element`.
-    unsafe {
-        asm!(
-            "vpmuludq {result}, {factor}, [{element} + {offset}]",
-            "vpaddq {result}, {result}, {sum}",
-            result = out(ymm_reg) result,
-            factor = in(ymm_reg) factor,
-            sum = in(ymm_reg) sum,
-            element = in(reg) element,
-            offset = const INDEX * size_of::<__m256i>(),
-            options(pure, readonly, nostack, preserves_flags),
-        );
-    }
-    result
 }
 
 #[inline]
@@ -95,7 +47,7 @@ const fn load_lanes(words: [u64; LANE_COUNT]) -> __m256i {
 }
 
 #[inline]
-const fn splat_word(word: u64) -> __m256i {
+pub const fn splat_word(word: u64) -> __m256i {
     load_lanes([word; LANE_COUNT])
 }
 
@@ -258,12 +210,7 @@ impl Fp {
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn mul_without_carry(&self, other: &Fp) -> Sum {
-        let mut columns = Self::zero().0;
-        for limb in &self.0 {
-            add_row!(columns, *limb, other, 0);
-            reduce_row!(columns);
-        }
-        Sum(columns)
+        Sum(products::multiply_elements(self, other))
     }
 
     /// A product for [`Sum::gather`].
@@ -276,37 +223,20 @@ impl Fp {
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn mul(&self, other: &Fp) -> Fp {
-        let mut columns = Self::zero().0;
-        for limb in &self.0 {
-            add_row!(columns, *limb, other, 0);
-            reduce_row!(columns);
-        }
-        Sum(columns).carry()
+        Sum(products::multiply_elements(self, other)).carry()
     }
 
     /// Returns `a * b + c * d` with one reduction.
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn sum_products(a: &Fp, b: &Fp, c: &Fp, d: &Fp) -> Fp {
-        let mut columns = Self::zero().0;
-        for (a_limb, c_limb) in a.0.iter().zip(&c.0) {
-            add_row!(columns, *a_limb, b, 0);
-            add_row!(columns, *c_limb, d, 0);
-            reduce_row!(columns);
-        }
-        Sum(columns).carry()
+        Sum(products::sum_products(a, b, c, d)).carry()
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn square(&self) -> Fp {
-        let mut columns = Self::zero().0;
-        for_each_limb!(I, {
-            columns[I] = multiply_add::<I>(columns[I], self.0[I], self);
-            add_row!(columns, _mm256_add_epi64(self.0[I], self.0[I]), self, I + 1);
-            reduce_row!(columns);
-        });
-        Sum(columns).carry()
+        Sum(products::square_element(self)).carry()
     }
 
     /// Lane `i` of the result is lane `indexes[i] % LANE_COUNT` of `vectors[indexes[i] / LANE_COUNT]`.
@@ -446,7 +376,7 @@ mod tests {
         ] {
             assert_eq!(actual.export(), [expected; LANE_COUNT]);
         }
-        for zero in [Fp::zero(), MODULUS_LANES, Fp::zero().negate()] {
+        for zero in [Fp::zero(), Fp::splat(&MODULUS), Fp::zero().negate()] {
             assert_eq!(zero.get_zero_mask(), 0b1111);
             assert_eq!(zero.export(), [blst_fp::default(); LANE_COUNT]);
         }

@@ -31,6 +31,7 @@ mod hash;
 mod jacobian;
 #[path = "../vector/narrow.rs"]
 mod narrow;
+mod products;
 #[path = "../vector/roots.rs"]
 mod roots;
 #[path = "../vector/wide.rs"]

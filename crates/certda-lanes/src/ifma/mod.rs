@@ -46,7 +46,7 @@ use blst::{BLST_ERROR, blst_fp12};
 use field::LANE_COUNT;
 
 /// For more points than this, one wide vector takes less time than the narrow ones.
-const MAX_NARROW_COUNT: usize = 2;
+const MAX_NARROW_COUNT: usize = 4;
 /// Exceeds the 88 KiB of stack that [`chunks::sign_inputs`] uses. A test fails if it does not.
 const SIGNING_STACK_BYTES: usize = 128 << 10;
 
