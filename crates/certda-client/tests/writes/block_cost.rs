@@ -47,3 +47,22 @@ async fn a_malformed_request_does_not_count_as_an_accepted_intent() {
     post_block(&writer, 1).await.unwrap_err();
     assert_eq!(cluster.list_signed_headers().len(), 1);
 }
+
+/// A validator ignores a wrong hint, so nothing else would show one.
+#[tokio::test(start_paused = true)]
+async fn every_proposal_has_the_hint_of_its_vote() {
+    let cluster = post_ten_blocks().await;
+    let (network, validator) = (&cluster.network, cluster.get_validator(0));
+    let has_hint = |request: &&Request| {
+        let Request::Propose(Proposal {
+            body, hash_hint, ..
+        }) = request
+        else {
+            return false;
+        };
+        let message =
+            (body.subject()).encode_vote_message(network.id(), network.epoch(), body.timestamp());
+        *hash_hint == Some(HashHint::compute(&message))
+    };
+    assert_eq!(validator.requests.iter().filter(has_hint).count(), 10);
+}
