@@ -64,7 +64,7 @@ Beside a liar, a lost blob or a stored replacement is not checked for split lock
 | A wipe, and: n = 5 with a liar; n = 7 with two liars and `post_state` | 45,714; 55,713 |
 | An expiry, and: a restart; a liar | 171,250; 21,818 |
 | n = 5, `fast_quorum` 4, and: a wipe; an expiry with leftover fragments | 55,418; 194,165 |
-| One writer after an upgrade, 8 searches | 2,837 to 67,946 |
+| One writer after an upgrade, 9 searches, and two writers beside a liar | Up to 119,262 in the last |
 | Random runs: 10 scenarios of up to four writers and a chain of 2, n = 4, 5 and 7 | 1,000 runs |
 
 | Ignored | States |
@@ -77,8 +77,8 @@ Beside a liar, a lost blob or a stored replacement is not checked for split lock
 | An expiry, and: three writers of states; late promises; a paused writer (safety and split locks only) | 5,870,202; 268,721; 494,697 |
 | n = 5 and 6 with late promises, and a liar, a wipe or an expiry, 9 searches | 90,489 to 8,054,868 |
 | n = 7, and: two liars; an expiry | 300,858; 2,658,616 |
-| Two writers after an upgrade, 7 searches | 294,505 to 6,514,284 |
-| A stored replacement and two restarts | 550,216 |
+| Two writers after an upgrade, 7 searches | Up to 5,049,053 |
+| A stored replacement and two restarts | 503,932 |
 | Random runs | 30,000 runs, 1,231,123 steps |
 
 n = 6 with a `fast_quorum` of 6, late promises and a wipe did not finish in four minutes, and is left out. A chain of 2 with three writers has only random runs.

@@ -70,7 +70,15 @@ impl Validator {
         source: ConnectionOwner,
         blob_id: BlobId,
     ) -> Result<Response, Refusal> {
-        if let (_, Some(certificate)) = self.find_obligation(blob_id).await? {
+        // A later promise on the blob outdates that certificate for repair, but not as a verdict.
+        let read_verdict = move |store: &Store| {
+            let key = store.get_blob_status(blob_id)?.invalid_encoding;
+            Ok(key
+                .map(|key| store.read_certificate(&key))
+                .transpose()?
+                .flatten())
+        };
+        if let Some(certificate) = self.run_on_store(JobClass::Read, read_verdict).await? {
             return Ok(Response::Certificates(List(vec![certificate])));
         }
         let thresholds = self.network.thresholds();
