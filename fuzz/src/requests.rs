@@ -181,6 +181,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetCertificates { keys },
         Request::CatchUp { after: None },
+        Request::GetAmendments { after_epoch: certda_core::Epoch::FIRST },
         Request::ListAppSummaries { after: None },
         Request::CatchUpApps {
             app_ids: List(vec![AppId::ZERO]),

@@ -4,8 +4,9 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
-    Codec, Completion, Fragment, Intent, Intents, Mark, Proposal, Refusal, RoundPromise,
-    SignatureHint, StateHeader, Timestamp, ValidatorStatus, Vote, WriterRound,
+    CertifiedAmendment, Codec, Completion, Epoch, Fragment, Intent, Intents, Mark, Proposal,
+    Refusal, RoundPromise, SignatureHint, StateHeader, Timestamp, ValidatorStatus, Vote,
+    WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -159,6 +160,9 @@ pub enum Request {
     ListAppSummaries { after: Option<AppId> },
     /// `AppsWithIntents`, for a non-empty prefix of `app_ids`, which `ListAppSummaries` has listed.
     CatchUpApps { app_ids: List<AppId> },
+    /// `Amendments`: the first of those that define the epochs after `after_epoch`. Needs no
+    /// authentication, and is answered in any epoch.
+    GetAmendments { after_epoch: Epoch },
 }
 
 impl Request {
@@ -217,6 +221,7 @@ pub enum Response {
         intents: List<Intents>,
     },
     AppSummaries(AppSummariesPage),
+    Amendments(List<CertifiedAmendment>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

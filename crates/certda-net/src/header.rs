@@ -4,9 +4,6 @@ use crate::FrameHeader;
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, Principal, ProposalBody, Request};
 
-/// The epoch of the validator set. No network has another one yet.
-pub const CURRENT_EPOCH: u32 = 0;
-
 /// What a request is for. A validator learns it before it reads the payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RequestClass {
@@ -59,6 +56,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         | Request::GetPromises { .. }
         | Request::ReportInvalidEncoding { .. }
         | Request::RelayState(_)
+        | Request::GetAmendments { .. }
         | Request::GetUsage { .. } => (Read, None),
         _ => (Peer, None),
     }
@@ -82,11 +80,12 @@ pub struct RequestHeader {
     pub is_one_way: bool,
     pub class: RequestClass,
     pub app_index: AppIndex,
+    /// The sender's latest, which is also that of the response.
     pub epoch: u32,
 }
 
 impl RequestHeader {
-    /// A request of the current epoch that expects a response, and has no app and no payload.
+    /// A request of epoch 0 that expects a response, and has no app and no payload.
     pub fn new(request_id: u64, class: RequestClass) -> Self {
         Self {
             payload_bytes: 0,
@@ -94,7 +93,7 @@ impl RequestHeader {
             is_one_way: false,
             class,
             app_index: AppIndex::NONE,
-            epoch: CURRENT_EPOCH,
+            epoch: 0,
         }
     }
 

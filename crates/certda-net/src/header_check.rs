@@ -1,6 +1,6 @@
 //! Holds a client to its request headers, so that admission can trust one before it reads the payload.
 
-use crate::{AppIndex, CURRENT_EPOCH, RequestHeader, RequestMetadata, classify_request};
+use crate::{AppIndex, RequestHeader, RequestMetadata, classify_request};
 use certda_core::{AppId, Refusal, Request, decode};
 use std::collections::BTreeMap;
 
@@ -24,22 +24,15 @@ impl AppTable {
             payload_bytes: header.payload_bytes as usize,
             class: header.class,
             app_id: self.app_ids.get(&header.app_index).copied(),
-            epoch: header.epoch,
         }
     }
 
-    /// Refuses a request of another epoch, and one that contradicts `header`.
+    /// Refuses a request that contradicts `header`.
     pub fn decode_request(
         &self,
         header: &RequestHeader,
         payload: &[u8],
     ) -> Result<Request, Refusal> {
-        if header.epoch != CURRENT_EPOCH {
-            return Err(Refusal::WrongEpoch {
-                request_epoch: header.epoch,
-                validator_epoch: CURRENT_EPOCH,
-            });
-        }
         let create_refusal = |cause| Refusal::MalformedRequest { cause };
         let request = decode(payload).map_err(|error| create_refusal(error.to_string()))?;
         self.check_header(header, &request)

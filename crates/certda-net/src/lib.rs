@@ -3,6 +3,7 @@
 //! Clients and validators reach the outside only through [`Transport`], [`Service`] and
 //! [`Environment`], so the simulation runs the same code as production.
 
+mod amendment_fetch;
 mod channel;
 mod channel_socket;
 mod client_connection;
@@ -11,6 +12,7 @@ mod connection_table;
 mod cpu_times;
 mod deferred_polling;
 mod environment;
+mod epoch_check;
 mod frame;
 mod header;
 mod header_check;
@@ -36,10 +38,12 @@ mod tls;
 mod transport;
 mod window_warmer;
 
+pub use amendment_fetch::fetch_amendments;
 pub use connection_table::Eviction;
 pub use cpu_times::CpuTimes;
 pub use deferred_polling::wait_before_polling;
 pub use environment::*;
+pub use epoch_check::{check_request_epoch, is_bound_to_epoch};
 pub use frame::*;
 pub use header::*;
 pub use link::compute_max_queue_bytes;

@@ -16,8 +16,8 @@ use crate::tls::open_raw_stream;
 use crate::{AppIndex, CallError, RequestHeader, SharedRequest, classify_request, encode_frame};
 use borsh::BorshSerialize;
 use certda_core::{
-    AppId, Credential, Ed25519PublicKey, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request,
-    Response, ValidatorInfo, compute_max_response_bytes,
+    AppId, Credential, Epoch, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
+    SharedNetwork, ValidatorInfo, compute_max_response_bytes,
 };
 use parking_lot::Mutex;
 use rustix::event::epoll::EventFlags;
@@ -48,6 +48,7 @@ const MIN_QUEUE_BYTES: usize = 16 << 20;
 
 /// What the links of one pool share.
 pub(crate) struct PoolContext {
+    pub network: SharedNetwork,
     pub network_id: NetworkId,
     pub max_response_bytes: usize,
     pub received_bytes: AtomicU64,
@@ -64,9 +65,11 @@ pub fn compute_max_queue_bytes(network: &Network) -> usize {
 }
 
 impl PoolContext {
-    pub fn new(network: &Network) -> Self {
+    pub fn new(shared_network: SharedNetwork) -> Self {
+        let network = &*shared_network.get_latest();
         let codec = network.codec();
         Self {
+            network: shared_network,
             network_id: network.id(),
             max_response_bytes: compute_max_response_bytes(&codec),
             received_bytes: AtomicU64::new(0),
@@ -81,14 +84,15 @@ pub(crate) struct Link {
     context: Arc<PoolContext>,
     /// Among the links of the pool.
     index: usize,
-    address: String,
-    identity_key: Ed25519PublicKey,
+    /// The seat's validator in the epoch of `state`. No other lock is taken under this one.
+    validator: Mutex<ValidatorInfo>,
     next_request_id: AtomicU64,
     state: Mutex<LinkState>,
 }
 
 #[derive(Default)]
 struct LinkState {
+    epoch: Epoch,
     phase: Phase,
     queue: SendQueue,
     /// Frames that follow `queue`, and enter it with the next request or flush.
@@ -122,8 +126,7 @@ impl Link {
         Self {
             context,
             index,
-            address: validator.address.clone(),
-            identity_key: validator.identity_key,
+            validator: Mutex::new(validator.clone()),
             next_request_id: AtomicU64::new(0),
             state: Mutex::default(),
         }
@@ -149,7 +152,10 @@ impl Link {
             state.wake_task();
         }
         state.credentials.insert(key, credential);
-        let needs_task = state.begin_connecting() == Ok(true);
+        let needs_task = self
+            .follow_epoch(state)
+            .and_then(|()| state.begin_connecting())
+            == Ok(true);
         drop(guard);
         if needs_task {
             self.spawn_task();
@@ -262,6 +268,7 @@ impl Link {
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let header = RequestHeader {
             is_one_way,
+            epoch: self.context.network.epoch().0.into(),
             ..RequestHeader::new(request_id, class)
         };
         RequestFrame {
@@ -279,6 +286,7 @@ impl Link {
         deadline: Option<Instant>,
     ) -> Result<u64, CallError> {
         let mut state = self.state.lock();
+        self.follow_epoch(&mut state)?;
         let (request_id, frame) = (frame.request_id, frame.finish_header(&state));
         let frame_count = state.queue.frame_count();
         if frame_count >= MAX_QUEUED_FRAMES
@@ -317,6 +325,29 @@ impl Link {
         Ok(request_id)
     }
 
+    /// Keeps the connection unless the seat has a new address or key. Then requests fail until it has
+    /// closed, so that no request of the new epoch reaches the previous validator (H4).
+    fn follow_epoch(&self, state: &mut LinkState) -> Result<(), CallError> {
+        if state.epoch == self.context.network.epoch() {
+            return Ok(());
+        }
+        let network = self.context.network.get_latest();
+        let validator = &network.validators()[self.index];
+        if *validator != *self.validator.lock() {
+            if let Phase::Connecting | Phase::Connected(_) = state.phase {
+                let error = self
+                    .create_unreachable_error("an amendment has changed the address or the key");
+                state.error = Some(error.clone());
+                state.wake_task();
+                return Err(error);
+            }
+            (state.phase, state.backoff) = Default::default();
+            self.validator.lock().clone_from(validator);
+        }
+        state.epoch = network.epoch();
+        Ok(())
+    }
+
     /// Must be called without the lock: a runtime that has shut down drops the task at once.
     fn spawn_task(self: &Arc<Self>) {
         let task = LinkTask {
@@ -329,13 +360,18 @@ impl Link {
 
     fn create_unreachable_error(&self, cause: impl std::fmt::Display) -> CallError {
         CallError::Unreachable {
-            cause: format!("{}: {cause}", self.address),
+            cause: format!("{}: {cause}", self.validator.lock().address),
         }
     }
 
     async fn connect(&self) -> Result<(), CallError> {
         let network_id = self.context.network_id;
-        let (stream, binding) = open_raw_stream(&self.address, network_id, self.identity_key)
+        let ValidatorInfo {
+            address,
+            identity_key,
+            ..
+        } = self.validator.lock().clone();
+        let (stream, binding) = open_raw_stream(&address, network_id, identity_key)
             .await
             .map_err(|error| self.create_unreachable_error(error))?;
         let (socket, tls) = stream.into_inner();

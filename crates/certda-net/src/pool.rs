@@ -1,8 +1,11 @@
 //! One lazily opened, self-reconnecting TLS connection to each validator.
 
+use crate::amendment_fetch::call_unpinned;
 use crate::link::{Link, PoolContext};
 use crate::{CallError, Replies, ReplyTag, SharedRequest, SharedTransport, Transport};
-use certda_core::{Credential, Fragment, Network, Request, Response, ValidatorIndex};
+use certda_core::{
+    Credential, Fragment, Network, Request, Response, SharedNetwork, ValidatorIndex,
+};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::sync::Arc;
@@ -16,22 +19,33 @@ use tokio::sync::Semaphore;
 ///
 /// Outside a tokio runtime.
 pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
-    create_pool(&network, Vec::new())
+    create_following_pool(SharedNetwork::new(network), None)
 }
 
 /// Like [`create_connection_pool`], but each validator has at most `max_call_count` unanswered
 /// calls, abandoned ones included, so cancellations cannot build a backlog on a connection. A
 /// further call is sent by its future once there is room, and never if that is dropped first.
 pub fn create_bounded_pool(network: &Network, max_call_count: usize) -> SharedTransport {
-    let create_window = |_| Arc::new(Semaphore::new(max_call_count));
-    create_pool(
-        network,
-        network.validators().iter().map(create_window).collect(),
+    create_following_pool(
+        SharedNetwork::new(Arc::new(network.clone())),
+        Some(max_call_count),
     )
 }
 
-fn create_pool(network: &Network, call_windows: Vec<Arc<Semaphore>>) -> SharedTransport {
-    let context = Arc::new(PoolContext::new(network));
+/// Either of the two, for the latest epoch of `shared_network`: each request names that epoch, and
+/// goes to the validator that has the seat in it.
+pub fn create_following_pool(
+    shared_network: SharedNetwork,
+    max_call_count: Option<usize>,
+) -> SharedTransport {
+    let network = shared_network.get_latest();
+    let create_window = |_| max_call_count.map(|count| Arc::new(Semaphore::new(count)));
+    let call_windows = network
+        .validators()
+        .iter()
+        .filter_map(create_window)
+        .collect();
+    let context = Arc::new(PoolContext::new(shared_network));
     let links: Vec<_> = (network.validators().iter().enumerate())
         .map(|(index, validator)| Arc::new(Link::new(context.clone(), index, validator)))
         .collect();
@@ -74,6 +88,16 @@ impl Transport for ConnectionPool {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let index = validator.to_usize();
+        if let Request::GetAmendments { .. } = request
+            && let Some(info) = self.context.network.get_latest().validators().get(index)
+        {
+            return call_unpinned(
+                info.address.clone(),
+                self.context.network_id,
+                request.clone(),
+            )
+            .boxed();
+        }
         let window = self.call_windows.get(index);
         let permit = window.and_then(|window| window.clone().try_acquire_owned().ok());
         if let (Some(window), None) = (window, &permit) {

@@ -23,6 +23,8 @@ pub(crate) struct Origin {
     pub header: RequestHeader,
     /// The app that the request authenticates.
     pub authenticated_app: Option<AppId>,
+    /// Whether the response counts only if the epoch is still that of `header`.
+    pub is_bound_to_epoch: bool,
     pub permit: Option<Permit>,
 }
 

@@ -2,11 +2,12 @@
 
 use crate::channel::Channel;
 use crate::connection_table::{ConnectionTable, Registration};
+use crate::epoch_check::ConnectionEpoch;
 use crate::server_connection::ServerConnection;
 use crate::socket::{accept_socket, bind_listener, has_pending_connection};
 use crate::tls::{Acceptor, HANDSHAKE_TIMEOUT};
 use crate::{ConnectionOwner, Service};
-use certda_core::{Ed25519SecretKey, NetworkId};
+use certda_core::{Ed25519SecretKey, Epoch, Network, NetworkId, SharedNetwork};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
@@ -62,10 +63,36 @@ impl ServerLimits {
     }
 }
 
+/// Returns the validator's identity key in the latest committee, or `None` if it has no seat there.
+type KeySelector = Box<dyn Fn(&Network) -> Option<Ed25519SecretKey> + Send + Sync>;
+
+/// Keeps a server's identity key that of the latest epoch.
+struct IdentityFollower {
+    network: SharedNetwork,
+    select_key: KeySelector,
+    /// The epoch for which `select_key` was last called.
+    epoch: Option<Epoch>,
+}
+
+impl IdentityFollower {
+    /// Returns `None` if the acceptor stays.
+    fn create_next_acceptor(&mut self) -> Option<Acceptor> {
+        if self.epoch == Some(self.network.epoch()) {
+            return None;
+        }
+        let network = self.network.get_latest();
+        self.epoch = Some(network.epoch());
+        Acceptor::new(network.id(), &(self.select_key)(&network)?)
+            .inspect_err(|error| tracing::error!(%error, "cannot use the new identity key"))
+            .ok()
+    }
+}
+
 pub struct Server {
     listener: std::net::TcpListener,
     local_address: SocketAddr,
     acceptor: Arc<Acceptor>,
+    follower: Option<IdentityFollower>,
     limits: ServerLimits,
 }
 
@@ -83,12 +110,28 @@ impl Server {
             local_address: listener.local_addr()?,
             listener,
             acceptor: Arc::new(Acceptor::new(network_id, identity_key)?),
+            follower: None,
             limits: ServerLimits::default(),
         })
     }
 
     pub fn with_limits(self, limits: ServerLimits) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Serves the latest epoch of `network` instead of epoch 0. In each epoch, new connections get the
+    /// key that `select_key` returns for it, or the previous key if the validator has no seat.
+    pub fn with_network(
+        self,
+        network: SharedNetwork,
+        select_key: impl Fn(&Network) -> Option<Ed25519SecretKey> + Send + Sync + 'static,
+    ) -> Self {
+        let follower = Some(IdentityFollower {
+            network,
+            select_key: Box::new(select_key),
+            epoch: None,
+        });
+        Self { follower, ..self }
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -107,6 +150,7 @@ impl Server {
         };
         let mut dispatcher = Dispatcher {
             acceptor: self.acceptor,
+            follower: self.follower,
             service,
             limits: self.limits,
             table: Arc::default(),
@@ -128,6 +172,7 @@ impl Server {
 
 struct Dispatcher {
     acceptor: Arc<Acceptor>,
+    follower: Option<IdentityFollower>,
     service: Arc<dyn Service>,
     limits: ServerLimits,
     table: Arc<Mutex<ConnectionTable>>,
@@ -179,6 +224,16 @@ impl Dispatcher {
 
     fn spawn_connection(&mut self, socket: TcpStream, source: IpAddr) {
         let mut registration = Registration::new(&self.table, ConnectionOwner::from_source(source));
+        if let Some(acceptor) =
+            (self.follower.as_mut()).and_then(IdentityFollower::create_next_acceptor)
+        {
+            self.acceptor = Arc::new(acceptor);
+        }
+        let epoch = ConnectionEpoch::new(
+            self.follower
+                .as_ref()
+                .map(|follower| follower.network.clone()),
+        );
         let (acceptor, service, limits) =
             (self.acceptor.clone(), self.service.clone(), self.limits);
         // Boxed, so that the handshake's large state is freed once it is over.
@@ -198,6 +253,7 @@ impl Dispatcher {
                 session,
                 registration,
                 limits,
+                epoch,
             )))
         });
         self.tasks.spawn(async move {

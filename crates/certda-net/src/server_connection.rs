@@ -5,12 +5,13 @@
 
 use crate::channel::{Channel, SendQueue};
 use crate::connection_table::Registration;
+use crate::epoch_check::ConnectionEpoch;
 use crate::header_check::AppTable;
 use crate::heartbeat::HeartbeatSender;
 use crate::responder::{FinishedRequest, Origin, Outbox};
 use crate::{
     ClientProgress, FrameDecoder, FrameEvent, Permit, RequestHeader, ResponseHeader, ServerLimits,
-    Session, classify_request, encode_frame, poll_once,
+    Session, check_request_epoch, classify_request, encode_frame, is_bound_to_epoch, poll_once,
 };
 use certda_core::{Refusal, Request, Response};
 use futures::future::BoxFuture;
@@ -71,6 +72,7 @@ pub(crate) struct ServerConnection {
     limits: ServerLimits,
     decoder: FrameDecoder<RequestHeader>,
     apps: AppTable,
+    epoch: ConnectionEpoch,
     input: Input,
     /// The requests whose responses are not in `responses` yet.
     unanswered_count: usize,
@@ -90,6 +92,7 @@ impl ServerConnection {
         session: Arc<dyn Session>,
         registration: Registration,
         limits: ServerLimits,
+        epoch: ConnectionEpoch,
     ) -> Self {
         Self {
             heartbeat_sender: HeartbeatSender::default(),
@@ -99,6 +102,7 @@ impl ServerConnection {
             limits,
             decoder: FrameDecoder::default(),
             apps: AppTable::default(),
+            epoch,
             input: Input::Header,
             unanswered_count: 0,
             waiting_requests: FuturesUnordered::new(),
@@ -140,7 +144,7 @@ impl ServerConnection {
         if self.registration.poll_eviction(context).is_ready() {
             return Poll::Ready(Err(io::Error::other("evicted")));
         }
-        if self.registration.is_draining() {
+        if self.registration.is_draining() || self.epoch.has_outdated_peer() {
             self.input = Input::Closed;
         }
         let (read_bytes, written_bytes) = (self.read_bytes, self.channel.written_bytes());
@@ -290,6 +294,7 @@ impl ServerConnection {
             Input::Payload(permit) => Some(permit),
             _ => None,
         };
+        let request = request.and_then(|request| self.epoch.admit_request(header.epoch, request));
         let authenticated_app = match &request {
             Ok(request @ Request::Authenticate(_)) => classify_request(request).1,
             _ => None,
@@ -297,6 +302,7 @@ impl ServerConnection {
         let responder = self.outbox.create_responder(Origin {
             header,
             authenticated_app,
+            is_bound_to_epoch: request.as_ref().is_ok_and(is_bound_to_epoch),
             permit,
         });
         self.unanswered_count += 1;
@@ -325,7 +331,14 @@ impl ServerConnection {
             if let Some(app_id) = origin.authenticated_app {
                 self.apps.insert_app(origin.header.app_index, app_id);
             }
-            if let Some(frame) = frame {
+            if let Some(mut frame) = frame {
+                if origin.is_bound_to_epoch
+                    && let Err(refusal) =
+                        check_request_epoch(origin.header.epoch, self.epoch.get_latest())
+                {
+                    let header = ResponseHeader::new(origin.header.request_id);
+                    frame = encode_frame(header, &Response::Refused(refusal));
+                }
                 self.responses.push_frame(frame, origin.permit);
             }
         }

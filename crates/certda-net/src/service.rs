@@ -1,6 +1,6 @@
 //! A validator's view of its connections.
 
-use crate::{CURRENT_EPOCH, Eviction, RequestClass, Responder, classify_request};
+use crate::{Eviction, RequestClass, Responder, classify_request};
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use futures::future::BoxFuture;
 use std::net::{IpAddr, Ipv6Addr};
@@ -17,7 +17,6 @@ pub struct RequestMetadata {
     pub class: RequestClass,
     /// `None` unless the request has an app that has proved its key on the connection.
     pub app_id: Option<AppId>,
-    pub epoch: u32,
 }
 
 impl RequestMetadata {
@@ -28,7 +27,6 @@ impl RequestMetadata {
             payload_bytes,
             class,
             app_id,
-            epoch: CURRENT_EPOCH,
         }
     }
 }

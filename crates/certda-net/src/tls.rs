@@ -73,6 +73,17 @@ pub async fn open_raw_stream(
     try_addresses(&resolve_address(address).await?, handshake).await
 }
 
+/// Accepts any identity key. Only for a response that verifies itself.
+pub(crate) async fn open_unpinned_stream(
+    address: &str,
+    network_id: NetworkId,
+) -> Result<RawStream, ConnectError> {
+    let handshake = |socket| run_handshake(socket, network_id, None);
+    Ok(try_addresses(&resolve_address(address).await?, handshake)
+        .await?
+        .0)
+}
+
 /// Returns the first successful `handshake`. A handshake's error says more than a refused connection.
 async fn try_addresses<T, F: Future<Output = Result<T, ConnectError>>>(
     addresses: &[SocketAddr],
@@ -101,6 +112,14 @@ pub async fn start_raw_stream(
     identity_key
         .check_order()
         .map_err(ConnectError::SmallOrderKey)?;
+    run_handshake(socket, network_id, Some(identity_key)).await
+}
+
+async fn run_handshake(
+    socket: TcpStream,
+    network_id: NetworkId,
+    identity_key: Option<Ed25519PublicKey>,
+) -> Result<(RawStream, ChannelBinding), ConnectError> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
@@ -123,9 +142,15 @@ pub async fn start_raw_stream(
     Ok((stream, binding))
 }
 
-fn classify_handshake_error(error: io::Error, identity_key: Ed25519PublicKey) -> ConnectError {
+fn classify_handshake_error(
+    error: io::Error,
+    identity_key: Option<Ed25519PublicKey>,
+) -> ConnectError {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-        Some(rustls::Error::InvalidCertificate(_)) => ConnectError::WrongKey { identity_key },
+        Some(rustls::Error::InvalidCertificate(_)) => identity_key
+            .map_or(ConnectError::Io(error), |identity_key| {
+                ConnectError::WrongKey { identity_key }
+            }),
         Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
             ConnectError::UnsupportedVersion
         }
@@ -202,7 +227,8 @@ fn encode_public_key(key: Ed25519PublicKey) -> CertificateDer<'static> {
 
 #[derive(Debug)]
 struct PinnedKeyVerifier {
-    identity_key: Ed25519PublicKey,
+    /// `None` accepts any key.
+    identity_key: Option<Ed25519PublicKey>,
 }
 
 impl ServerCertVerifier for PinnedKeyVerifier {
@@ -214,7 +240,7 @@ impl ServerCertVerifier for PinnedKeyVerifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        if *public_key != encode_public_key(self.identity_key) {
+        if (self.identity_key).is_some_and(|key| *public_key != encode_public_key(key)) {
             return Err(CertificateError::UnknownIssuer.into());
         }
         Ok(ServerCertVerified::assertion())

@@ -29,6 +29,7 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Queues `request` before it returns. The future has no timeout, and dropping it discards the
     /// response but does not withdraw the request. Never yields `Ok(Response::Refused(_))`.
+    /// A pool sends `GetAmendments` from the future instead, to whichever server has the address.
     fn call(
         &self,
         validator: ValidatorIndex,

@@ -4,10 +4,11 @@ use crate::config::ValidatorConfig;
 use crate::monitoring::serve_monitoring;
 use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
 use certda_client::{KeyRole, read_key_file, read_network_file};
-use certda_core::{Network, ValidatorIndex, ValidatorKeys};
+use certda_core::{Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
 use certda_net::{
     JobClass, Server, ServerLimits, Service, SharedEnvironment, create_connection_pool,
-    get_aborting_environment, limit_retained_memory, release_free_memory, wait_before_polling,
+    create_following_pool, get_aborting_environment, limit_retained_memory, release_free_memory,
+    wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
@@ -61,11 +62,16 @@ pub fn run_wrapped_validator(
     let file_size_signal = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
     let _file_size_handler = signal(file_size_signal).map_err(StartError::Runtime)?;
 
+    let (shared_network, identity_key) = (
+        SharedNetwork::new(network.clone()),
+        keys.identity_key.clone(),
+    );
     let server = Server::bind(address, network.id(), &keys.identity_key)
         .map_err(|cause| StartError::Listen { address, cause })?
+        .with_network(shared_network.clone(), move |_| Some(identity_key.clone()))
         .with_limits(ServerLimits::new(config.limits.max_connections.get()));
     let validator = Validator::start(ValidatorSetup {
-        transport: create_connection_pool(network.clone()),
+        transport: create_following_pool(shared_network, None),
         environment: get_aborting_environment(),
         limits: config.limits,
         network,

@@ -60,19 +60,7 @@ impl Fixture {
     /// Only [`VALIDATOR`] serves. The others listen and never answer, like paused processes.
     pub fn start_with_limits(limits: ServerLimits) -> Self {
         let (network, mut servers) = create_network();
-        let service = Arc::new(TestService {
-            network: network.clone(),
-            sequences: Mutex::default(),
-            admitted_frames: Mutex::default(),
-            uploads: Mutex::default(),
-            response_gate: Semaphore::new(0),
-            admission_gate: Semaphore::new(1),
-            held_count: AtomicUsize::new(0),
-            released_count: AtomicUsize::new(0),
-            permit_token: Arc::new(()),
-            session_token: Arc::new(()),
-            is_overloaded: AtomicBool::new(false),
-        });
+        let service = TestService::new(SharedNetwork::new(network.clone()));
         let (shutdown, receiver) = oneshot::channel();
         let server = servers.remove(0).with_limits(limits);
         Self {
@@ -122,7 +110,7 @@ impl Fixture {
 }
 
 pub struct TestService {
-    network: Arc<Network>,
+    pub network: SharedNetwork,
     /// The sequence of each numbered request, in the order of the first polls.
     pub sequences: Mutex<Vec<u16>>,
     pub admitted_frames: Mutex<Vec<RequestMetadata>>,
@@ -140,6 +128,22 @@ pub struct TestService {
 }
 
 impl TestService {
+    pub fn new(network: SharedNetwork) -> Arc<Self> {
+        Arc::new(Self {
+            network,
+            sequences: Mutex::default(),
+            admitted_frames: Mutex::default(),
+            uploads: Mutex::default(),
+            response_gate: Semaphore::new(0),
+            admission_gate: Semaphore::new(1),
+            held_count: AtomicUsize::new(0),
+            released_count: AtomicUsize::new(0),
+            permit_token: Arc::new(()),
+            session_token: Arc::new(()),
+            is_overloaded: AtomicBool::new(false),
+        })
+    }
+
     pub fn count_permits(&self) -> usize {
         Arc::strong_count(&self.permit_token) - 1
     }
@@ -173,9 +177,9 @@ impl TestSession {
         match request {
             _ if service.is_overloaded.swap(false, SeqCst) => return Err(Refusal::Overloaded),
             Request::Authenticate(authentication) => {
-                authentication.verify(&service.network, &self.binding)?;
+                authentication.verify(&service.network.get_latest(), &self.binding)?;
                 if let Principal::App(grant) = authentication.principal {
-                    grant.verify(&service.network)?;
+                    grant.verify(&service.network.get_latest())?;
                     self.apps.lock().push(grant.app_id);
                 }
             }
@@ -195,6 +199,13 @@ impl TestSession {
                 service.held_count.fetch_add(1, SeqCst);
                 service.response_gate.acquire().await.unwrap().forget();
                 service.released_count.fetch_add(1, SeqCst);
+            }
+            Request::GetAmendments { after_epoch } => {
+                let page = service
+                    .network
+                    .get_latest()
+                    .create_amendment_page(after_epoch);
+                return Ok(Response::Amendments(List(page)));
             }
             Request::StoreFragments { fragments } => return Ok(create_echo_response(fragments.0)),
             Request::Prepare { .. } | Request::Propose(_) | Request::StoreBlob(_) => {

@@ -77,7 +77,6 @@ async fn admission_gets_the_size_class_app_and_epoch_of_each_request() {
             payload_bytes: encode(&request).len(),
             class,
             app_id,
-            epoch: 0,
         };
         assert_eq!(
             fixture.service.admitted_frames.lock().last(),

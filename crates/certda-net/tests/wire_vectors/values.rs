@@ -96,6 +96,42 @@ pub fn create_intents() -> Intents {
     }
 }
 
+pub fn create_amendment() -> CertifiedAmendment {
+    let signature = Ed25519Signature([0xa1; 64]);
+    let amendment = Amendment {
+        epoch: Epoch(0x0103),
+        previous_hash: AmendmentHash([0xa2; 32]),
+        addresses: vec!["host:1".to_owned()],
+        seat_changes: vec![SeatChange {
+            seat: ValidatorIndex(5),
+            identity_key: Ed25519PublicKey([0xa3; 32]),
+            vote_key: BlsPublicKey([0xa4; 96]),
+            proof_of_possession: BlsSignature([0xa5; 48]),
+            signature,
+        }],
+        admin_change: Some(AdminChange {
+            admin_key: Ed25519PublicKey([0xa6; 32]),
+            signature,
+            kept_grant_hashes: vec![[0xa7; 32]],
+        }),
+        retention_ms: Some(1000),
+    };
+    let certificate = Certificate {
+        subject: CommitStatement {
+            attempt: Timestamp(7),
+            amendment_hash: amendment.compute_hash(),
+        },
+        timestamp: TIMESTAMP,
+        epoch: Epoch(0x0102),
+        signers: SignerBitmap(vec![0xfd, 0x02]),
+        signature: BlsSignature([0xa8; 48]),
+    };
+    CertifiedAmendment {
+        amendment,
+        certificate,
+    }
+}
+
 pub fn create_certificate() -> Certificate {
     Certificate {
         subject: BLOB_SUBJECT,

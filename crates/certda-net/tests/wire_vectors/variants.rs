@@ -151,6 +151,9 @@ pub fn list_requests() -> Vec<Request> {
         Request::CatchUpApps {
             app_ids: List(vec![APP_ID]),
         },
+        Request::GetAmendments {
+            after_epoch: Epoch(0x0102),
+        },
     ]
 }
 
@@ -238,6 +241,7 @@ pub fn list_responses() -> Vec<Response> {
             )]),
             has_more: false,
         }),
+        Response::Amendments(List(vec![create_amendment()])),
     ]
 }
 

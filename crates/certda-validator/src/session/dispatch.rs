@@ -2,7 +2,7 @@
 
 use super::ValidatorSession;
 use crate::admission::{ReadKind, ReadLimits, ReadOutput, Reservation};
-use certda_core::{BlobId, FragmentAnswer, Refusal, Request, Response};
+use certda_core::{BlobId, FragmentAnswer, List, Refusal, Request, Response};
 use certda_net::{Session, sleep_unless_zero};
 use futures::TryFutureExt;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ fn is_public_read(request: &Request) -> bool {
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
+            | Request::GetAmendments { .. }
             | Request::GetUnresolvedAge {
                 max_age_ms: None,
                 ..
@@ -190,6 +191,9 @@ impl ValidatorSession {
                 count,
             } => validator.read_states(app_id, from, count).await,
             Request::ListApps { after } => Ok(validator.list_apps(after, false)),
+            Request::GetAmendments { after_epoch } => Ok(Response::Amendments(List(
+                validator.network.create_amendment_page(after_epoch),
+            ))),
             Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
             Request::GetPromises { ref blob_ids } => {
                 validator.read_promises(blob_ids.0.clone()).await

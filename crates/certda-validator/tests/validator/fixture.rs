@@ -493,7 +493,6 @@ pub fn describe_upload(payload_bytes: usize) -> certda_net::RequestMetadata {
         payload_bytes,
         class: certda_net::RequestClass::StartWrite,
         app_id: None,
-        epoch: certda_net::CURRENT_EPOCH,
     }
 }
 

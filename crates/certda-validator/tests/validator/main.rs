@@ -1,6 +1,7 @@
 //! One validator in virtual time, with scripted peers and jobs that a test can hold back.
 #![allow(clippy::unwrap_used, reason = "a test's helper fails by panicking")]
 
+mod amendments;
 mod backlog;
 mod batches;
 mod catch_up;

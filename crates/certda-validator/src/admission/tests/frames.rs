@@ -1,7 +1,7 @@
 //! The frames of any number of senders take bounded memory, and block no other sender (T14).
 
 use super::*;
-use certda_net::{CURRENT_EPOCH, RequestClass, RequestMetadata};
+use certda_net::{RequestClass, RequestMetadata};
 
 const MAX_FRAGMENT_BYTES: usize = 32 << 20;
 
@@ -36,7 +36,6 @@ impl App {
             payload_bytes,
             class,
             app_id: Some(self.account.app_id),
-            epoch: CURRENT_EPOCH,
         }
     }
 
