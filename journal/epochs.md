@@ -24,7 +24,7 @@ Epoch 0 is the first network file. A *new seat* is one whose validator starts wi
 
 ## Choosing an amendment
 
-Each validator keeps two values for the next amendment: `current_attempt`, initially 0, and `lock`, a prepare certificate or none. It syncs them before a signature leaves.
+Each validator keeps two values for the next amendment: `current_attempt`, which is initially 0 and outlasts an epoch, and `lock`, a prepare certificate or none. It syncs them before a signature leaves.
 
 | | Rule |
 |---|---|
@@ -32,7 +32,7 @@ Each validator keeps two values for the next amendment: `current_attempt`, initi
 | **A2** | On its operator's command, a validator *approves* a draft if the attempt is above `current_attempt` and at most `clock_allowance` ahead of its clock, if `lock` is none or for the same amendment, and if H7 allows it. It sets `current_attempt` to the attempt. q approvals of one draft are a *prepare certificate*. Repeating the command returns the stored approval. |
 | **A3** | Given a prepare certificate whose attempt is at least `current_attempt`, a validator makes it its `lock`, sets `current_attempt` to its attempt, and signs a *commit*. This needs no operator. A commit is a vote under S4: it has a timestamp in the vote window, and q commits with one attempt and one timestamp certify the amendment. |
 | **A4** | Given a prepare certificate whose attempt is below `current_attempt`, a validator signs nothing. If the certificate is for another amendment than `lock`, and of a higher attempt, it clears `lock`. Otherwise it ignores it. |
-| **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance`, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
+| **A5** | On its operator's command, a validator *withdraws*: it raises `current_attempt` to its clock plus twice `clock_allowance` and 1 ms, which is above every attempt approved so far. If a change is stuck, all operators withdraw, wait three times `clock_allowance`, and then approve a new draft of the highest lock's amendment, or of any amendment if there is no lock. No liar can make that attempt fail. |
 | **A6** | After a loss, a validator approves and commits nothing until its full pass (S10) ends. It then withdraws, and takes the highest lock in the answers as its own. |
 
 `current_attempt` never falls, so a validator approves and withdraws (A6 too) only while its clock is within `clock_allowance` of those of q - 1 peers.
@@ -109,19 +109,15 @@ the liar reports new confirmed intents of the old key, and that writer cannot te
 
 ## Formats that the rules imply
 
-Every signed message starts with its domain and the network id. Votes are BLS signatures by the vote key of the named epoch.
+[docs/formats.md](../docs/formats.md#amendments) has the amendment, its signatures and the network file, and [docs/protocol.md](../docs/protocol.md#signed-messages) the votes, receipts and attestations.
+Every signed message starts with its domain and the network id.
 
 | Structure | Fields | Signed |
 |---|---|---|
-| Amendment | `epoch`, `previous_hash`, each seat's address and keys, `admin_key`, `kept_grant_hashes` if that key changes, `retention`, the new keys' signatures | Its hash covers all of them |
-| A new validator's signature | By its identity key, beside the vote key's proof of possession | `seat`, `identity_key`, `vote_key` |
-| A new admin's signature | By the admin key | `admin_key` |
-| Approval, prepare certificate | `attempt`, `amendment_hash`, signer or bitmap, signature | The signing `epoch`, `attempt`, `amendment_hash`. No timestamp: approvals may be days apart |
-| Commit, certified amendment | The amendment, `attempt`, `timestamp`, signer or bitmap, signature | The signing `epoch`, `attempt`, `amendment_hash`, `timestamp`, in another domain |
-| Vote, certificate | Gain `epoch`. A stored one without it is of epoch 0 | Today's message, whose constant 0 becomes the epoch |
-| Receipt, attestation | Gain `epoch` | Gain `epoch` |
-| An app's signatures | A proposal and a round gain an optional delegation. An intent and a mark have their round's | In a proposal, the constant 0 becomes the delegation's serial number. The signed fields of a delegated round end with it, inside an intent and a mark too |
-| Delegation | `app_id`, `serial_number` (at least 1), `writer_key` | All three, by the app's key |
+| Approval | The draft and a vote. Its signer is the validator that was asked | `"certda/v1/approval"`, the signing `epoch`, `attempt`, `amendment_hash`. No timestamp: approvals may be days apart |
+| Prepare certificate | A certificate whose subject is `amendment_hash`, and whose timestamp is `attempt` | The same |
+| An app's signatures (not built) | A proposal and a round gain an optional delegation. An intent and a mark have their round's | In a proposal, the constant 0 becomes the delegation's serial number. The signed fields of a delegated round end with it, inside an intent and a mark too |
+| Delegation (not built) | `app_id`, `serial_number` (at least 1), `writer_key` | All three, by the app's key |
 
 | Request | From | Answer |
 |---|---|---|
@@ -132,9 +128,9 @@ Every signed message starts with its domain and the network id. Votes are BLS si
 | `Commit { prepare certificate, amendment, timestamp }` | A validator | A commit (A3), or a refusal after A4 |
 | `GetClaims { proposal, grant, delegation }` | A validator | Whether the validator claims that header or blob (V2), once it has synced the other two |
 | `SubmitDelegation { delegation }` | Anyone | Done, once it is in force and synced |
-| Every other request and answer | | Names its epoch. A request of another epoch is refused with the validator's |
+| Every other request, except `Authenticate` | | Names its epoch, which is also that of its answer. A request of another epoch is refused with the validator's |
 
-Records: each certified amendment with the time at which it was synced (V7); `current_attempt`, `lock` and the latest approval, which the next amendment clears;
+Records: each certified amendment with the time at which it was synced (V7); `current_attempt`; `lock` and the latest approval, which the next amendment clears;
 each app's delegation; each suspended app (H6); each removed lock (V8). Damage to any but the last is a loss of locks. A full disk must still take the first two.
 
 ## Counterexamples
@@ -247,7 +243,7 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 
 ## What the models leave out
 
-- They contain the rules, and run no product code. Steps are atomic, and a full pass is one step at its common instant; `model_check` covers its rounds, clocks and crashes.
+- Only `agreement` runs product code. Steps are atomic, and a full pass is one step at its common instant; `model_check` covers its rounds, clocks and crashes.
 - Clocks: the vote window appears only as "a forgotten vote joins no certificate after the recovery". Amendments are chosen with n = 4 only, and the handover takes them as agreed.
 - `intents` has one header, two writers and no wipe, and checks no progress. Marks, lost blobs, and H5 and H6 for writers are only reviewed.
 - H7 appears as assumption 4, at the instant of the certificate. The real check sees no liars, and may be days older. A6's clock is assumed: `current_attempt` outlasts a wipe.
@@ -257,22 +253,55 @@ and leaked keys; an honest chain of two headers with two new seats and leaked ke
 - Expiry. A head that H5 does not accept, and whose blob has expired, needs its bytes again.
 - H8. A certificate that a client brings itself, as in an Alt-DA commitment, is verified offline, under assumption 3.
 
-## Implementation order
+## Choices in the code
 
-Step 0 lands first, so that no two steps change one format. Then 1 and 2 can be built in parallel, 3a as soon as 2 has landed its first file, and 3b to 3e in parallel after 3a. Steps 4 and 5 follow as noted.
-Paths are in `crates/certda-*/src`, and * marks a new file. `AppState` and `Certificate` are in stored records and checkpoints, so each new field needs a new record tag, and a reader for the old one.
+| Question | Options | Chosen |
+|---|---|---|
+| Where a certificate has its epoch | A new `u32` field: 4 more bytes in each stored certificate, and a new tag and a second reader for each record, checkpoint and log that holds one. Or the upper half of the bitmap's `u32` length, which was always 0 | The second. Nothing grows and nothing migrates, and files of epoch 0 stay version 1, which released verifiers read. It limits a network to 65,535 amendments |
+| How an answer names its epoch | A field in each vote and response. Or the request's epoch, checked before the request and again when its response is ready | The second: one check in the server covers every response. `WrongEpoch` then does not mean that the request had no effect |
+| An amendment's seats | All keys, which is 18 KB with 100 validators. Or only the changed ones | The changed keys, and all addresses: validity must not depend on the addresses in a local file |
+| Connections at a change | Close all. Or only those to a changed seat, and those of peers | The second. 300 apps would repeat 30,000 handshakes, and lose their congestion windows. Not measured |
+| `current_attempt` in a new epoch | Reset it, as first specified. Or keep it | Keep it. A validator that approves in epoch e + 1, loses its disk and recovers in epoch e would otherwise reopen that attempt. Found by reading; the model has one epoch |
+| A5's value | The clock plus twice `clock_allowance`, as first specified | 1 ms more. A3 commits an attempt that equals `current_attempt`, and the model's withdrawal is strictly above |
 
-| Step | Needs | Types | Records | Requests | Files |
-|---|---|---|---|---|---|
-| 0. Formats | | `Epoch` (`u32`, signed as `u64`), in `Vote`, `Certificate`, receipts and attestations. `Delegation`, optional in `WriterRound` and the proposals | One format version, with the tags of all steps. Artifact version 2 | The tags of all steps | core: `ids`, `vote`, `certificate`, `artifact`, `receipt`, `attestation`, `round`, `proposal`, `delegation`*, `record`, `message`, `refusal`; store: `migration`; the test vectors |
-| 1. Revocation: V1, V2, V6, V8, the order of V3 | 0 | `AppState::is_key_ended`, the only test of that. `Refusal::Revoked` | `LockOmission` | `GetClaims` | core: `grant`, `app_state`, `voting_rule`, `locks`; validator: `accounts`, `voting`, `intents`, `catch_up`, `completion/claims`, `completion/voter`, `lock_omission`*; client: `writer/error`; `app revoke`, with a serial number above the highest of q answers |
-| 2. The rules of agreement: A1 to A6, validity | 0 | `Amendment`, `Draft`, `Approval`, `PrepareCertificate`, `CertifiedAmendment`, `AgreementState` without I/O | `Agreement`, `Amendment` | | core: `amendment`*, `agreement`*. The `agreement` model then calls this code |
-| 3a. Committees | 0, and `amendment` of 2 | `Committee`, `Network::get_committee(epoch)`, a shared handle for the latest `Network`, answer counts that belong to one epoch, and `AcceptedCertificate` (H5, H8) | Network file version 2 | `GetAmendments` | core: `network`, `network_file`, `vote_keys`, `certificate_batch`, `acceptance`*; net: `header`, `link`, `pool`, `tls`, `server` |
-| 3b. Governance: H7, V3, V4 | 1, 2, 3a | The epoch and the pending amendment in `ValidatorStatus` | | `Approve`, `Withdraw`, `GetApproval`, `Commit`, `SubmitAmendment` | validator: `governance`*, `status`, `metrics`; `network amend`, `approve` and `update`; `localnet replace` and `rotate-key` |
-| 3c. Handover: H1 to H3, H5, H6, H8 | 2, 3a | `append_certificates` takes only an `AcceptedCertificate` | `Suspension`. The directory's seat and first epoch, in its mark | | core: `catch_up`; validator: `handover`*, `signing`, `session`, `certificates`, `catch_up`, `intent_omission`, `forced_recovery`, `repair/certificate_sync`, `completion/`; store: `mark` |
-| 3d. Clients: H4 to H6, H8, H9 | 3a | A new `Promises` for each epoch | The client's latest epoch | | core: `takeover`; client: `client`, `reader/head`, `reader/state`, `writer/collector`, `writer/chain`, `writer/takeover`, `audit/`; gateway: `routes/alt_da` |
-| 3e. Other verifiers | 2, 3a | The amendments and their vectors | | | `clients/typescript`, `contracts/`; `verify` |
-| 4. Retention: V7 | 3c | `Network::get_retention(epoch)`, and the horizon | The time in `Amendment` | | store: `retention`; validator: `expiry`, `repair/progress`, `completion/goals`; client: `reader/blob`, `reader/expired_locks` |
-| 5. Writer keys: V5, V6 | 1 | The order of `WriterRound`. The delegation in `Principal::App`, `AppState` and `RoundPromise` | `Delegation` | `SubmitDelegation` | core: `round`, `intent`, `takeover`, `equivocation`; validator: `session`, `grant_forwarding`; client: `writer/rounds`, `writer/context`; `app delegate` |
+The `agreement` model calls `AgreementState` with real signatures, through a cache of its results, and a mutation alters the call's input or result.
+All four scenarios reach exactly the state counts above, as they did with the model's own rules, and all 14 mutations are refuted.
 
-No command may certify an amendment before 3b to 3d have all landed. Steps 1 and 3c both change `catch_up` and `completion/`, and steps 3d and 5 both change `takeover`.
+With 100 validators, on one core of a busy Zen 5 in the test profile, as the minimum of many calls in each of three alternating runs:
+
+| | One committee in the code | A committee for each epoch |
+|---|---|---|
+| A batch of 64 certificates of one epoch | 1.90, 1.91, 1.95 ms | 1.91, 1.90, 2.15 ms |
+| One certificate | 314, 312, 320 µs | 313, 313, 371 µs |
+| Applying an amendment that replaces one seat | | 1.0 to 1.3 ms |
+| The network file in epoch 0, and after 100 such amendments | | 45 and 486 KB, read in 12 to 18 ms (on several cores) and 121 to 138 ms |
+
+## Implementation
+
+Steps 0, 2 and 3a exist. Paths are in `crates/certda-*/src`. **No command may certify an amendment before 3b to 3d have all landed.**
+Until then every `SharedNetwork` stays in the epoch of its network file, and validators and clients take any valid certificate without H5.
+
+| What exists | Where | Use |
+|---|---|---|
+| `Network`, `Committee` | core: `network`, `committee`, `network_file` | An immutable chain of committees, whose getters describe the latest. `VoteMessage`, `VoteAggregator` and `AttestedHeader::sign` use that epoch, and `Certificate::verify` and the batches each certificate's own. `UnknownEpoch` is no proof of a lie |
+| `Amendment` and its validity | core: `amendment`, `amendment_chain` | Edit the result of `create_amendment`, with `SeatChange::sign` and `AdminChange::sign`. `check_amendment` checks a draft's. `apply_amendments` verifies certified ones and returns the next `Network`, and `to_toml` stores it |
+| `Draft`, `Approval`, `PreparedAmendment`, `AgreementState` | core: `draft`, `agreement` | A1 to A6, the clock check and H7. Each rule returns the next state, and only a state yields a signature |
+| `SharedNetwork`, `EpochAnswers` | core: `shared_network` | One handle for each node. `epoch()` is one atomic load. Create `EpochAnswers` **before** sending: `insert_answer` fails once the epoch has ended |
+| `AcceptedCertificate`, `OldCertificate`, `select_head` | core: `acceptance` | H5, H6 and H8. For `last_expired`, use `EpochAnswers::is_confirmed`: that confirms no header |
+| `create_following_pool`, `Server::with_network` | net: `pool`, `link`, `server`, `epoch_check` | Both follow the handle. Calls to a changed seat fail as `Unreachable` until its connection has closed. The server closes a peer's connection at its first request in a later epoch |
+| `GetAmendments`, `fetch_amendments` | net: `amendment_fetch` | One verified page from one validator, whatever its identity key. It has no timeout, and verifies on the caller's task |
+| Fixtures | core: `testing`; `tests/vectors/amendments.json` | `replace_validators`, `certify_amendment`, `certify_statement` |
+
+3b to 3e can be built in parallel. 3b needs step 1 for V3, 4 needs 3c, and 5 needs 1. New records go at the end of `Record`, and a field of `AppState` after those that the store encodes.
+
+| Step | It must |
+|---|---|
+| 1. Revocation: V1, V2, V6, V8, the order of V3 | Add `AppState::is_key_ended` as the only test of that, `Refusal::Revoked`, the record `LockOmission` and `GetClaims`. `app revoke` uses a serial number above the highest of q answers |
+| 3b. Governance: V3, V4 | Add `Approve`, `Withdraw`, `GetApproval`, `Commit` and `SubmitAmendment`. Keep one `AgreementState` under a lock, and sync its encoding before it is used or reported; `enter_epoch` gives the one to report. Fill `EpochAnswers<SeatReport>` from `GetStatus` and the own state for `approve_draft` and `withdraw_attempts`. Feed polled approvals to `Draft::create_aggregator`. Pass every lock through `PreparedAmendment::verify` and `handle_prepare_certificate`, then answer `Commit` with `sign_commit`. Aggregate with `create_commit_statement`, and hand the result to 3c. **At every loss of locks, and in a new seat, set `is_recovering`,** and call `finish_recovery` with the locks of the full pass. `AppGrant::verify` knows only the latest admin key: try each committee's, with `kept_grant_hashes`. Add the epoch and the pending amendment to the status, `network amend`, `approve` and `update`, and `localnet replace` and `rotate-key` |
+| 3c. Handover: H1 to H3, H5, H6, H8 | Give `Validator` the handle that `process` creates, in place of its `Arc<Network>`, and select the keys by the latest committee, also in `with_network`. In one function: `apply_amendments`, sync, `add_credential` after a rotation, and `publish_network` **under the lock that orders votes**. The server's check only hides a late answer; it does not stop the request. Load the stored amendments at a start, and call `fetch_amendments` after `WrongEpoch`, `UnknownEpoch` or a wrong key. Make `append_certificates` take only an `AcceptedCertificate`. Count peers with `EpochAnswers` or a new `CatchUp` for each epoch, and pass heads through `select_head`. Compare `epoch` wherever a signer bit means the own vote. `AttestedHeader::is_valid` refuses an old epoch: drop those attestations before sending, sign the own ones again, and decide whether a new seat's replaces its predecessor's. Add `Suspension`, and the seat and first epoch in the store's mark. The simulation's transport has no headers: it must call `check_request_epoch` before and after each request that `is_bound_to_epoch` |
+| 3d. Clients: H4 to H6, H8, H9 | Give `Client` a handle, and `create_following_pool`. Fetch as in 3c, from one validator at a time, store the file, then `publish_network`. Take one snapshot for each step, and start it again with a new `VoteAggregator` or `Promises` if `epoch()` differs when an answer arrives. Otherwise correct votes make their senders suspects. Read heads with `select_head`, and count only its `counted_validators`. A signer bit of a predecessor from another epoch is not the receiver's vote. The gateway's routes answer 503 for `UnknownEpoch`; Alt-DA already does for an unknown epoch in the commitment |
+| 3e. Other verifiers | Implement `amendments.json` in `clients/typescript`, `contracts/` and `checks/promises`, which read only epoch 0. `calldata committee` prints epoch 0 |
+| 4. Retention: V7 | Remove `AgreementError::RetentionChange`. `Network::parameters` has the latest retention: use the horizon in validators, and `get_committee(epoch)` for a certificate's promise, as `verify` does. Store the time at which each amendment was synced |
+| 5. Writer keys: V5, V6 | Add `Delegation`, its record and `SubmitDelegation`; put it in `WriterRound`, the proposals, `Principal::App`, `AppState` and `RoundPromise`. `Subject::encode_message` takes the serial number. Stored rounds and proposals need new tags, or a flag like that of an attestation's epoch. Add `app delegate` |
+
+Steps 1 and 3c both change `catch_up` and `completion/`, and steps 3d and 5 both change `takeover`.

@@ -1,6 +1,7 @@
-//! The offline commands with a network file that has amendments.
+//! The commands with a network file that has amendments.
 
-use crate::harness::{Workspace, get_text};
+use crate::harness::{Workspace, format_root, get_text};
+use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::testing::*;
 use certda_core::*;
 use serde_json::json;
@@ -65,4 +66,59 @@ fn network_show_prints_the_latest_epoch_and_calldata_the_first() {
         assert_eq!(shown["amendment_hash"], json!(hash));
     }
     assert_eq!(run(0, "calldata committee"), run(2, "calldata committee"));
+}
+
+/// Appends an amendment that changes nothing to the file of a local network of 4 validators.
+fn amend_localnet(workspace: &Workspace) {
+    let network = read_network_file(&workspace.resolve_path("net/network.toml")).unwrap();
+    let amendment = network.create_amendment().unwrap();
+    let statement = CommitStatement {
+        attempt: Timestamp(1),
+        amendment_hash: amendment.compute_hash(),
+    };
+    let message = VoteMessage::new(&network, &statement, Timestamp(2));
+    let mut commits = VoteAggregator::new(network.clone(), statement, Timestamp(2));
+    for seat in network.thresholds().validator_indexes() {
+        let path = workspace.resolve_path(&format!("net/validators/{seat}/validator.key"));
+        let keys = ValidatorKeys::from_seed(read_key_file(&path, KeyRole::Validator).unwrap());
+        commits.add_vote(seat, &message.sign(&keys.vote_key));
+    }
+    let certificate = commits.build_certificate().unwrap().into_inner();
+    let amended = network.apply_amendments([CertifiedAmendment {
+        amendment,
+        certificate,
+    }]);
+    workspace.write_file("net/network.toml", amended.unwrap().to_toml());
+}
+
+#[test]
+fn a_chain_continues_in_epoch_1_and_its_certificates_survive_a_crash() {
+    let workspace = Workspace::with_localnet("--apps 1");
+    for epoch in [0, 1] {
+        workspace.write_blob(&format!("block-{epoch}"), 1000);
+        let state = workspace.run_json(&format!(
+            "post block-{epoch} --state-root {}",
+            format_root(epoch)
+        ));
+        assert_eq!(
+            (&state["epoch"], &state["sequence"]),
+            (&json!(epoch), &json!(epoch))
+        );
+        workspace.run_json("localnet kill --dir net");
+        if epoch == 0 {
+            amend_localnet(&workspace);
+        }
+        workspace.run_json("localnet up --dir net");
+    }
+    let app_id = workspace.get_app_id();
+    assert_eq!(
+        workspace.run_json(&format!("head --app-id {app_id}"))["epoch"],
+        1
+    );
+    for sequence in [0, 1] {
+        workspace.assert_retrieves(
+            &format!("--app-id {app_id} --sequence {sequence}"),
+            &format!("block-{sequence}"),
+        );
+    }
 }
