@@ -68,6 +68,8 @@ fn a_pending_invalid_block_is_challenged_once_a_descendant_is_certified() {
         "audit check-pending --app-id {} --output-dir evidence",
         invalid.app_id
     );
+    // Completion first certifies the proof, and then renews the holders' promises on the blob.
+    std::thread::sleep(std::time::Duration::from_secs(7));
     wait_until(|| workspace.run_command(&check).status.code() == Some(5));
     let expected = json!({"pending_count": 2, "unread_count": 0, "invalid_encoding_count": 1, "is_challenge_ready": false});
     assert_eq!(run_lines(&workspace, &check, 5), [expected]);

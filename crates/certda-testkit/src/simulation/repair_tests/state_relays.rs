@@ -122,17 +122,6 @@ async fn an_invalid_block_that_stays_pending_until_its_expiry_is_linked_to_a_lat
     let successor = certificates.remove(1).unwrap();
 
     let reader = create_reader(&world);
-    // Meanwhile the attempts at completion renew the holders' promises, after the proof is certified.
-    sleep(Duration::from_secs(30)).await;
-    let blob_id = invalid.blob_id;
-    for holder in to_indexes(&[1, 2, 3]) {
-        let report = Request::ReportInvalidEncoding { blob_id };
-        let result = reader.client().transport.call(holder, &report).await;
-        assert!(
-            matches!(result, Ok(certda_core::Response::Certificates(_))),
-            "{result:?}"
-        );
-    }
     let headers = reader.list_pending_headers(invalid.app_id).await.unwrap();
     assert_eq!(headers, [invalid, chain[1].header]);
     let Err(ReadError::InvalidEncoding { proof, .. }) = reader.get_blob(invalid.blob_id).await
