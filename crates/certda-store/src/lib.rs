@@ -37,6 +37,7 @@ pub use disk::{
 };
 pub use early_expiry::EarlyExpiredCertificate;
 pub use error::StoreError;
+pub use log::encoded_record::EncodedRecord;
 pub use phase::Phase;
 pub use scratch::ScratchFile;
 pub use store::Store;

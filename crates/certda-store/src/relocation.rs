@@ -138,7 +138,7 @@ impl Store {
     pub fn commit_copies(&self, copies: &[Record]) -> Result<(), StoreError> {
         // Copies that did not fit are still buffered, and must not add up.
         self.commit()?;
-        self.log.append_records(copies, &self.codec, true)?;
+        self.log.append_records(self.encode_records(copies), true)?;
         self.commit().map(drop)
     }
 

@@ -11,8 +11,8 @@ use crate::replay::recover_index;
 use crate::retention::Retention;
 use crate::scratch::{ScratchFiles, remove_scratch_files};
 use crate::{
-    Disk, EarlyExpiredCertificate, FragmentInfo, LogPosition, OpenedStore, StoreError,
-    StoreStatistics, index::Index,
+    Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
+    StoreError, StoreStatistics, index::Index,
 };
 use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
 use parking_lot::{Mutex, RwLock};
@@ -166,7 +166,18 @@ impl Store {
 
     /// Buffers all of `records` or none. Never blocks on the disk.
     pub fn append(&self, records: &[Record]) -> Result<LogPosition, StoreError> {
-        self.log.append_records(records, &self.codec, false)
+        self.append_encoded(self.encode_records(records))
+    }
+
+    /// The part of [`Self::append`] whose time grows with the records' size.
+    pub fn encode_records(&self, records: &[Record]) -> Vec<EncodedRecord> {
+        let encode_record = |record| EncodedRecord::new(record, &self.codec);
+        records.iter().map(encode_record).collect()
+    }
+
+    /// The rest of [`Self::append`].
+    pub fn append_encoded(&self, records: Vec<EncodedRecord>) -> Result<LogPosition, StoreError> {
+        self.log.append_records(records, false)
     }
 
     /// Writes and syncs everything appended so far. After `DiskFull` the records stay buffered for the next call.

@@ -3,7 +3,7 @@
 use crate::group_commit::GroupCommit;
 use crate::validator::to_refusal;
 use certda_core::{AppId, AppState, Record, Refusal, apply_to_apps};
-use certda_store::{LogPosition, Store};
+use certda_store::{EncodedRecord, LogPosition, Store};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -70,8 +70,19 @@ impl Log {
 
     /// Appends and applies all of `records`, or none. Returns the end of the log.
     pub fn append(&self, apps: &mut Apps, records: &[Record]) -> Result<LogPosition, Refusal> {
-        if !records.is_empty() {
-            apps.appended = self.store.append(records).map_err(to_refusal)?;
+        self.append_encoded(apps, self.store.encode_records(records), records)
+    }
+
+    /// Appends `encoded`, and applies `records`, which include those of them that change an app's state.
+    /// So the caller can encode a fragment before it takes the guard.
+    pub fn append_encoded(
+        &self,
+        apps: &mut Apps,
+        encoded: Vec<EncodedRecord>,
+        records: &[Record],
+    ) -> Result<LogPosition, Refusal> {
+        if !encoded.is_empty() {
+            apps.appended = self.store.append_encoded(encoded).map_err(to_refusal)?;
         }
         for record in records {
             apply_to_apps(&mut apps.states, record);
@@ -81,7 +92,8 @@ impl Log {
 
     /// Makes `records`, and everything appended before them, durable.
     pub async fn write(&self, records: &[Record]) -> Result<(), Refusal> {
-        let position = self.append(&mut self.lock_apps(), records)?;
+        let encoded = self.store.encode_records(records);
+        let position = self.append_encoded(&mut self.lock_apps(), encoded, records)?;
         self.sync(position).await
     }
 

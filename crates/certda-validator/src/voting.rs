@@ -134,7 +134,8 @@ impl Validator {
         promise: Option<Record>,
         decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
     ) -> Result<LogPosition, Refusal> {
-        let mut records = Vec::from_iter(promise);
+        let (mut encoded, mut records) =
+            (self.store.encode_records(promise.as_slice()), Vec::new());
         let mut apps = self.log.lock_apps();
         let state = apps.get_state(account.app_id);
         if state.grant.is_none() {
@@ -142,9 +143,11 @@ impl Validator {
             records.push(Record::Grant(account.grant.clone()));
         }
         let decision = (self.check_can_vote()).and_then(|()| decide(state, &mut records));
-        let position = self.log.append(&mut apps, &records)?;
+        encoded.extend(self.store.encode_records(&records));
+        let has_records = !encoded.is_empty();
+        let position = self.log.append_encoded(&mut apps, encoded, &records)?;
         drop(apps);
-        if decision.is_err() && !records.is_empty() {
+        if decision.is_err() && has_records {
             // No vote waits for this commit, but readers see only committed records.
             drop(self.log.sync(position));
         }

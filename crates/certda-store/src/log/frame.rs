@@ -2,8 +2,8 @@
 
 use super::FrameCounts;
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{BlobHeader, Record, Timestamp, decode, encode, encode_into};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use certda_core::{BlobHeader, Record, Timestamp, decode, encode};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 pub(crate) const FRAME_HEADER_BYTES: u32 = 29;
 const HEADER_LENGTH: usize = FRAME_HEADER_BYTES as usize;
@@ -28,6 +28,16 @@ fn compute_checksum(bytes: &[u8]) -> u32 {
     (xxh3_64(bytes) >> 32) as u32
 }
 
+/// Equals [`compute_checksum`] of the concatenation.
+fn compute_joint_checksum(parts: [&[u8]; 3]) -> u32 {
+    if let [[], [], bytes] = parts {
+        return compute_checksum(bytes);
+    }
+    let mut hasher = Xxh3Default::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    (hasher.digest() >> 32) as u32
+}
+
 /// Binding the header to a salt and its offset keeps a search for the next frame from accepting
 /// one that an app embedded in its blob.
 fn compute_header_checksum(fields: &[u8], salt: u64, offset: u32) -> [u8; 8] {
@@ -35,14 +45,11 @@ fn compute_header_checksum(fields: &[u8], salt: u64, offset: u32) -> [u8; 8] {
 }
 
 impl FrameHeader {
-    /// Appends space for the header, and the body. The commit completes and writes the header.
-    pub fn append_frame(record: &Record, output: &mut Vec<u8>) -> Self {
-        output.extend_from_slice(&[0; HEADER_LENGTH]);
-        let start = output.len();
-        encode_into(record, output);
-        let body = &output[start..];
+    /// `body` is the encoding of `record`, in parts. The commit completes and writes the header.
+    pub fn new(record: &Record, body: [&[u8]; 3]) -> Self {
+        let body_length: usize = body.iter().map(|part| part.len()).sum();
         Self {
-            body_length: u32::try_from(body.len()).unwrap_or(u32::MAX),
+            body_length: u32::try_from(body_length).unwrap_or(u32::MAX),
             is_state_record: record.is_lock_record(),
             counts: FrameCounts::default(),
             group_index: 0,
@@ -53,15 +60,15 @@ impl FrameHeader {
                 } => compute_checksum(&encode(&(fragment.header, timestamp))),
                 _ => 0,
             },
-            body_checksum: compute_checksum(body),
+            body_checksum: compute_joint_checksum(body),
         }
     }
 
     /// Writes the header at the start of `frame`, which is at `offset` in its segment.
     pub fn write_into(&self, frame: &mut [u8], salt: u64, offset: u32) {
-        let fields = encode(self);
-        frame[..8].copy_from_slice(&compute_header_checksum(&fields, salt, offset));
-        frame[8..HEADER_LENGTH].copy_from_slice(&fields);
+        let (checksum, fields) = frame[..HEADER_LENGTH].split_at_mut(8);
+        (self.serialize(&mut &mut *fields)).expect("FRAME_HEADER_BYTES is the header's length");
+        checksum.copy_from_slice(&compute_header_checksum(fields, salt, offset));
     }
 
     pub fn parse(frame: &[u8], salt: u64, offset: u32) -> Option<Self> {

@@ -1,5 +1,6 @@
 //! The append-only log: segment files of checksummed frames.
 
+pub(crate) mod encoded_record;
 pub(crate) mod frame;
 pub(crate) mod scanner;
 pub(crate) mod segment;

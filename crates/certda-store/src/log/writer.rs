@@ -1,13 +1,14 @@
 //! Group commit. Appends fill a buffer under one lock; a commit writes it under another.
 
-use super::frame::{FRAME_HEADER_BYTES, FrameHeader, MAX_APPEND_BYTES};
+use super::encoded_record::EncodedRecord;
+use super::frame::MAX_APPEND_BYTES;
 use super::segment::ActiveSegment;
 use super::{CommittedRecord, FrameCounts, Location, RecordSummary};
 use crate::commit_marker::CommitMarker;
 use crate::{FragmentInfo, LogPosition, StoreError, disk::BLOCK_BYTES};
-use certda_core::{BlobId, Codec, Record};
+use certda_core::BlobId;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::mem;
 
 /// Bounds the bytes that wait for a commit. One larger append is accepted if none wait. It is above
@@ -18,7 +19,7 @@ pub(crate) const MAX_BACKLOG_RECORD_COUNT: u64 = 60_000;
 const MAX_BACKLOG_BYTES: u64 = 1 << 30;
 /// Each of two generations; 27 s at 300 blocks a second.
 const RECENT_FRAGMENT_COUNT: usize = 8192;
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
+const KEPT_GROUP_CAPACITY: usize = 1024;
 
 /// An amount of log since `open`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,16 +28,9 @@ pub(crate) struct LogAmount {
     pub bytes: u64,
 }
 
-/// Frames whose headers are not written yet.
-#[derive(Default)]
-struct Group {
-    bytes: Vec<u8>,
-    frames: Vec<(FrameHeader, RecordSummary)>,
-}
-
 #[derive(Default)]
 struct Buffer {
-    group: Group,
+    group: Vec<EncodedRecord>,
     appended: LogAmount,
     committed: LogAmount,
     checkpointed: LogAmount,
@@ -46,13 +40,13 @@ struct Buffer {
     refused_bytes: u64,
     error: Option<StoreError>,
     /// The newer generation first.
-    recent_fragments: [BTreeMap<BlobId, FragmentInfo>; 2],
+    recent_fragments: [HashMap<BlobId, FragmentInfo>; 2],
 }
 
 #[derive(Default)]
 struct Writer {
     /// Empty between commits, unless the disk was full.
-    group: Group,
+    group: Vec<EncodedRecord>,
     segment: Option<ActiveSegment>,
     counts: FrameCounts,
     marker: Option<CommitMarker>,
@@ -84,26 +78,21 @@ impl Log {
     /// With `may_use_headroom`, the caller has checked the free space.
     pub fn append_records(
         &self,
-        records: &[Record],
-        codec: &Codec,
+        records: Vec<EncodedRecord>,
         may_use_headroom: bool,
     ) -> Result<LogPosition, StoreError> {
-        let measure_frame = |record| {
-            borsh::object_length(record).unwrap_or(0) as u64 + u64::from(FRAME_HEADER_BYTES)
-        };
         let added = LogAmount {
             record_count: records.len() as u64,
-            bytes: records.iter().map(measure_frame).sum(),
+            bytes: records.iter().map(EncodedRecord::count_bytes).sum(),
         };
         let mut buffer = self.buffer.lock();
         buffer.admit_records(added, may_use_headroom)?;
         for record in records {
-            let summary = RecordSummary::from_record(record, codec);
             if let RecordSummary::Fragment {
                 blob_id,
                 header,
                 timestamp,
-            } = summary
+            } = record.summary
             {
                 let info = FragmentInfo {
                     header,
@@ -111,8 +100,7 @@ impl Log {
                 };
                 buffer.cache_fragment_info(blob_id, info);
             }
-            let header = FrameHeader::append_frame(record, &mut buffer.group.bytes);
-            buffer.group.frames.push((header, summary));
+            buffer.group.push(record);
         }
         Ok(LogPosition(buffer.appended.record_count))
     }
@@ -124,15 +112,14 @@ impl Log {
             if let Some(error @ StoreError::Failed(_)) = &buffer.error {
                 return Err(error.clone());
             }
-            if writer.group.frames.is_empty() {
+            if writer.group.is_empty() {
                 mem::swap(&mut writer.group, &mut buffer.group);
             } else {
-                writer.group.bytes.append(&mut buffer.group.bytes);
-                writer.group.frames.append(&mut buffer.group.frames);
+                writer.group.append(&mut buffer.group);
             }
             buffer.appended
         };
-        if !writer.group.frames.is_empty() {
+        if !writer.group.is_empty() {
             let result = writer.write_group(&self.unfolded);
             result.inspect_err(|error| self.refuse_appends(error.clone()))?;
             self.buffer.lock().committed = appended;
@@ -247,7 +234,8 @@ impl Buffer {
     fn cache_fragment_info(&mut self, blob_id: BlobId, info: FragmentInfo) {
         let [newer, older] = &mut self.recent_fragments;
         if newer.len() >= RECENT_FRAGMENT_COUNT {
-            *older = mem::take(newer);
+            mem::swap(newer, older);
+            newer.clear();
         }
         newer.insert(blob_id, info);
     }
@@ -260,26 +248,24 @@ impl Writer {
         unfolded: &Mutex<VecDeque<CommittedRecord>>,
     ) -> Result<(), StoreError> {
         let segment = self.segment.as_mut().ok_or(StoreError::DiskFull)?;
-        let Group { bytes, frames } = &mut self.group;
+        let group = &mut self.group;
         let start = segment.length;
-        let end = u32::try_from(start as usize + bytes.len()).map_err(|_| {
+        let byte_count: u64 = group.iter().map(EncodedRecord::count_bytes).sum();
+        let end = u32::try_from(u64::from(start) + byte_count).map_err(|_| {
             StoreError::Failed(format!("segment {} would exceed 4 GiB", segment.segment_id))
         })?;
         let (mut offset, mut counts) = (start, self.counts);
-        for ((header, _), group_index) in frames.iter_mut().zip(0..=u16::MAX) {
+        for (EncodedRecord { header, bytes, .. }, group_index) in group.iter_mut().zip(0..=u16::MAX)
+        {
             (header.counts, header.group_index) = (counts, group_index);
-            header.write_into(
-                &mut bytes[(offset - start) as usize..],
-                segment.salt,
-                offset,
-            );
+            header.write_into(&mut bytes.fields, segment.salt, offset);
             offset += header.compute_frame_length();
             counts = counts.add_frame(header.is_state_record);
         }
         let block_offset = u64::from(start) - segment.partial_block.len() as u64;
-        segment
-            .file
-            .write_blocks(block_offset, &[&segment.partial_block, bytes])?;
+        let frame_parts = group.iter().flat_map(|record| record.bytes.list_parts());
+        let parts = Vec::from_iter([&segment.partial_block[..]].into_iter().chain(frame_parts));
+        segment.file.write_blocks(block_offset, &parts)?;
         // After a failed sync the kernel may have dropped the data, so no error kind is retried.
         segment
             .file
@@ -290,21 +276,14 @@ impl Writer {
                 .map_err(|error| StoreError::Failed(error.to_string()))?;
         }
 
-        let partial_length = end as usize % BLOCK_BYTES;
-        if partial_length <= bytes.len() {
-            segment.partial_block.clear();
-        }
-        segment
-            .partial_block
-            .extend(&bytes[bytes.len().saturating_sub(partial_length)..]);
+        segment.partial_block = copy_suffix(&parts, end as usize % BLOCK_BYTES);
         (segment.length, self.counts) = (end, counts);
-        bytes.clear();
-        bytes.shrink_to(KEPT_BUFFER_BYTES);
 
         let mut offset = start;
-        unfolded
-            .lock()
-            .extend(frames.drain(..).map(|(header, summary)| {
+        unfolded.lock().extend(group.drain(..).map(
+            |EncodedRecord {
+                 header, summary, ..
+             }| {
                 let location = Location {
                     segment_id: segment.segment_id,
                     offset,
@@ -316,7 +295,21 @@ impl Writer {
                     location,
                     counts: header.counts.add_frame(header.is_state_record),
                 }
-            }));
+            },
+        ));
+        group.shrink_to(KEPT_GROUP_CAPACITY);
         Ok(())
     }
+}
+
+/// The last `length` bytes of the concatenation of `parts`.
+fn copy_suffix(parts: &[&[u8]], length: usize) -> Vec<u8> {
+    let mut suffix = vec![0; length];
+    let mut missing = &mut suffix[..];
+    for part in parts.iter().rev() {
+        let (start, end) = missing.split_at_mut(missing.len().saturating_sub(part.len()));
+        end.copy_from_slice(&part[part.len() - end.len()..]);
+        missing = start;
+    }
+    suffix
 }
