@@ -60,6 +60,8 @@ struct Control {
     is_evicted: AtomicBool,
     is_draining: AtomicBool,
     is_busy: AtomicBool,
+    /// Includes a partly received request, which does not make the connection busy.
+    has_requests: AtomicBool,
 }
 
 struct Entry {
@@ -139,6 +141,15 @@ impl ConnectionTable {
         for Entry { control, .. } in self.entries.values() {
             control.is_draining.store(true, Ordering::Release);
             control.waker.wake();
+        }
+    }
+
+    /// Lets the connections that have requests send their heartbeats.
+    pub fn wake_working_connections(&self) {
+        for Entry { control, .. } in self.entries.values() {
+            if control.has_requests.load(Ordering::Relaxed) {
+                control.waker.wake();
+            }
         }
     }
 
@@ -233,6 +244,10 @@ impl Registration {
 
     pub fn is_draining(&self) -> bool {
         self.control.is_draining.load(Ordering::Acquire)
+    }
+
+    pub fn set_has_requests(&self, has_requests: bool) {
+        (self.control.has_requests).store(has_requests, Ordering::Relaxed);
     }
 
     pub fn set_busy(&self, is_busy: bool) {

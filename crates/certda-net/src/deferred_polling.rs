@@ -26,7 +26,10 @@ struct State {
 }
 
 pub(crate) fn set_deadline(deadline: Instant) {
-    STATE.lock().deadline = Some(deadline + TIMER_RESOLUTION);
+    let mut state = STATE.lock();
+    state.deadline = Some(deadline + TIMER_RESOLUTION);
+    // The jobs so far have woken their tasks, which this thread runs before it parks.
+    OBSERVED_JOB_COUNT.set(state.finished_job_count);
 }
 
 pub(crate) fn report_finished_job() {

@@ -6,23 +6,25 @@
 use crate::channel::{Channel, SendQueue};
 use crate::{ResponseHeader, encode_frame};
 use certda_core::Response;
-use std::pin::Pin;
-use std::task::Context;
+use std::mem::replace;
 use std::time::Duration;
-use tokio::time::{Sleep, sleep};
+use tokio::time::Instant;
 
 pub(crate) const HEARTBEAT_REQUEST_ID: u64 = u64::MAX;
-/// A busy validator is silent for at most two intervals.
 pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
+/// With this, a busy validator is silent for at most two intervals.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Intervals are counted, so that a pause of the client itself is only one.
 const MAX_SILENT_INTERVALS: u32 = 6;
 pub(crate) const SILENCE_TIMEOUT: Duration = INTERVAL.saturating_mul(MAX_SILENT_INTERVALS);
 
-/// The validator's side. An idle connection has no timer.
+/// The validator's side. It has no timer: arriving bytes poll the connection, and so does the server,
+/// every [`POLL_INTERVAL`], if the connection has requests.
 #[derive(Default)]
 pub(crate) struct HeartbeatSender {
-    timer: Option<Pin<Box<Sleep>>>,
-    /// The channel's counts at the start of the interval.
+    /// When the connection first had input or requests after its last write.
+    silent_since: Option<Instant>,
+    /// The channel's counts at the last call.
     received_bytes: u64,
     written_bytes: u64,
 }
@@ -31,27 +33,21 @@ impl HeartbeatSender {
     /// Returns whether it queued a heartbeat. `has_requests` includes a partly received one.
     pub fn queue_due_heartbeat(
         &mut self,
-        context: &mut Context<'_>,
         channel: &Channel,
         has_requests: bool,
         queue: &mut SendQueue,
     ) -> bool {
-        let mut is_due = false;
-        loop {
-            if self.timer.is_none()
-                && (has_requests || self.received_bytes != channel.received_bytes())
-            {
-                self.received_bytes = channel.received_bytes();
-                self.written_bytes = channel.written_bytes();
-                self.timer = Some(Box::pin(sleep(INTERVAL)));
-            }
-            let has_elapsed = |timer: &mut Pin<Box<Sleep>>| timer.as_mut().poll(context).is_ready();
-            if self.timer.take_if(has_elapsed).is_none() {
-                break;
-            }
-            is_due = self.written_bytes == channel.written_bytes()
-                && !channel.has_unwritten_ciphertext();
+        let (received_bytes, written_bytes) = (channel.received_bytes(), channel.written_bytes());
+        let has_received = replace(&mut self.received_bytes, received_bytes) != received_bytes;
+        if replace(&mut self.written_bytes, written_bytes) != written_bytes {
+            self.silent_since = None;
         }
+        if !has_requests && !has_received {
+            return false;
+        }
+        let now = Instant::now();
+        let is_due = now - *self.silent_since.get_or_insert(now) >= INTERVAL
+            && !channel.has_unwritten_ciphertext();
         if is_due {
             let frame = encode_frame(ResponseHeader::new(HEARTBEAT_REQUEST_ID), &Response::Done);
             queue.push_frame(frame, None);

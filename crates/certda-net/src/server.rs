@@ -6,7 +6,7 @@ use crate::epoch_check::ConnectionEpoch;
 use crate::server_connection::ServerConnection;
 use crate::socket::{accept_socket, bind_listener, has_pending_connection};
 use crate::tls::{Acceptor, HANDSHAKE_TIMEOUT};
-use crate::{ConnectionOwner, Service};
+use crate::{ConnectionOwner, Service, heartbeat};
 use certda_core::{Ed25519SecretKey, Epoch, Network, NetworkId, SharedNetwork};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -156,9 +156,17 @@ impl Server {
             table: Arc::default(),
             tasks: JoinSet::new(),
         };
+        let table = dispatcher.table.clone();
+        let heartbeats = async move {
+            loop {
+                sleep(heartbeat::POLL_INTERVAL).await;
+                table.lock().wake_working_connections();
+            }
+        };
         tokio::select! {
             biased;
             () = shutdown => {}
+            () = heartbeats => {}
             () = dispatcher.accept_connections(listener) => {}
         }
         dispatcher.table.lock().drain_connections();

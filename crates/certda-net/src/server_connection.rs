@@ -186,8 +186,9 @@ impl ServerConnection {
 
     fn send_due_heartbeat(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let has_requests = self.unanswered_count > 0 || !matches!(self.input, Input::Header);
+        self.registration.set_has_requests(has_requests);
         let (channel, queue) = (&mut self.channel, &mut self.responses);
-        if (self.heartbeat_sender).queue_due_heartbeat(context, channel, has_requests, queue)
+        if (self.heartbeat_sender).queue_due_heartbeat(channel, has_requests, queue)
             && !channel.write_batch(queue)?
         {
             context.waker().wake_by_ref();

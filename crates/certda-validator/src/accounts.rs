@@ -59,14 +59,13 @@ impl Validator {
     /// Applies the grants that catch-up has stored, and logs the debts that have changed.
     pub(crate) fn sync_accounts(&self) {
         for account in self.admission.list_accounts() {
-            let (app_id, apps) = (account.app_id, self.log.lock_apps());
-            let state = apps.get_state(app_id);
+            let (app_id, state) = (account.app_id, self.log.lock_app(account.app_id));
             let Some(grant) = &state.grant else {
                 continue;
             };
             account.set_quota(grant.quota);
             let debt = account.find_unrecorded_debt(state.debt, self.environment.now());
-            drop(apps);
+            drop(state);
             if let Some(debt) = debt {
                 // After a refusal, the next call tries again.
                 let _ = self.log.append_unawaited(&[Record::Debt { app_id, debt }]);

@@ -66,7 +66,7 @@ impl Validator {
     fn remove_covered_summaries(&self, summaries: &mut Vec<(AppId, AppSummary)>) {
         let own_apps = self.log.lock_apps();
         summaries.retain(|(app_id, summary)| {
-            (own_apps.get(app_id)).is_none_or(|own| !summary.is_covered_by(own))
+            (own_apps.find_state(*app_id)).is_none_or(|own| !summary.is_covered_by(own))
         });
     }
 

@@ -50,7 +50,7 @@ impl Validator {
     /// The sequences at which this validator may have a vote.
     pub(crate) fn list_bound_sequences(&self) -> Sequences {
         let mut sequences = Sequences::new();
-        for (app_id, state) in self.log.lock_apps().iter() {
+        for (app_id, state) in self.log.lock_apps().list_apps(None) {
             let locks = state.locks.iter().filter(|lock| lock.is_binding());
             sequences.extend(locks.map(|lock| (*app_id, lock.header().sequence)));
         }

@@ -3,8 +3,8 @@
 use crate::admission::{AppAccount, ConnectionAccount};
 use crate::submission_queue::{Round, Submission, SubmissionQueue};
 use crate::tuning::{
-    ITEMS_PER_APPS_LOCK, MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL,
-    PAIRING_COST, PEER_COMPLETION_RATE, READER_TIMEOUT,
+    MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL, PAIRING_COST,
+    PEER_COMPLETION_RATE, READER_TIMEOUT,
 };
 use crate::validator::Validator;
 use certda_core::{
@@ -56,7 +56,7 @@ impl Validator {
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
         self.admission.load.record_submission();
-        if self.log.lock_apps().get_state(account.app_id).head.as_ref() == Some(&certificate) {
+        if self.log.lock_app(account.app_id).head.as_ref() == Some(&certificate) {
             let _ = reply.map(|reply| reply.send(Ok(())));
             return Ok(());
         }
@@ -236,33 +236,25 @@ impl Validator {
         &self,
         certificates: Vec<Verified<Certificate>>,
     ) -> Result<(), Refusal> {
-        let find_unrecorded_vote = |chunk: &[Verified<Certificate>]| {
-            let apps = self.log.lock_apps();
-            let unrecorded = chunk.iter().filter(|certificate| {
-                apps.get_state(certificate.subject.app_id())
-                    .is_unrecorded_vote(certificate, self.index)
-            });
-            unrecorded.map(|certificate| certificate.timestamp).max()
-        };
-        let chunks = certificates.chunks(ITEMS_PER_APPS_LOCK);
-        if let Some(timestamp) = chunks.filter_map(find_unrecorded_vote).max() {
+        let unrecorded = certificates.iter().filter(|certificate| {
+            (self.log.lock_app(certificate.subject.app_id()))
+                .is_unrecorded_vote(certificate, self.index)
+        });
+        if let Some(timestamp) = unrecorded.map(|certificate| certificate.timestamp).max() {
             // Marked first, because the certificate, once it is the head, hides the evidence.
             self.report_unrecorded_vote(timestamp).await?;
         }
-        for chunk in certificates.chunks(ITEMS_PER_APPS_LOCK) {
-            let (mut apps, mut records) = (self.log.lock_apps(), Vec::with_capacity(chunk.len()));
-            for certificate in chunk {
-                let state = apps.get_state(certificate.subject.app_id());
-                // It comes first, because the certificate ends the lock.
-                let renewal = (certificate.subject.state_header())
-                    .and_then(|header| state.find_unresolved_state(header))
-                    .and_then(|vote| {
-                        state.create_renewal(vote, certificate, self.network.parameters())
-                    });
-                records.extend(renewal);
-                records.push(Record::Certificate(Certificate::clone(certificate)));
-            }
-            self.log.append(&mut apps, &records)?;
+        for certificate in certificates {
+            let mut state = self.log.lock_app(certificate.subject.app_id());
+            // It comes first, because the certificate ends the lock.
+            let renewal = (certificate.subject.state_header())
+                .and_then(|header| state.find_unresolved_state(header))
+                .and_then(|vote| {
+                    state.create_renewal(vote, &certificate, self.network.parameters())
+                });
+            let record = Record::Certificate(certificate.into_inner());
+            let records = Vec::from_iter(renewal.into_iter().chain([record]));
+            self.log.append(&mut state, &records)?;
         }
         self.certificates.has_appended.notify_waiters();
         Ok(())

@@ -119,6 +119,7 @@ impl Validator {
                 .await;
             if Instant::now() < next_due_at {
                 due_at = next_due_at;
+                self.environment.defer_polling(due_at);
                 sleep_until(due_at).await;
                 // The requests that have arrived meanwhile are read in this wake-up, and join the batch.
                 yield_now().await;

@@ -68,7 +68,12 @@ impl Validator {
         let _ = (self.catch_up.subscribe())
             .wait_for(|status| status.can_vote)
             .await;
-        let mut app_ids = Vec::from_iter(self.log.lock_apps().keys().copied());
+        let mut app_ids = Vec::from_iter(
+            self.log
+                .lock_apps()
+                .list_apps(None)
+                .map(|(app_id, _)| *app_id),
+        );
         let mut retry_delay = MIN_RETRY_DELAY;
         while !app_ids.is_empty() {
             let omit = |app_id| async move {

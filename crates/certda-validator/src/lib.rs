@@ -7,6 +7,7 @@
 mod accounts;
 mod admission;
 mod answers;
+mod app_states;
 mod app_summaries;
 mod app_usage;
 mod attestations;

@@ -1,93 +1,75 @@
 //! The apps' states in memory, kept in step with the store's log.
 
+use crate::app_states::{AllAppsGuard, AppGuard, AppStates, StatesGuard};
 use crate::group_commit::GroupCommit;
 use crate::validator::to_refusal;
-use certda_core::{AppId, AppState, Record, Refusal, apply_to_apps};
+use certda_core::{AppId, AppState, Record, Refusal};
 use certda_store::{EncodedRecord, LogPosition, Store};
-use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+/// A decision and the append of its records happen under one guard.
 pub(crate) struct Log {
     store: Arc<Store>,
     /// Includes records that are not synced yet: catch-up answers must report those locks too.
-    apps: Mutex<Apps>,
+    apps: AppStates,
+    /// The end of the log. It covers a record before the guard of its append is released.
+    record_count: AtomicU64,
     pub group_commit: GroupCommit,
-}
-
-pub(crate) struct Apps {
-    states: BTreeMap<AppId, AppState>,
-    appended: LogPosition,
-}
-
-impl std::ops::Deref for Apps {
-    type Target = BTreeMap<AppId, AppState>;
-
-    fn deref(&self) -> &Self::Target {
-        &self.states
-    }
-}
-
-impl Apps {
-    /// The state of `app_id`, which is empty for an app that has never been seen.
-    pub fn get_state(&self, app_id: AppId) -> &AppState {
-        static EMPTY: AppState = AppState::EMPTY;
-        self.states.get(&app_id).unwrap_or(&EMPTY)
-    }
-
-    /// The apps after `after` that have a grant or a head, ascending. A torn write can keep a lock and
-    /// lose the grant before it. No vote left with that lock, and a peer rejects a whole answer that
-    /// has an app with no proof of admission.
-    pub fn list_admitted(&self, after: Option<AppId>) -> impl Iterator<Item = (&AppId, &AppState)> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        (self.states.range((start, Bound::Unbounded)))
-            .filter(|(_, state)| state.grant.is_some() || state.head.is_some())
-    }
 }
 
 impl Log {
     pub fn new(store: Arc<Store>, states: BTreeMap<AppId, AppState>) -> Self {
-        let apps = Mutex::new(Apps {
-            states,
-            appended: LogPosition::default(),
-        });
         Self {
-            group_commit: GroupCommit::default(),
             store,
-            apps,
+            apps: AppStates::new(states),
+            record_count: AtomicU64::new(0),
+            group_commit: GroupCommit::default(),
         }
     }
 
-    /// A decision and the append of its records happen under one guard.
-    pub fn lock_apps(&self) -> MutexGuard<'_, Apps> {
-        self.apps.lock()
+    pub fn lock_apps(&self) -> AllAppsGuard<'_> {
+        self.apps.lock_all()
+    }
+
+    /// Unlike [`Self::lock_apps`], delays few other apps.
+    pub fn lock_app(&self, app_id: AppId) -> AppGuard<'_> {
+        self.apps.lock_one(app_id)
     }
 
     pub fn get_record_count(&self) -> u64 {
-        self.apps.lock().appended.0
+        self.record_count.load(Ordering::SeqCst)
     }
 
-    /// Appends and applies all of `records`, or none. Returns the end of the log.
-    pub fn append(&self, apps: &mut Apps, records: &[Record]) -> Result<LogPosition, Refusal> {
-        self.append_encoded(apps, self.store.encode_records(records), records)
+    /// Appends and applies all of `records`, or none. Returns a position that covers them, and all
+    /// earlier records of the apps in `guard`.
+    pub fn append(
+        &self,
+        guard: &mut impl StatesGuard,
+        records: &[Record],
+    ) -> Result<LogPosition, Refusal> {
+        self.append_encoded(guard, self.store.encode_records(records), records)
     }
 
     /// Appends `encoded`, and applies `records`, which include those of them that change an app's state.
-    /// So the caller can encode a fragment before it takes the guard.
+    /// So the caller can encode a fragment before it takes `guard`.
     pub fn append_encoded(
         &self,
-        apps: &mut Apps,
+        guard: &mut impl StatesGuard,
         encoded: Vec<EncodedRecord>,
         records: &[Record],
     ) -> Result<LogPosition, Refusal> {
+        if !records.iter().all(|record| guard.covers_record(record)) {
+            let cause = "a record belongs to an app whose state is not locked".to_owned();
+            return Err(Refusal::StorageFailed { cause });
+        }
         if !encoded.is_empty() {
-            apps.appended = self.store.append_encoded(encoded).map_err(to_refusal)?;
+            let position = self.store.append_encoded(encoded).map_err(to_refusal)?;
+            self.record_count.fetch_max(position.0, Ordering::SeqCst);
         }
-        for record in records {
-            apply_to_apps(&mut apps.states, record);
-        }
-        Ok(apps.appended)
+        records.iter().for_each(|record| guard.apply_record(record));
+        Ok(LogPosition(self.get_record_count()))
     }
 
     /// Makes `records`, and everything appended before them, durable.

@@ -99,7 +99,7 @@ impl Validator {
     fn remove_known_apps(&self, apps: &mut Vec<(AppId, AppState)>, kind: LockKind) {
         let own_apps = self.log.lock_apps();
         apps.retain(|(app_id, state)| {
-            own_apps.get(app_id).is_none_or(|own| {
+            own_apps.find_state(*app_id).is_none_or(|own| {
                 state
                     .head
                     .as_ref()
@@ -135,7 +135,7 @@ impl Validator {
                 let own = own_apps.get_state(*app_id);
                 let added = list_new_records(own, state, kind);
                 // Only admitted apps count, which bounds the length of an answer.
-                let is_admitted = own_apps.contains_key(app_id) || state.grant.is_some();
+                let is_admitted = own_apps.find_state(*app_id).is_some() || state.grant.is_some();
                 if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
                     return Err(PeerError::UnexpectedResponse);
                 }

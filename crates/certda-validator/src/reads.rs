@@ -88,7 +88,7 @@ impl Validator {
 
     /// Waits for a submitted state that the answer to `GetStates` would include.
     pub(crate) async fn wait_for_requested_states(&self, app_id: AppId, from: u64, count: u16) {
-        let next_sequence = self.log.lock_apps().get_state(app_id).next_sequence();
+        let next_sequence = self.log.lock_app(app_id).next_sequence();
         if count == 0 || from.saturating_add(count.into()) > next_sequence {
             self.wait_for_submitted_state(app_id).await;
         }
@@ -103,7 +103,7 @@ impl Validator {
         let count = count.min(u16::try_from(MAX_LIST_LENGTH).unwrap_or(u16::MAX));
         let is_app_state_current = self.can_vote();
         let was_compared = self.is_history_compared();
-        let app_state = self.log.lock_apps().get_state(app_id).create_report();
+        let app_state = self.log.lock_app(app_id).create_report();
         // A head needs a quorum of answers, so it must not queue behind the slowest one's disk.
         let (certificates, last_expired) = if count == 0 {
             (Vec::new(), None)
@@ -182,7 +182,8 @@ impl Validator {
         self.check_has_locks()?;
         let is_current = self.can_vote();
         let apps = self.log.lock_apps();
-        let selected = (app_ids.iter()).filter_map(|app_id| apps.get_key_value(app_id));
+        let selected =
+            (app_ids.iter()).filter_map(|app_id| Some((app_id, apps.find_state(*app_id)?)));
         Ok(self.create_apps_page(selected, is_current, true))
     }
 

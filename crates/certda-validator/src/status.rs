@@ -59,7 +59,7 @@ impl Validator {
                 .map(|problem| problem.to_string())
                 .or(clock.problem)
                 .or_else(|| self.admission.connection_limit.find_problem()),
-            app_count: self.log.lock_apps().len() as u64,
+            app_count: self.log.lock_apps().count_apps() as u64,
             stored_bytes: statistics.stored_bytes,
             repair_backlog,
             vote_count: self.metrics.votes.get(),

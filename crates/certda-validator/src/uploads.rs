@@ -352,8 +352,7 @@ impl Validator {
         let Some(count) = self.completion.find_excess_count(subject.app_id()) else {
             return Ok(());
         };
-        let apps = self.log.lock_apps();
-        let state = apps.get_state(subject.app_id());
+        let state = self.log.lock_app(subject.app_id());
         // A confirmed intent proves no earlier admission, since this limit does not apply to it.
         let is_prepared =
             |held: &Intent| !held.is_confirmed() && held.header.blob_id == subject.blob_id();

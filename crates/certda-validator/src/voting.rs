@@ -136,8 +136,8 @@ impl Validator {
     ) -> Result<LogPosition, Refusal> {
         let (mut encoded, mut records) =
             (self.store.encode_records(promise.as_slice()), Vec::new());
-        let mut apps = self.log.lock_apps();
-        let state = apps.get_state(account.app_id);
+        let mut guard = self.log.lock_app(account.app_id);
+        let state = &*guard;
         if state.grant.is_none() {
             // Peers adopt a lock only from an app that they can see was admitted.
             records.push(Record::Grant(account.grant.clone()));
@@ -145,8 +145,8 @@ impl Validator {
         let decision = (self.check_can_vote()).and_then(|()| decide(state, &mut records));
         encoded.extend(self.store.encode_records(&records));
         let has_records = !encoded.is_empty();
-        let position = self.log.append_encoded(&mut apps, encoded, &records)?;
-        drop(apps);
+        let position = self.log.append_encoded(&mut guard, encoded, &records)?;
+        drop(guard);
         if decision.is_err() && has_records {
             // No vote waits for this commit, but readers see only committed records.
             drop(self.log.sync(position));

@@ -22,7 +22,6 @@ use certda_core::{
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -154,7 +153,7 @@ impl Schedule {
         wall_time: Timestamp,
         damage_count: u64,
     ) {
-        let (now, mut start) = (Instant::now(), Bound::Unbounded);
+        let (now, mut after) = (Instant::now(), None);
         let apps = log.lock_apps();
         let repeated_votes = std::mem::take(&mut *repeated_votes.lock());
         drop(apps);
@@ -167,15 +166,13 @@ impl Schedule {
         };
         loop {
             let apps = log.lock_apps();
-            let page = apps
-                .range((start, Bound::Unbounded))
-                .take(ITEMS_PER_APPS_LOCK);
+            let page = apps.list_apps(after).take(ITEMS_PER_APPS_LOCK);
             let page = Vec::from_iter(page.map(|(app_id, state)| (*app_id, list_goals(state))));
             drop(apps);
             let Some((last_app_id, _)) = page.last() else {
                 break;
             };
-            start = Bound::Excluded(*last_app_id);
+            after = Some(*last_app_id);
             for (app_id, goals) in page {
                 self.update_app(app_id, goals, now, find_repetition);
             }

@@ -43,7 +43,7 @@ impl Validator {
         gapless_apps: &GaplessApps,
     ) -> Result<Vec<(AppId, Range<u64>)>, PeerError> {
         let mut gapless_apps = gapless_apps.0.lock().await;
-        let heads: Vec<_> = (self.log.lock_apps().iter())
+        let heads: Vec<_> = (self.log.lock_apps().list_apps(None))
             .filter(|(app_id, _)| !gapless_apps.contains(app_id))
             .filter_map(|(app_id, state)| Some((*app_id, state.head_header()?.sequence)))
             .collect();
