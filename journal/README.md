@@ -22,7 +22,7 @@ at its own time. [docs/](../docs) describes the present.
 | [agreed-time.md](agreed-time.md) | The time by which validators judge expiry |
 | [current-heads.md](current-heads.md) | Current heads (S17) |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
-| [bls-lanes.md](bls-lanes.md) | BLS arithmetic in AVX-512 IFMA lanes |
+| [bls-lanes.md](bls-lanes.md) | BLS and Ed25519 arithmetic in vector lanes |
 | [lanes-review.md](lanes-review.md) | An independent review of signing in the lanes |
 | [codec.md](codec.md) | The erasure codec |
 | [range-proofs.md](range-proofs.md) | Proving a byte range of a block |

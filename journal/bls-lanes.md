@@ -1,4 +1,4 @@
-# BLS arithmetic in AVX-512 IFMA lanes
+# BLS and Ed25519 arithmetic in vector lanes
 
 ## The problem
 
@@ -78,7 +78,7 @@ An earlier single run of the old code, at a load average of 130, took 501 us and
 
 A profile at 3,000 votes a second had 150 to 195 samples in the lanes on each of a validator's eight workers. The highest rate was not measured.
 
-## Ed25519 stays in aws-lc
+## Ed25519 stayed in aws-lc at first
 
 | One verification, us | Minimum | Median |
 |---|---|---|
@@ -105,8 +105,106 @@ so validators could disagree. The gain of 6 to 20 us does not pay for that. This
 
 The independent review for constant time is in [lanes-review.md](lanes-review.md). Its verdict: signing may use the lanes.
 
+## Second round: near the roofline
+
+On a Xeon, signatures were still 141 us of a validator's block with IFMA, and 362 us without. Times below are from the EPYC at a load average of 40 to 100, in
+us for each item, as the minimum of 31 rounds of `experiments/bls-lanes`. Signing in blst, the control, took 115 us in every run that is quoted.
+
+### A vote
+
+The unit is a product with its reduction. A square counts 0.77, and two products with one reduction 1.5. These counts are calculated.
+
+| Step | Before | Now | How |
+|---|---|---|---|
+| Two square roots | 750 | 55 | The writer's hint, checked in blst's arithmetic |
+| Sum and isogeny | 170 | 100 | Both denominators are powers of the kernel's polynomial, of degree 5 |
+| Cofactor | 510 | 430 | Jacobian doublings take 5.8 for 7.05 |
+| The key's doublings | 880 | 730 | The same |
+| The key's table and additions | 700 | 610 | 11 affine entries and 43 digits, for 16 projective entries and 52 digits |
+| **Total** | **3,010** | **1,925** | |
+
+**The limit is 190 doublings, or 1,100 products.** A multiplier that also clears the cofactor has a norm of 2^381, and the endomorphism halves its length once. So merging
+the cofactor into the key saves nothing. Products are now 70 to 75% of the time.
+
+| Votes in the batch | 1 | 2 | 3 | 4 | 5 | 8 |
+|---|---|---|---|---|---|---|
+| IFMA, before | 81 | 40 | 42 | 31 | 33 | 21 |
+| New formulas and digits | 79 | 39 | 44 | 33 | 30 | 18 |
+| And the hint | 58 | 29 | 35 | 27 | 25 | 16 |
+| AVX2, before | 120 | 116 | 116 | 86 | 92 | 86 |
+| New formulas and digits, and the narrow layout | 140 | 112 | 95 | 71 | 83 | 69 |
+| And the hint | 99 | 89 | 68 | 51 | 60 | 50 |
+| And products in assembly | 96 | 84 | 63 | 48 | 55 | 48 |
+
+The formulas, the digits and the isogeny were not timed apart. The IFMA row with the hint also moved three and four votes back to the narrow layout, which gained 2 to 3 us.
+
+**The hint** has 48 bytes for two roots: their sum and the two curve equations determine both (`hint.rs`). That is 0.009 of a 512 KiB block at 100 validators, and
+takes the writer about 30 us. Each validator saves 3 us with IFMA in a full vector, 20 us on a lone vote, and 20 to 40 us with AVX2. Checking it takes one inversion for the batch. A
+missing or wrong hint makes its vector compute all roots as before, after at most 4 us of checks.
+
+**The digits** are Eisenstein integers. A point's six unit multiples cost at most one product, so 11 entries cover the 64 residues modulo 8. The Jacobian additions
+are incomplete. Their operands can be equal only in the last one, for a key that is twice its own last digit. Signing then sees `z = 0` and calls blst. A test has all such keys.
+
+**AVX2** now has the narrow layout too, so only a lone message without a hint goes to blst, which is faster for that. Its products are blocks of assembly: the compiler had spilled and moved the 14 columns.
+
+| Not built | Why |
+|---|---|
+| The hint is the hash itself | Checking it takes the cofactor's 64 doublings anyway. Signing it unchecked would sign any message |
+| The writer clears the cofactor of the aggregate | A vote outside the subgroup reveals the key modulo the cofactor, whose largest prime has 26 bits |
+| Affine doublings with shared inversions | 7 products, for 5.8 |
+| A sliding window, since the key is fixed | Its pattern of additions is the key |
+| Eight limbs of 49 bits in double-precision FMA | By calculation 180 cycles on Zen, for about 280. But 365 on Skylake, whose adders share the multipliers' ports |
+| Eight lanes with AVX-512F | Zen 2 and 3 have none, and `CERTDA_DISABLE_IFMA=1` would no longer stand for them |
+
+### A batch of certificates
+
+The 81 ternary sums of the subgroup check and the weighted sum were separate. Now the ternary coefficients are the digits of the weights, so 84 sums give both.
+Buckets for four digits at a time cut the additions from 54 to 23 a point.
+
+| Weighted sum and subgroup check of 256 signatures | IFMA | AVX2 |
+|---|---|---|
+| A check of each point, and the sum | 10.1 | 31.1 |
+| Digit sums in blst's arithmetic | 9.8 | 15.0 |
+| Digit sums in the lanes | 5.3 | 15.5 |
+
+**Wrong guess:** that these affine buckets would also halve the weighted sum of the messages. They took 3.7 and 8.2 us, against 3.6 and 7.2. Products were only a third
+of that time, and gathers and planning the rest. The messages keep the earlier sums.
+
+CERTS
+
+The aggregator now checks late votes together with the accepted ones. When all have voted, that is the total key with its cached lines, which saves 60 us and a sum of keys. It was not timed.
+
+Weights of 64 bits would halve the cost, and some Ethereum clients use them. We kept S6's 128.
+
+### Ed25519 in the lanes
+
+With cold caches the table check was the largest single item of a block, at 43 us. A batch across signatures would have needed a queue. But the 96 additions of one check are
+independent, so they fill the lanes by themselves. Entries are affine, so a table takes 12 KiB for 20, and the limit is 4,096 apps.
+
+| `KeyTable::is_valid_signature` over 2,000 keys, three runs in turn | us |
+|---|---|
+| Tables of dalek's points | 26.5, 28.3, 29.5 |
+| AVX2 | 16.6, 17.2, 16.8 |
+| IFMA | 6.0, 7.2, 7.3 |
+
+The last inversion takes 1.3 us with variable-time division steps, so sharing it is not worth an interface. A table takes 90 us to build, or 180 with AVX2. A CPU
+without lanes now has no tables, and calls aws-lc. The equation, and so the set of valid signatures, is unchanged.
+
+### Checks of the second round
+
+The author made these. **The new arithmetic has had no independent review.**
+
+- **Differential,** for each backend: 2,124,840 signatures under 250,000 keys equal blst's, with right, wrong and absent hints. 2,000,000 Ed25519 results equal dalek's, with keys
+  that have components of small order. Every hint with one bit changed is refused, as are the three other sums of roots.
+- **IFMA trace.** Four keys were stepped together, as in the [review](lanes-review.md): 606,971 instructions for one vote and 1,275,204 for eight. No branch and no address differed. About 300
+  addresses in libc were compared for control flow only. One comparison has a masked memory operand, and its mask is a constant.
+- **AVX2.** With the key undefined, memcheck reports four branches for 1, 2, 4 and 5 votes together, the number of checks for `z = 0` in a vector, and the self-check of blst's inversion.
+- **Timing.** Welch's t, with the deliberate leak in parentheses: IFMA 2.4 (68) for one vote and 0.7 (18) for eight; AVX2 2.2 (27) and 1.5 (3.1). **The last one fails on its
+  control, as in the first round,** so it shows nothing and must be repeated on an idle machine.
+
 ## Cost of each operation
 
+These figures precede the second round, whose tables have the ones that changed.
 Measured for 100 validators on one core of an AMD EPYC (Zen 5) virtual machine that was running other jobs, with
 `cargo run --release` in `experiments/signatures` and `experiments/bls-lanes`. Each figure is the range of the
 minimum times of two or three runs. Batches have cached message hashes, and their times are for one certificate.

@@ -53,6 +53,24 @@ doubling with each round.
 After the quorum, only an overloaded validator or one that lacks an attachment is asked again, twice at
 most. That bounds the uploads that a liar can draw once its vote is not needed.
 
+## Verifying a certificate only when something relies on it
+
+Most stored certificates are never read, so this would save their whole batch check: now about 11 us a block with IFMA and 27 us without. It is not built, because storing a
+certificate already relies on it:
+
+| A stored certificate | If it is invalid and unverified |
+|---|---|
+| Resolves the validator's vote (S15), and so ends its completion | An app shows a contract the real certificate and gives validators a false one. Nobody completes the state, which stays hidden |
+| Becomes the head, and ends the locks below it (S3) | The validator forgets a lock, and may vote for a rival |
+| Enters the summaries that peers compare | Validators with different false ones never agree. Repair fetches them, and charges an honest peer for an invalid certificate |
+| Keeps its blob for the retention, and lets repair rebuild it | An app gets repair for a blob that no quorum holds |
+
+The first row decides. A validator must know within the completion timeout that a valid certificate exists, whether or not anyone reads it. A later certificate of the same
+app would show that the header is final, but not that its own stored certificate is valid. That would need a second state for every stored certificate, in the log, the
+index, repair and every read, and a way to certify a header again below the head. With one block a second and batches of 750 ms, there is seldom a later one in the batch either.
+
+So the check became [cheaper](bls-lanes.md#a-batch-of-certificates) instead.
+
 ## Inline or as a job
 
 `experiments/wal-write` without arguments, n = 100, 300 samples each, alternating. One run on a shared

@@ -3,6 +3,8 @@
 `certda-lanes` does its own arithmetic on the vote key, so it needed a review for constant time by someone who had not written it.
 The reviewer was a model. **Verdict: signing may use the lanes.** The review covers `sign_messages` and what it calls, and not the pairing, which sees no secret.
 
+The recoding and the formulas of the wide layout were replaced after this review. Their author [repeated the trace](bls-lanes.md#checks-of-the-second-round), which is no independent review.
+
 ## Branches and addresses
 
 A program forked one child for each of three keys (1, the group order less 1, and a random one), and stepped them together through

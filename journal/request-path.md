@@ -43,6 +43,8 @@ for each field, which left the IFMA arithmetic as it was reviewed, apart from tw
 
 ### Key tables
 
+These tables have since [moved into the lanes](bls-lanes.md#ed25519-in-the-lanes).
+
 An app's table has 128 multiples of its key, so a check takes 96 additions and 12 doublings. It computes the same cofactorless equation as aws-lc, and
 tests compare the two on components of small order, unreduced scalars and second encodings. Tables are never evicted: apps after the first 2,048 use aws-lc.
 

@@ -191,9 +191,9 @@ why apps submit the fullest certificate. When many bitmaps differ, the batch is 
 one loop for each distinct non-signer, plus one. A failed batch is bisected.
 
 A weight is `a + b * lambda` for two 64-bit halves, where `lambda` is the eigenvalue of the curve's endomorphism.
-All 2^128 values differ modulo the group order. Without AVX-512 IFMA, from 144 certificates up, step 4 checks 81 sums of the signatures
-with fresh, secret coefficients from {-1, 0, 1}, and each signature only if a sum fails. A point outside the
-subgroup passes with probability at most 3^-81, which is below 2^-128.
+All 2^128 values differ modulo the group order. From 96 certificates up, step 4 checks 84 sums of the signatures, whose coefficients are the
+balanced ternary digits of the weights, and each signature only if a sum fails. A point outside the subgroup passes with at most one weight, so with
+probability 2^-128. The same sums give the weighted sum.
 
 A submitted certificate waits up to 750 ms for a batch. One starts earlier, at most every 40 ms, if a reader or a lagging
 proposal needs it, or an app has 32 waiting.

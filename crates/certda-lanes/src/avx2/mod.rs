@@ -70,8 +70,12 @@ impl Backend for Avx2 {
     }
 
     fn map_to_group(&self, inputs: &[[u8; 128]]) -> Vec<Point> {
-        // SAFETY: `self` proves the target features.
-        unsafe { chunks::map_inputs(inputs) }
+        match inputs {
+            // blst takes less time for the square roots of one input.
+            [_] => BLST_BACKEND.map_to_group(inputs),
+            // SAFETY: `self` proves the target features.
+            _ => unsafe { chunks::map_inputs(inputs) },
+        }
     }
 
     fn sign_messages(
@@ -81,6 +85,9 @@ impl Backend for Avx2 {
         key: &SecretKey,
     ) -> Vec<SignedMessage> {
         let inputs = expand_hinted_messages(messages, domain);
+        if matches!(inputs[..], [input] if input.points.is_none()) {
+            return BLST_BACKEND.sign_messages(messages, domain, key);
+        }
         // SAFETY: `self` proves the target features.
         let signed = unsafe { chunks::sign_inputs(&inputs, key.into()) };
         // Copies of the digits, and partial products, remain in the frames that have just returned.

@@ -2,7 +2,7 @@
 
 use crate::inputs::{DOMAIN, generate_key, parse_key};
 use blst::min_sig::SecretKey;
-use certda_lanes::Backend;
+use certda_lanes::{Backend, HintedMessage, compute_root_hint};
 use fastrand::Rng;
 use std::hint::black_box;
 use std::time::Instant;
@@ -13,6 +13,11 @@ const INSPECTED_STACK_WORDS: usize = 64 << 10;
 const SAMPLE_COUNT: usize = 200_000;
 /// The threshold that dudect uses for a probable leak.
 const MAX_T_STATISTIC: f64 = 4.5;
+
+/// With hints, so that even a single message is signed in the lanes.
+fn create_messages(length: usize) -> Vec<HintedMessage<'static>> {
+    vec![(b"message", Some(compute_root_hint(b"message", DOMAIN))); length]
+}
 
 /// Copies the unused stack below the caller's frame into `copy`, then zeroes it.
 #[inline(never)]
@@ -33,7 +38,7 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
     let random = &mut Rng::with_seed(5);
     let keys = [generate_key(random), generate_key(random)];
     for length in BATCH_LENGTHS {
-        let messages = vec![(b"message".as_slice(), None); length];
+        let messages = create_messages(length);
         let stacks = keys.each_ref().map(|key| {
             let mut stack = vec![0; INSPECTED_STACK_WORDS];
             take_unused_stack(&mut stack);
@@ -88,7 +93,7 @@ fn measure_t_statistic(operation: impl Fn(&SecretKey)) -> f64 {
 
 pub fn signing_time_does_not_depend_on_the_key(backend: &dyn Backend) {
     for length in BATCH_LENGTHS {
-        let messages = vec![(b"message".as_slice(), None); length];
+        let messages = create_messages(length);
         let sign_batch = |key: &_| drop(black_box(backend.sign_messages(&messages, DOMAIN, key)));
         let statistic = measure_t_statistic(sign_batch);
         // The control shows that this machine's noise does not hide a leak of about a microsecond.
