@@ -170,7 +170,16 @@ Buckets for four digits at a time cut the additions from 54 to 23 a point.
 **Wrong guess:** that these affine buckets would also halve the weighted sum of the messages. They took 3.7 and 8.2 us, against 3.6 and 7.2. Products were only a third
 of that time, and gathers and planning the rest. The messages keep the earlier sums.
 
-CERTS
+With `experiments/signatures`, old and new at the same time on two cores, which were swapped for the second run. These include a decompression, 3 us or 11 us, that an app's hint saves.
+
+| One of 256 certificates | IFMA, before | Now | AVX2, before | Now |
+|---|---|---|---|---|
+| All signed | 19.5, 18.9 | 14.6, 14.9 | 55, 54 | 38, 40 |
+| One in four lacks a signer | 34, 30 | 26, 28 | 105, 85 | 93, 63 |
+| Each lacks 33 of 100 | 51, 51 | **63, 63** | 184, 178 | 130, 118 |
+
+The loss in the last row is unexplained. With 128 certificates it appeared in the full benchmark too, and not when that case ran alone (63.7 against 64.3).
+Without IFMA, unequal bitmaps remain the largest cost: each takes 90 us for a Miller loop in blst, and 40 us for its weight.
 
 The aggregator now checks late votes together with the accepted ones. When all have voted, that is the total key with its cached lines, which saves 60 us and a sum of keys. It was not timed.
 
