@@ -52,7 +52,10 @@ fn only_trusted_proxies_name_the_client() {
     ] {
         let mut headers = HeaderMap::new();
         for line in lines {
-            headers.append("x-forwarded-for", line.parse().unwrap());
+            headers.append(
+                "x-forwarded-for",
+                axum::http::HeaderValue::from_bytes(line.as_bytes()).unwrap(),
+            );
         }
         let address = find_client_address(&proxies, peer.parse().unwrap(), &headers);
         assert_eq!(address.to_string(), expected, "{peer} {lines:?}");
