@@ -62,7 +62,8 @@ impl Validator {
         }
         if reply.is_none() {
             let age = self.environment.now().duration_since(certificate.timestamp);
-            (self.admission.write_lag).record_submission(account.app_id, age);
+            let vote_age = account.get_oldest_vote_age();
+            (self.admission.write_lag).record_submission(account.app_id, age, vote_age);
         }
         self.certificates.submitted.push_submission(Submission {
             item: account.create_batch_item(certificate, signature_hint),

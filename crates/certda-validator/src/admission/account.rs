@@ -102,6 +102,7 @@ struct RecentVote {
     subject: Subject,
     timestamp: Timestamp,
     message: VoteMessage,
+    voted_at: Instant,
 }
 
 impl AccountState {
@@ -396,7 +397,13 @@ impl AppAccount {
             subject,
             timestamp,
             message,
+            voted_at: Instant::now(),
         });
+    }
+
+    /// The age of the oldest vote that no submitted certificate has matched or passed.
+    pub fn get_oldest_vote_age(&self) -> Duration {
+        (self.state.lock().messages.front()).map_or(Duration::ZERO, |vote| vote.voted_at.elapsed())
     }
 
     /// Certificates are submitted in order, so the messages of earlier votes are dropped too.

@@ -45,8 +45,9 @@ impl WriteLag {
         }
     }
 
-    /// `age` is the time from a certificate's timestamp to its submission here.
-    pub fn record_submission(&self, app_id: AppId, age: Duration) {
+    /// `age` is the time from a certificate's timestamp to its submission here. A steady delay in it looks
+    /// like a slow clock, so `vote_age`, for which this validator's vote has waited, is its lower bound.
+    pub fn record_submission(&self, app_id: AppId, age: Duration, vote_age: Duration) {
         let (mut apps, now) = (self.apps.lock(), Instant::now());
         let sample_count = u32::try_from(SAMPLE_COUNT.div_ceil(apps.len().max(1))).unwrap_or(1);
         let app = apps.entry(app_id).or_insert(AppLag {
@@ -58,7 +59,7 @@ impl WriteLag {
         app.clock_offset = (app.clock_offset + drift)
             .min(age)
             .min(self.clock_allowance);
-        let sample = (age - app.clock_offset).min(MAX_SAMPLE);
+        let sample = (age - app.clock_offset).max(vote_age).min(MAX_SAMPLE);
         app.average = ((sample_count - 1) * app.average + sample) / sample_count;
         app.updated_at = now;
     }
@@ -90,7 +91,7 @@ mod tests {
     const LATE_AGE: Duration = Duration::from_secs(4);
 
     fn record_submissions(lag: &WriteLag, app: u8, count: usize, age: Duration) {
-        (0..count).for_each(|_| lag.record_submission(AppId([app; 32]), age));
+        (0..count).for_each(|_| lag.record_submission(AppId([app; 32]), age, Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]
@@ -103,6 +104,15 @@ mod tests {
         assert_eq!(lag.compute_grace_extension(), MAX_EXTENSION);
         tokio::time::advance(MAX_EXTENSION).await;
         assert_eq!(lag.compute_grace_extension(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_that_are_late_from_the_start_are_not_taken_for_a_slow_clock() {
+        let lag = WriteLag::new(CLOCK_ALLOWANCE);
+        record_submissions(&lag, 0, 2000, LATE_AGE);
+        assert_eq!(lag.compute_grace_extension(), Duration::ZERO);
+        (0..2000).for_each(|_| lag.record_submission(AppId([0; 32]), LATE_AGE, LATE_AGE));
+        assert_eq!(lag.compute_grace_extension(), MAX_EXTENSION);
     }
 
     #[tokio::test(start_paused = true)]
