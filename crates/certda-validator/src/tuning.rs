@@ -67,6 +67,10 @@ pub const MAX_OVERDUE_COUNT: usize = 128;
 pub const RANK_INTERVAL: Duration = Duration::from_millis(500);
 /// Validators of a later rank wait until the vote window has closed, so that one poll is final.
 pub const EARLY_RANK_COUNT: u32 = 16;
+/// While the write lag extends the timeouts by this much, all validators together examine one overdue
+/// vote in each `BACKLOG_TASK_INTERVAL`. A completion costs as much as several writes.
+pub const BACKLOG_EXTENSION: Duration = Duration::from_secs(10);
+pub const BACKLOG_TASK_INTERVAL: Duration = Duration::from_secs(1);
 /// The votes in one poll, each of which costs every validator a lookup.
 pub const MAX_POLL_LENGTH: usize = 256;
 /// For a poll. A round of votes also gets the time for the blob at `MIN_TRANSFER_RATE`.

@@ -18,6 +18,8 @@ const SAMPLE_COUNT: usize = 256;
 const MAX_SAMPLE: Duration = Duration::from_secs(10);
 /// A write across regions takes this long in a healthy network.
 const USUAL_LAG: Duration = Duration::from_millis(400);
+/// Two calls across regions, or a blob whose certificate waits for a state that would cover it.
+const USUAL_VOTE_AGE: Duration = Duration::from_millis(1500);
 const EXTENSION_FACTOR: u32 = 16;
 /// Also how long an app counts as writing after a submission.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
@@ -46,7 +48,7 @@ impl WriteLag {
     }
 
     /// `age` is the time from a certificate's timestamp to its submission here. A steady delay in it looks
-    /// like a slow clock, so `vote_age`, for which this validator's vote has waited, is its lower bound.
+    /// like a slow clock, so `vote_age`, for which this validator's vote has waited, counts too.
     pub fn record_submission(&self, app_id: AppId, age: Duration, vote_age: Duration) {
         let (mut apps, now) = (self.apps.lock(), Instant::now());
         let sample_count = u32::try_from(SAMPLE_COUNT.div_ceil(apps.len().max(1))).unwrap_or(1);
@@ -59,7 +61,9 @@ impl WriteLag {
         app.clock_offset = (app.clock_offset + drift)
             .min(age)
             .min(self.clock_allowance);
-        let sample = (age - app.clock_offset).max(vote_age).min(MAX_SAMPLE);
+        let sample = (age - app.clock_offset)
+            .max(vote_age.saturating_sub(USUAL_VOTE_AGE))
+            .min(MAX_SAMPLE);
         app.average = ((sample_count - 1) * app.average + sample) / sample_count;
         app.updated_at = now;
     }

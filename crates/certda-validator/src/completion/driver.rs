@@ -3,7 +3,8 @@
 use super::goals::Goal;
 use super::schedule::{Outcome, Schedule, Task};
 use crate::tuning::{
-    CONCURRENT_COMPLETION_COUNT, MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY, SCAN_INTERVAL,
+    BACKLOG_EXTENSION, BACKLOG_TASK_INTERVAL, CONCURRENT_COMPLETION_COUNT, MAX_POLL_LENGTH,
+    MAX_UNDECIDED_POLL_LENGTH, MIN_RETRY_DELAY, SCAN_INTERVAL,
 };
 use crate::validator::Validator;
 use certda_core::{AppId, Record, Refusal, Subject, Timestamp, ValidatorIndex};
@@ -56,6 +57,7 @@ impl Validator {
         let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut fragment_checks = FuturesUnordered::new();
         let (mut next_scan_at, mut paused_until) = (Instant::now(), Instant::now());
+        let mut backlog_task_at = Instant::now();
         let (mut was_in_outage, mut checked_decrease_count) = (false, 0);
         loop {
             tokio::select! {
@@ -63,7 +65,10 @@ impl Validator {
                 () = sleep_until(next_scan_at) => {
                     next_scan_at = Instant::now() + SCAN_INTERVAL;
                     let damage_count = self.store.get_statistics().damage_count;
-                    let tasks = self.scan_votes(&mut schedule, paused_until <= Instant::now(), damage_count);
+                    let extension = self.admission.write_lag.compute_grace_extension();
+                    let max_count = self.select_task_count(extension, &mut backlog_task_at);
+                    let max_count = max_count * usize::from(paused_until <= Instant::now());
+                    let tasks = self.scan_votes(&mut schedule, extension, max_count, damage_count);
                     polls.extend((!tasks.is_empty()).then(|| self.examine_tasks(tasks)));
                     let decrease_count = self.get_expiry_cutoff().decrease_count;
                     if fragment_checks.is_empty() && decrease_count != checked_decrease_count {
@@ -129,14 +134,34 @@ impl Validator {
             && self.store.get_statistics().write_error.is_none()
     }
 
-    /// Returns the tasks that are due.
+    /// How many tasks may start now. In a backlog they would take the capacity that ends it, unless a
+    /// recovering peer waits for them.
+    fn select_task_count(&self, extension: Duration, backlog_task_at: &mut Instant) -> usize {
+        let awaited_until = *self.completion.awaited_until.lock();
+        let is_awaited = awaited_until > self.completion.summary.lock().resolved_until;
+        let validator_count = u32::try_from(self.network.validators().len()).unwrap_or(u32::MAX);
+        let (now, interval) = (Instant::now(), BACKLOG_TASK_INTERVAL * validator_count);
+        if extension < BACKLOG_EXTENSION || is_awaited {
+            // Spreads the validators' first tasks of a backlog over the interval.
+            *backlog_task_at = now + BACKLOG_TASK_INTERVAL * self.index.0.into();
+            return MAX_POLL_LENGTH;
+        }
+        if now < *backlog_task_at {
+            return 0;
+        }
+        *backlog_task_at = now + interval;
+        1
+    }
+
+    /// Returns up to `max_count` tasks that are due.
     fn scan_votes(
         &self,
         schedule: &mut Schedule,
-        is_unpaused: bool,
+        extension: Duration,
+        max_count: usize,
         damage_count: u64,
     ) -> Vec<Task> {
-        let (can_start, now) = (is_unpaused && self.can_complete(), self.environment.now());
+        let (can_start, now) = (max_count > 0 && self.can_complete(), self.environment.now());
         schedule.scan_apps(
             &self.log,
             &self.completion.repeated_votes,
@@ -146,19 +171,14 @@ impl Validator {
         let recent_windows = std::mem::take(&mut *self.completion.vote_windows.lock());
         schedule.update_vote_windows(recent_windows);
         let awaited_until = *self.completion.awaited_until.lock();
-        schedule.update_phases(
-            self.admission.write_lag.compute_grace_extension(),
-            awaited_until,
-            now,
-            can_start,
-        );
+        schedule.update_phases(extension, awaited_until, now, can_start);
         let cutoff = match self.may_cutoff_decrease() {
             true => Timestamp(0),
             false => self.get_expiry_cutoff().timestamp,
         };
         schedule.summarize_votes(&mut self.completion.summary.lock(), now, cutoff);
         match can_start {
-            true => schedule.take_due_tasks(&self.log, now),
+            true => schedule.take_due_tasks(&self.log, now, max_count),
             false => Vec::new(),
         }
     }

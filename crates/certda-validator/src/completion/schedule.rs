@@ -13,8 +13,8 @@ use super::vote_windows::VoteWindows;
 use crate::log::Log;
 use crate::tuning::{
     CERTIFICATE_TIMEOUT, EARLY_RANK_COUNT, HOLDER_TIMEOUT, ITEMS_PER_APPS_LOCK,
-    MAX_BLOB_RETRY_DELAY, MAX_POLL_LENGTH, MAX_RETRY_DELAY, MAX_UNDECIDED_POLL_LENGTH,
-    MIN_COMPLETION_AGE, MIN_RETRY_DELAY, RANK_INTERVAL, UNREADABLE_VOTE_TTL,
+    MAX_BLOB_RETRY_DELAY, MAX_RETRY_DELAY, MAX_UNDECIDED_POLL_LENGTH, MIN_COMPLETION_AGE,
+    MIN_RETRY_DELAY, RANK_INTERVAL, UNREADABLE_VOTE_TTL,
 };
 use certda_core::{
     AppId, AppState, BlobId, Network, ProposalBody, Record, StateHeader, Timestamp, ValidatorIndex,
@@ -336,10 +336,15 @@ impl Schedule {
         self.apps = apps;
     }
 
-    /// The tasks of one poll.
-    pub fn take_due_tasks(&mut self, log: &Log, wall_time: Timestamp) -> Vec<Task> {
-        let undecided = self.select_due_goals(true, MAX_UNDECIDED_POLL_LENGTH);
-        let due = self.select_due_goals(false, MAX_POLL_LENGTH - undecided.len());
+    /// The tasks of one poll, at most `max_count`.
+    pub fn take_due_tasks(
+        &mut self,
+        log: &Log,
+        wall_time: Timestamp,
+        max_count: usize,
+    ) -> Vec<Task> {
+        let undecided = self.select_due_goals(true, MAX_UNDECIDED_POLL_LENGTH.min(max_count / 2));
+        let due = self.select_due_goals(false, max_count - undecided.len());
         let start_task = |(app_id, goal)| {
             self.start_task(app_id, goal, log.lock_apps().get_state(app_id), wall_time)
         };

@@ -22,6 +22,7 @@ mod invalid_uploads;
 mod late_completions;
 mod lost_fragments;
 mod outage_charges;
+mod overload;
 mod proof_retention;
 mod proofs;
 mod quotas;
