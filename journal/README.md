@@ -86,6 +86,8 @@ at its own time. [docs/](../docs) describes the present.
 | [load-signal.md](load-signal.md) | Overload without shedding, and the rate of a large validator |
 | [fair-scheduler.md](fair-scheduler.md) | One scheduler for reads, fixed memory pools, and connection shares |
 | [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
+| [memory-pool.md](memory-pool.md) | One pool for the clients' buffers |
+| [overload-causes.md](overload-causes.md) | Why overload fed itself |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 
 ## Gateway and command line

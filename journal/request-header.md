@@ -21,5 +21,4 @@ the connection would keep a lagging client from fetching the amendments on it.
 
 A request id of 4 bytes would have kept the header at 16. It was rejected: the saving is 0.1% of a block, and an id that wraps needs a check against the pending calls.
 
-**Not done.** Admission receives the header's fields, but still guesses. Its rule for reads refuses one that has no memory, and a refusal before the payload closes the
-connection, so the two must be redesigned together. The byte counts above are calculated, not measured.
+Admission uses the class ([memory-pool.md](memory-pool.md)). The byte counts above are calculated, not measured.

@@ -72,6 +72,7 @@ async fn a_backlog_does_not_defer_the_completions_that_a_recovering_validator_aw
         Duration::ZERO
     ));
     let is_complete = || count_certifiable_blobs(&world, &abandoned) == ABANDONED_COUNT;
-    assert!(world.wait_until(30 * SECOND, is_complete).await);
+    // It compares only after the 40 s in which it may not vote. Deferred completions would take 200 s.
+    assert!(world.wait_until(50 * SECOND, is_complete).await);
     finish_test(&world);
 }
