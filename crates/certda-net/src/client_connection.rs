@@ -11,9 +11,10 @@ use crate::{
     encode_frame,
 };
 use certda_core::{
-    AppId, ChannelBinding, Credential, Principal, Refusal, Request, Response, decode,
+    AppId, ChannelBinding, Credential, DecodeError, Principal, Refusal, Request, Response, decode,
     decode_response,
 };
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -59,16 +60,22 @@ impl PendingCall {
         )
     }
 
-    pub fn finish_call(self, payload: Result<Vec<u8>, CallError>) {
+    pub fn finish_call(self, payload: Result<Cow<[u8]>, CallError>) {
         match self {
-            Self::Future { sender, .. } => drop(sender.send(payload)),
-            Self::Shared(sender) => sender.send_reply(payload.and_then(decode_payload)),
+            Self::Future { sender, .. } => drop(sender.send(payload.map(Cow::into_owned))),
+            Self::Shared(sender) => {
+                sender.send_reply(payload.and_then(|payload| check_response(decode(&payload))));
+            }
         }
     }
 }
 
 pub(crate) fn decode_payload(payload: Vec<u8>) -> Result<Response, CallError> {
-    match decode_response(&payload.into()).map_err(create_invalid_response_error)? {
+    check_response(decode_response(&payload.into()))
+}
+
+fn check_response(response: Result<Response, DecodeError>) -> Result<Response, CallError> {
+    match response.map_err(create_invalid_response_error)? {
         Response::Refused(refusal) => Err(refusal.truncate_cause().into()),
         response => Ok(response),
     }
@@ -158,8 +165,14 @@ impl ClientConnection {
                     self.check_header(header.request_id, header.payload_bytes as usize, calls)?;
                 }
                 Some(FrameEvent::Payload(header, payload)) => {
-                    let payload = payload.into_owned();
-                    self.deliver_payload(header.request_id, payload, calls, queue)?;
+                    if self.refused_authentications.is_empty()
+                        && let Some(call) = calls.remove(&header.request_id)
+                    {
+                        call.finish_call(Ok(payload));
+                    } else {
+                        let payload = payload.into_owned();
+                        self.deliver_payload(header.request_id, payload, calls, queue)?;
+                    }
                 }
                 None => {}
             }
@@ -224,7 +237,7 @@ impl ClientConnection {
         if let Some(call) = calls.remove(&request_id) {
             let result = match self.find_authentication_refusal(&payload, queue) {
                 Some(refusal) => Err(refusal.into()),
-                None => Ok(payload),
+                None => Ok(payload.into()),
             };
             call.finish_call(result);
         } else if let Some(credential) = self.pending_authentications.remove(&request_id) {

@@ -59,8 +59,8 @@ impl Broadcast {
 
     /// The time in which half of `missing_count` replies arrive at the rate so far. It is zero if
     /// fewer than two would, so the last replies are read at once.
-    fn compute_pause(&self, missing_count: Option<usize>, now: Instant) -> Duration {
-        let count = (missing_count.and_then(|count| count.try_into().ok())).unwrap_or(u32::MAX);
+    fn compute_pause(&self, missing_count: usize, now: Instant) -> Duration {
+        let count = u32::try_from(missing_count).unwrap_or(u32::MAX);
         let max_pause = MAX_PAUSE
             .min((now - self.started_at) / 2)
             .min(MAX_PAUSE_PER_MISSING_REPLY * count);
@@ -239,7 +239,7 @@ mod tests {
             if read_count >= needed_count {
                 return (wake_count, now - get_arrival(needed_count - 1));
             }
-            let pause = broadcast.compute_pause(Some(needed_count - read_count), now);
+            let pause = broadcast.compute_pause(needed_count - read_count, now);
             let is_paused = read_count > earlier_count && pause >= MIN_PAUSE;
             now = if is_paused {
                 now + pause

@@ -90,16 +90,17 @@ pub(crate) struct Inbox {
     replies: Vec<(usize, Reply)>,
     wake_count: usize,
     waker: Option<Waker>,
-    is_background: bool,
+    /// The replies beyond `wake_count` that must arrive before a delay costs latency.
+    slack_count: usize,
     /// Set by the first request that a pool sends.
     pub broadcast: Option<Broadcast>,
 }
 
 impl Inbox {
-    /// The replies that must still arrive before the task is woken. `None` if none is urgent.
-    pub fn count_missing_replies(&self) -> Option<usize> {
-        (self.waker.is_some() && !self.is_background)
-            .then(|| self.wake_count.saturating_sub(self.replies.len()))
+    /// The replies that must still arrive before a delay costs latency.
+    pub fn count_missing_replies(&self) -> usize {
+        let count = self.wake_count.saturating_sub(self.replies.len());
+        (self.waker.as_ref()).map_or(usize::MAX, |_| count.saturating_add(self.slack_count))
     }
 }
 
@@ -157,9 +158,10 @@ impl Replies {
         (self.future_calls).push(call.map(move |result| create_reply(tag, result)).boxed());
     }
 
-    /// Lets the remaining replies wait for a few milliseconds, so that more share a wake-up.
-    pub fn lower_priority(&self) {
-        self.inbox.lock().is_background = true;
+    /// Lets replies wait for a few milliseconds to share a wake-up, until `slack_count` more have
+    /// arrived than [`Self::poll_replies`] asks for.
+    pub fn set_slack(&self, slack_count: usize) {
+        self.inbox.lock().slack_count = slack_count;
     }
 
     /// Returns until when a request may wait to share a system call.

@@ -122,9 +122,12 @@ impl Announcement {
         };
         let mut upload = Exchange::new(context, Fragments::Upload(blob), create_request)
             .in_chain(self.header.sequence, Some(self.round));
-        upload
-            .collect_acceptances(context.thresholds().quorum())
-            .await?;
+        let quorum = context.thresholds().quorum();
+        if context.observations.lock().fast_quorum_wait.is_enabled() {
+            upload.set_slack(fast_quorum - quorum);
+        }
+        upload.collect_acceptances(quorum).await?;
+        upload.set_slack(0);
         permit.record_quorum();
         upload.limit_retries();
         let (timestamp, latency) = (upload.timestamp(), upload.get_elapsed());

@@ -14,6 +14,7 @@ use certda_core::{
     Verified, VoteAggregator, to_milliseconds,
 };
 use certda_net::JobClass;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -231,7 +232,7 @@ impl Ballot {
                 tracing::debug!(app_id = %context.app_id, latency_ms, "reached a quorum");
                 context.observations.lock().record_quorum_latency(latency);
                 self.exchange.limit_retries();
-                self.exchange.lower_priority();
+                self.exchange.set_slack(usize::MAX);
                 return Ok(certificate);
             }
         }
@@ -257,7 +258,11 @@ impl Ballot {
     async fn finish_submission(mut self, certificate: Certificate, flush_requested: impl Future) {
         let (context, aggregator) = (self.exchange.context.clone(), self.aggregator.clone());
         let submit_fullest = async || {
-            let fullest = verify_votes(&context, &aggregator, JobClass::Background).await;
+            let has_new_votes = aggregator.lock().vote_count() > certificate.signers.signer_count();
+            let check = || verify_votes(&context, &aggregator, JobClass::Background);
+            let fullest = OptionFuture::from(has_new_votes.then(check))
+                .await
+                .flatten();
             (context.submissions).submit_if_scheduled(fullest.as_deref().unwrap_or(&certificate));
         };
         let now = Instant::now();

@@ -192,9 +192,9 @@ impl Exchange {
         self.collector().limit_retries();
     }
 
-    /// For an exchange that no call waits for.
-    pub fn lower_priority(&self) {
-        self.attempt.replies.lower_priority();
+    /// No call gains from the acceptances that it waits for before `slack_count` more have come.
+    pub fn set_slack(&self, slack_count: usize) {
+        self.attempt.replies.set_slack(slack_count);
     }
 
     /// Returns once `count` validators have accepted in one attempt. Cancel safe.

@@ -4,26 +4,31 @@
 //! distant member. So that member is served first, then the nearer ones, then those beyond it.
 
 use certda_core::ValidatorIndex;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Smaller differences between response times are noise, and leave validators in index order.
 const RESOLUTION_MS: u128 = 16;
 
-/// How long each validator takes to answer.
+/// How long each validator takes to answer, by validator index.
 #[derive(Default)]
-pub(super) struct ResponseTimes(BTreeMap<ValidatorIndex, Duration>);
+pub(super) struct ResponseTimes(Vec<Option<Duration>>);
 
 impl ResponseTimes {
+    fn get_entry(&mut self, validator: ValidatorIndex) -> &mut Option<Duration> {
+        let index = validator.to_usize();
+        self.0.resize(self.0.len().max(index + 1), None);
+        &mut self.0[index]
+    }
+
     /// Follows a decrease at once and an increase slowly, so that it tracks distance, not queues.
     pub fn record_response(&mut self, validator: ValidatorIndex, response_time: Duration) {
-        let estimate = self.0.entry(validator).or_insert(response_time);
+        let estimate = self.get_entry(validator).get_or_insert(response_time);
         *estimate = response_time.min((*estimate * 7 + response_time) / 8);
     }
 
     /// A validator that has failed is not expected in the quorum until it votes again.
     pub fn record_failure(&mut self, validator: ValidatorIndex) {
-        self.0.remove(&validator);
+        *self.get_entry(validator) = None;
     }
 
     /// Sorts `validators`, of which a vote is expected only if `is_responsive`.
@@ -33,8 +38,8 @@ impl ResponseTimes {
         quorum: usize,
         is_responsive: impl Fn(ValidatorIndex) -> bool,
     ) {
-        let get_distance = |validator: &ValidatorIndex| match self.0.get(validator) {
-            Some(time) if is_responsive(*validator) => time.as_millis() / RESOLUTION_MS,
+        let get_distance = |validator: &ValidatorIndex| match self.0.get(validator.to_usize()) {
+            Some(Some(time)) if is_responsive(*validator) => time.as_millis() / RESOLUTION_MS,
             _ => u128::MAX,
         };
         validators.sort_by_cached_key(get_distance);
