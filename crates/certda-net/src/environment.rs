@@ -13,6 +13,8 @@ pub enum JobClass {
     Commit,
     /// Computation that a caller waits for.
     Compute,
+    /// Like `Compute`, but about a millisecond at most. It may run on an idle caller's thread.
+    ShortCompute,
     /// Computation for a gateway's readers. Yields the CPU to writes, and shares no queue with them.
     AnonymousCompute,
     /// Disk reads for a request.
@@ -27,7 +29,7 @@ pub trait Environment: Send + Sync + 'static {
     /// Fresh, secret random bytes.
     fn generate_seed(&self) -> [u8; 32];
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
-    /// Runs `job` to completion, off the async threads.
+    /// Runs `job` to completion, off the async threads unless it is a [`JobClass::ShortCompute`].
     fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>);
     /// A hint that until `deadline` only a finished job needs to wake the async threads, so that
     /// the messages which arrive meanwhile share one wake-up.

@@ -17,6 +17,7 @@ mod frame;
 mod header;
 mod header_check;
 mod heartbeat;
+mod inline_budget;
 mod link;
 mod poll_schedule;
 mod poller;

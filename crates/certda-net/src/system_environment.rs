@@ -1,5 +1,6 @@
 //! The operating system's clock, randomness and threads.
 
+use crate::inline_budget::try_run_inline;
 use crate::randomness::fill_random_bytes;
 use crate::thread_pool::ThreadPool;
 use crate::{CpuTimes, Environment, JobClass, SharedEnvironment};
@@ -90,6 +91,10 @@ impl Environment for SystemEnvironment {
         let pool = match class {
             JobClass::Commit => &THREAD_POOLS.commit,
             JobClass::Compute => &THREAD_POOLS.compute,
+            JobClass::ShortCompute => {
+                return try_run_inline(job)
+                    .unwrap_or_else(|job| THREAD_POOLS.compute.spawn_job(job));
+            }
             JobClass::AnonymousCompute => &THREAD_POOLS.anonymous_compute,
             JobClass::Read => &THREAD_POOLS.read,
             JobClass::Background => &THREAD_POOLS.background,

@@ -138,7 +138,7 @@ fn create_aggregator(
     (Arc::new(Mutex::new(aggregator)), suspects)
 }
 
-/// Checks the new votes off the async threads, and updates the suspects.
+/// Checks the new votes, and updates the suspects.
 async fn verify_votes(
     context: &Context,
     aggregator: &SharedAggregator,
@@ -225,7 +225,8 @@ impl Ballot {
                 continue;
             }
             suspect_check_at = None;
-            let certificate = verify_votes(&context, &self.aggregator, JobClass::Compute).await;
+            let certificate =
+                verify_votes(&context, &self.aggregator, JobClass::ShortCompute).await;
             self.withdraw_invalid_votes();
             if let Some(certificate) = certificate {
                 let latency_ms = to_milliseconds(latency);

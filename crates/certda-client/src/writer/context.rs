@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep};
 
 /// Up to this size, encoding holds an async thread for about 0.1 ms, and a job would add a thread switch.
 const MAX_INLINE_ENCODING_BYTES: usize = 16 << 10;
+/// Up to this size, encoding takes about a millisecond.
+const MAX_SHORT_ENCODING_BYTES: u64 = 1 << 20;
 const GRANT_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Context {
@@ -126,6 +128,9 @@ impl Context {
             let encode = move || codec.encode_blob(app_id, bytes);
             let blob = match is_small {
                 true => encode(),
+                false if size <= MAX_SHORT_ENCODING_BYTES => {
+                    environment.run_job(JobClass::ShortCompute, encode).await
+                }
                 false => environment.run_job(JobClass::Compute, encode).await,
             };
             blob.map_err(|_| WriteError::BlobTooLarge { size, max_size })

@@ -225,7 +225,7 @@ impl Environment for Traced<SharedEnvironment> {
     }
 
     fn spawn_job(&self, class: JobClass, job: Box<dyn FnOnce() + Send>) {
-        if class != JobClass::Compute {
+        if !matches!(class, JobClass::Compute | JobClass::ShortCompute) {
             return self.0.spawn_job(class, job);
         }
         let (trace, queued_at) = (self.1.clone(), Instant::now());
