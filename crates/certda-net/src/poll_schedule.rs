@@ -18,7 +18,7 @@ use tokio::time::Instant;
 /// No request waits longer than the age of the open broadcasts, divided by this.
 const AGE_TO_DELAY_RATIO: u32 = 4;
 /// A shorter pause costs more system calls than it saves.
-const MIN_PAUSE: Duration = Duration::from_micros(50);
+const MIN_PAUSE: Duration = Duration::from_micros(100);
 const MAX_PAUSE: Duration = Duration::from_millis(4);
 /// Distant validators answer in bursts, which the rate so far does not predict.
 const MAX_PAUSE_PER_MISSING_REPLY: Duration = Duration::from_micros(150);
@@ -74,9 +74,14 @@ impl Broadcast {
     }
 }
 
+/// `None` if the inbox gives no reason for or against a pause: its task may be about to drop it.
 fn compute_pause(inbox: &Mutex<Inbox>, now: Instant) -> Option<Duration> {
     let inbox = inbox.lock();
-    Some((inbox.broadcast.as_ref()?).compute_pause(inbox.count_missing_replies(), now))
+    let broadcast = inbox.broadcast.as_ref()?;
+    match inbox.count_missing_replies() {
+        Some(missing_count) => Some(broadcast.compute_pause(missing_count, now)),
+        None => Some(broadcast.min_pause).filter(|pause| !pause.is_zero()),
+    }
 }
 
 /// Shared by a pool's callers and its poller.
@@ -286,6 +291,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_broadcast_whose_task_does_not_wait_starts_no_pause() {
+        let (schedule, inbox) = (PollSchedule::default(), Arc::default());
+        schedule.add_broadcast(&inbox);
+        for _ in 0..20 {
+            advance(MILLISECOND).await;
+            let mut inbox = inbox.lock();
+            (inbox.broadcast.as_mut().unwrap()).record_reply(Instant::now());
+        }
+        assert_eq!(schedule.select_pause(true), None);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_busy_pool_defers_frames_for_a_bounded_time() {
         let schedule = PollSchedule::default();
         start_broadcasts(&schedule, 20).await;
@@ -302,8 +319,7 @@ mod tests {
     async fn a_single_call_ends_a_pause_and_prevents_the_next() {
         let schedule = PollSchedule::default();
         start_broadcasts(&schedule, 20).await;
-        drop(schedule.state.lock().open_broadcasts.drain(..10));
-        assert_eq!(schedule.select_pause(true), Some(4 * MILLISECOND));
+        assert!(schedule.select_pause(true).is_some());
         schedule.begin_single_call();
         assert_eq!(schedule.state.lock().pause_end, None);
         assert_eq!(schedule.select_pause(true), None);

@@ -81,7 +81,8 @@ struct PollerTask {
     /// tokio's timers are too coarse for a pause.
     pause_timer: OwnedFd,
     outer_epoll: AsyncFd<OwnedFd>,
-    is_paused: bool,
+    /// Stays set until the sockets are watched again.
+    pause_end: Option<Instant>,
     silence_check_at: Option<Instant>,
 }
 
@@ -101,7 +102,7 @@ impl PollerTask {
             outer_epoll: unsafe {
                 AsyncFd::register_with_interest(outer_epoll, Interest::READABLE)
             }?,
-            is_paused: false,
+            pause_end: None,
             silence_check_at: None,
         })
     }
@@ -166,14 +167,18 @@ impl PollerTask {
     }
 
     fn set_pause(&mut self, pause: Option<Duration>) -> io::Result<()> {
-        if let Some(pause) = pause {
+        let now = Instant::now();
+        let last_end = std::mem::replace(&mut self.pause_end, pause.map(|pause| now + pause));
+        // Zero disarms the timer of a pause that has ended early.
+        if pause.is_some() || last_end.is_some_and(|end| end > now) {
+            let pause = pause.unwrap_or_default();
             let timer = Itimerspec {
                 it_interval: Timespec::default(),
                 it_value: pause.try_into().map_err(io::Error::other)?,
             };
             timerfd_settime(&self.pause_timer, TimerfdTimerFlags::empty(), &timer)?;
         }
-        if std::mem::replace(&mut self.is_paused, pause.is_some()) != pause.is_some() {
+        if last_end.is_some() != pause.is_some() {
             let flags = pause.map_or(EventFlags::IN, |_| EventFlags::empty());
             epoll::modify(&self.outer_epoll, &self.sockets, UNUSED_DATA, flags)?;
         }

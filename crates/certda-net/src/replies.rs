@@ -97,10 +97,10 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    /// The replies that must still arrive before a delay costs latency.
-    pub fn count_missing_replies(&self) -> usize {
+    /// The replies that must still arrive before a delay costs latency. `None` if no task waits.
+    pub fn count_missing_replies(&self) -> Option<usize> {
         let count = self.wake_count.saturating_sub(self.replies.len());
-        (self.waker.as_ref()).map_or(usize::MAX, |_| count.saturating_add(self.slack_count))
+        (self.waker.as_ref()).map(|_| count.saturating_add(self.slack_count))
     }
 }
 
