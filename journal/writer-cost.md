@@ -1,5 +1,7 @@
 # The writer's CPU for a block
 
+The first part is about the writer with a write-ahead log. [The second](#the-writer-without-a-log) has the current design and profile.
+
 ## Problem
 
 A 512 KiB block among 100 validators cost its writer 13.3 ms at `8c8d821`, and T6 asks for 6 ms. **That is still missed.**
@@ -72,3 +74,98 @@ Not tried:
   row above, and cost a prompt reader further round trips.
 - **Sending on several threads** saves no CPU. Its effect on the latency needs idle cores to measure.
 - **One batch for a busy app's aggregate checks**, and the cached lines of the committee's key for the second check.
+
+## The writer without a log
+
+It cost 12 to 16 ms, and **6 ms is still missed**. All figures are from `certda bench` on a Zen 5 virtual machine with IFMA, at a load average of 70 to 130
+from other work, so caches were cold and latencies mean little. Runs last 5 s, and include the final flush. Variants ran concurrently on one network,
+pinned to 8 cores, and fragments have their nominal size. Two runs with 100 validators and 300 or 140 apps had backlogs of seconds on this machine.
+
+### Profile
+
+`perf record -e cpu-clock` of the workers, in us a block, with the poller but before jobs ran inline. Sampling adds about a tenth.
+
+| | 25 validators, 300 apps | 50 validators, 60 apps |
+|---|---|---|
+| `send`, with the receiver's TCP and wake-up | 982 | 3,481 |
+| BLS: two checks | 1,106 | 1,170 |
+| Task switches | 647 | 729 |
+| `epoll_wait`, `recv`, other kernel time | 460 | 584 |
+| certda-net | 331 | 497 |
+| rustls and AES | 303 | 549 |
+| Allocator and copies | 314 | 518 |
+| tokio | 237 | 257 |
+| The writer's logic, and other | 440 | 612 |
+| Coding and hashing | 127 | 271 |
+
+At 60 apps the validators answer at once, so each `send` wakes one and takes 23 us. At 300 they work in batches, and it takes 13 us.
+The three sends to each of 100 validators thus take 3.9 ms. With BLS and coding that is 5.5 ms, before any reply is read.
+User space takes about 40 us for each validator. No function of the transport has over 1%: the time goes to the first touch of each connection's state.
+The prototype that needs 4.7 ms shares connections among apps, and works in ticks of 10 ms.
+
+### What each change gains
+
+Writer CPU in ms a block, one figure for each run.
+
+| Change | Load | Without | With it |
+|---|---|---|---|
+| One poller and one silence timer for each pool | 50 validators with batches of 32 ms | 8.61, 8.52, 7.64 | 8.32, 8.27, 7.37 |
+| Its pauses | The same | 8.32, 8.27, 7.37 | 7.65, 7.50, 6.89 |
+| | 25 validators with batches of 16 ms | 5.04, 4.77, 5.35 | 4.93, 4.81, 5.41 |
+| Slack, decoding in place, response times in a vector | 25 validators | 5.30, 5.03 | 5.02, 4.79 |
+| Short jobs inline | 25 validators | 4.93, 4.81, 5.41 | 4.80, 4.61, 5.17 |
+| | p50 of the same, ms | 36.5, 92.5, 84.7 | 34.8, 90.2, 78.4 |
+| All of these | 25 validators | 5.41, 5.17, 6.00 | 4.80, 4.61, 5.17 |
+| A certificate waits for the next request; pauses | 100 apps on one `Client`, 25 validators | 2.54, 3.13, 3.19 | 2.42, 2.96, 3.05 |
+| Small requests wait for others | The same | 2.42, 2.96, 3.05 | 2.29, 2.67, 2.77 |
+| | p50 of the same, ms | 243, 49, 79 | 251, 52, 88 |
+| All transport changes | The same | 3.60, 3.50 | 2.93, 2.84 |
+| Pauses, where validators answer at once | 50 validators, 60 apps | 6.45, 7.32, 6.95 | 6.27, 7.23, 7.02 |
+
+**The poller.** tokio cannot ignore a socket for a while, and a library does not own its runtime. So a pool keeps its sockets in an epoll instance of its own, and
+masks that during a pause. A pause lasts as long as half of the missing replies take at the rate so far, so the last ones are read at once. In a model with evenly
+spaced replies, a quorum of 67 takes at most 14 wake-ups. It needs dense replies: 25 validators over 16 ms gain nothing.
+A response to a single call may be large, so it still goes to its link's task, and readers decrypt on several threads.
+
+**Deferred frames.** The pool now decides, instead of each app, so a gateway's apps gain although each posts once a second. A fragment never waits.
+
+**Inline jobs.** [certificate-submission.md](certificate-submission.md) rejected them because they stall other apps. But queuing 100 requests already holds the thread for
+1 to 2 ms, and a budget of an eighth of the thread's time sends a burst to the other cores. A bisection for new liars can hold the thread for longer, once.
+
+### The wait for the fast quorum
+
+The old rule waited for a round trip, and at least 25 ms, for validators whose fastest recent answer was soon enough. After a miss it skipped 1, 3, 7 and more waits.
+With 100 validators in five regions, 14% of the writes waited and missed, and 2% succeeded, so the p99 was four round trips.
+
+Confirming at once never costs latency, since the two race. It costs each validator a request and a record, which matters on a loaded network. So a write now waits
+for twice its quorum's time, at most 25 ms, or for twice the queueing in that time, at most 100 ms. It does so only while about two of three recent fast quorums came
+within that wait, which a write observes whether or not it waits. The figures are from tests in virtual time. Separate machines have not run the new rule.
+
+| Case | Before, ms | Now |
+|---|---|---|
+| Round trip of 4 ms, the first block after two validators fall silent | 37 | 20 |
+| Round trip of 4 ms, and 20 ms for two validators | 24 | 12 |
+| Round trip of 100 ms, a validator that is late at times | up to 400 | at most 325 |
+
+### Bytes
+
+The TCP payload for one validator of 100 and a block of 512 KiB, from `ss`. A frame's header and its TLS record add 42 bytes to each request.
+
+| Flow | Bytes | Ratio | Without headers and TLS, calculated |
+|---|---|---|---|
+| `post_block` with a confirmation | 17,100 | 3.26 | 3.23 |
+| Two calls | 16,947 | 3.23 | 3.20 |
+
+`certda bench` reported 3.18 without headers and TLS for a healthy network. So only a block of two round trips is clearly within 3.2.
+A confirmation repeats the round and the header. One that named the prepared intent instead would save an estimated 240 bytes.
+
+### Tried, or rejected
+
+| Variant | Result |
+|---|---|
+| Huge pages for the heap, against TLB misses | 4.24, 4.26, 4.21 ms became 4.19, 4.19, 4.18 |
+| The second check inline too | 4.87, 4.57 ms became 4.72, 4.52. Not kept, since it would delay the app's next block |
+| A pause for a broadcast whose task was just woken | Where validators answer at once it cost 2 to 3%: its timer fired after the last reply |
+| No check of the late votes | Not tried again. One liar could then make every submitted certificate invalid |
+| A confirmation only to the fastest 80 | Not built. It saves 6% of the messages, and waits for the 84th percentile instead of the 67th |
+| Every certificate waits for the app's next block | Not built. `ss` shows 7 packets for each block and validator, and this would remove 2 or 3. Readers would see a state a second late, unless a validator could ask for it |

@@ -79,8 +79,8 @@ would fail once. Each call causes at most one successful round, so two writers c
 
 So the writer alone did not hold 60 s. The rest came from [the passes after a start](background-work.md) and [the validator's signatures](request-path.md).
 
-The wait for a fast quorum lasts at least 25 ms. On a local network with a few slow validators that costs latency: 24 ms in one scripted case, where a confirmation at once took 12.
-The value was chosen for validators that sync every 32 ms, and has not been tuned.
+The wait for a fast quorum lasted at least 25 ms. On a local network with a few slow validators that costs latency: 24 ms in one scripted case, where a confirmation at once took 12.
+The value was chosen for validators that sync every 32 ms. [writer-cost.md](writer-cost.md#the-wait-for-the-fast-quorum) replaces it.
 
 ## Size
 
