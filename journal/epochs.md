@@ -203,6 +203,29 @@ such as a certificate in the last epoch after every recovery. All did so unchang
 | Trust every old certificate | Enough while assumption 1 holds for ever. After the whole committee has been replaced, the former operators could fork every chain |
 | Apply H5 to the previous epoch too | Not modelled. Every certificate in flight at a change would need a second round of votes |
 
+## Revocation as built
+
+V1, V2, V6 and V8 are the fault model's S19 to S21. The code differs from the rules above as follows. Only the first two are covered by the model, in which a repeated vote changes nothing and a head always counts.
+
+| Difference | Why |
+|---|---|
+| A voter with its own claim asks nobody | It adds no voter, and no later timestamp. So an ordinary completion polls only from the validators that missed the write |
+| A head is always a claim, with its certificate's timestamp | It needs no test for an old certificate |
+| A blob needs f + 1 promises, through the same request as a header (`GetClaim`) | `GetPromises` does not carry the revocation. A validator that missed it, while all others restarted and lost their queues, would have vouched for new blobs for ever |
+| An ancestor needs claims for its blob, and a second certificate of a state needs claims for the header | Without any claim, the thief signs expired states again, and a liar stores their blobs at no charge. Still possible: two final headers with one blob can renew it in turn |
+| A revocation removes the locks of a restart | A validator that was down may hear the liar first, so "adopt none" depended on the order of the answers |
+| At a saturated sequence, V8 needs peers without any binding lock there | The three locks also stand for a discarded fourth, which may be the forgotten vote |
+| The signature of an ended key admits no proof of an invalid encoding | Found by reading: at a zero rate the debt is a constant 60 s, exactly the most at which a signature suffices. A liar could have stored proofs without limit |
+| An ended key's intent is resolved if too few have promised its blob from the intent's timestamp | Voters would refuse it, and each recovery would wait 60 s for it to become undecided. A vote still waits, since it stands for earlier ones too |
+| A zero in either rate is a revocation | Earlier releases admitted no write at a zero rate either. Their command line could not sign one |
+
+The threshold is f + 1 and not k, although a hidden certificate has k correct signers: with n = 5, two votes already keep a reader from ruling the header out.
+The summaries of a background pass have only the grant's serial number, so it does not settle a tie. Forwarding and the first round of a start do.
+
+One case waits until the next grant. A revocation interrupts a header at exactly f validators (one, with n = 4), and another validator later loses its disk and adopts the lock.
+It then has f claims and 2f refutations, so it is neither completed nor removed, and the head reads as pending. The same answers would follow from a certificate of those f, the lost disk and f liars.
+A test met this by accident. A hidden certificate can end the same way if its signers are wiped in turn before it is completed, since `ready` waits for the blob and not for the pending state.
+
 ## State counts
 
 `cargo test -p certda-core --test epoch_model -- --include-ignored --nocapture --test-threads 3` prints them, and each mutation's trace.

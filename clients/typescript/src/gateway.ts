@@ -71,6 +71,8 @@ export interface App {
   /** Undefined, like `quota`, if the validators lack the app's grant. */
   label: string | undefined;
   quota: { bytesPerSecond: number; requestsPerSecond: number } | undefined;
+  /** Whether the admin has revoked the app. Its writes then fail with the reason `revoked`. */
+  isRevoked: boolean;
   head: StateCertificate | undefined;
   /** Whether a later state may be certified; `getHead` waits for it. */
   hasPendingState: boolean;
@@ -223,6 +225,7 @@ export class GatewayClient {
                 requestsPerSecond: quota.requests_per_second,
               }
             : undefined,
+          isRevoked: app.is_revoked,
           head: head ? this.#verifyState(head.certificate, appId) : undefined,
           hasPendingState: app.has_pending_state,
           certifiedBlobCount: app.certified_blob_count,
@@ -304,6 +307,7 @@ interface JsonApp {
   app_id: string;
   label: string | null;
   quota: { bytes_per_second: number; requests_per_second: number } | null;
+  is_revoked: boolean;
   head: { certificate: string } | null;
   has_pending_state: boolean;
   certified_blob_count: number;

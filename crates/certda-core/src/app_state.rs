@@ -2,8 +2,8 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, Intent, Intents,
-    LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, RoundPromise, StateHeader,
-    StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
+    LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, Refusal, RoundPromise,
+    StateHeader, StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
@@ -96,8 +96,50 @@ impl AppState {
         (sequence.checked_sub(self.next_sequence())).is_some_and(|offset| offset < LOCK_WINDOW)
     }
 
+    /// Whether the app's key may start nothing new (S19). This is the only test of that.
+    pub fn is_key_ended(&self) -> bool {
+        self.grant.as_ref().is_some_and(AppGrant::is_revocation)
+    }
+
+    /// Refuses a request of the app itself if its key is ended.
+    pub fn check_key(&self) -> Result<(), Refusal> {
+        (!self.is_key_ended()).then_some(()).ok_or(Refusal::Revoked)
+    }
+
+    /// The latest timestamp with which this validator has voted for `header`, or stores it as its
+    /// head (S20). An adopted lock is no claim, since a liar can supply it.
+    pub fn find_claim(&self, header: &StateHeader) -> Option<Timestamp> {
+        let vote = (self.locks.find_lock(header)).filter(|lock| lock.kind == LockKind::Own);
+        let renewal = self.unresolved.renewals.get(header);
+        let head = (self.head.as_ref()).filter(|_| self.head_header() == Some(header));
+        (vote.map(|lock| lock.proposal.timestamp()))
+            .max(renewal.map(|renewal| renewal.proposal.timestamp()))
+            .max(head.map(|head| head.timestamp))
+    }
+
+    /// The headers of an ended key's adopted binding locks, which a liar may have supplied (S21).
+    pub fn list_omissible_locks(&self) -> Vec<StateHeader> {
+        let locks = self.is_key_ended().then(|| self.locks.iter());
+        (locks.into_iter().flatten())
+            .filter(|lock| lock.kind == LockKind::Loss)
+            .map(|lock| *lock.header())
+            .collect()
+    }
+
+    /// Whether a peer with the state `reported` counts toward the omission of the lock on `header`.
+    /// At a saturated sequence that lock also stands for the discarded ones.
+    pub fn is_lock_refuted_by(&self, header: &StateHeader, reported: &Self) -> bool {
+        let reported_locks = reported.locks.get_at_sequence(header.sequence);
+        let may_be_discarded = self.locks.may_have_discarded(header.sequence)
+            && reported_locks.iter().any(Lock::is_binding);
+        !(reported.may_have_voted(header) || may_be_discarded)
+    }
+
     /// Whether [`Self::apply_record`] would add `lock`, or strengthen the one on its header.
     pub fn is_new_lock(&self, lock: &Lock) -> bool {
+        if lock.kind == LockKind::Restart && self.is_key_ended() {
+            return false;
+        }
         self.is_in_window(lock.header().sequence) && self.locks.is_new_lock(lock)
     }
 
@@ -208,7 +250,7 @@ impl AppState {
     pub fn is_new_grant(&self, grant: &AppGrant) -> bool {
         self.grant
             .as_ref()
-            .is_none_or(|current| current.serial_number < grant.serial_number)
+            .is_none_or(|current| current.compare_rank(grant).is_lt())
     }
 
     /// Whether `certificate` holds a vote of `validator` that this state has no record of, which
@@ -245,7 +287,7 @@ impl AppState {
                 kind: LockKind::Loss,
             }),
             Record::Certificate(certificate) => self.apply_certificate(certificate),
-            Record::Grant(grant) if self.is_new_grant(grant) => self.grant = Some(grant.clone()),
+            Record::Grant(grant) if self.is_new_grant(grant) => self.apply_grant(grant),
             Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
             Record::Fence { timestamp, .. } => {
                 self.fence = self.fence.max(Some(*timestamp));
@@ -264,12 +306,22 @@ impl AppState {
                 self.intents.insert_intent(intent);
             }
             Record::IntentOmission(intent) => self.intents.accepted.retain(|held| held != intent),
+            Record::LockOmission(header) => (self.locks)
+                .remove_locks(|lock| lock.kind == LockKind::Loss && lock.header() == header),
             Record::BlobVote(proposal) => self.unresolved.apply_blob_vote(proposal),
             Record::StateRenewal(renewal) => self.unresolved.apply_renewal(renewal),
             Record::Settlement { subject, timestamp } => {
                 self.unresolved.apply_settlement(subject, *timestamp);
             }
             _ => {}
+        }
+    }
+
+    /// A restarting validator may hear a liar before it learns of the revocation.
+    fn apply_grant(&mut self, grant: &AppGrant) {
+        self.grant = Some(grant.clone());
+        if self.is_key_ended() {
+            self.locks.remove_locks(|lock| !lock.is_binding());
         }
     }
 

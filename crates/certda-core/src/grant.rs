@@ -2,8 +2,10 @@
 
 use crate::{
     AppId, Ed25519SecretKey, Ed25519Signature, Network, NetworkId, Refusal, ValidatorIndex, encode,
+    hash_with_domain,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::Ordering;
 use std::io;
 
 pub const MAX_LABEL_BYTES: usize = 64;
@@ -26,6 +28,14 @@ pub struct Quota {
     pub requests_per_second: u32,
 }
 
+impl Quota {
+    /// The quota of a revocation.
+    pub const ZERO: Self = Self {
+        bytes_per_second: 0,
+        requests_per_second: 0,
+    };
+}
+
 impl Default for Quota {
     fn default() -> Self {
         Self {
@@ -35,7 +45,7 @@ impl Default for Quota {
     }
 }
 
-/// The admin's permission for an app to write.
+/// The admin's permission for an app to write or, with a zero quota, its revocation.
 #[derive(
     Clone,
     Debug,
@@ -90,6 +100,24 @@ impl AppGrant {
                 .is_valid_signature(&message, &self.signature);
         is_valid.then_some(()).ok_or(Refusal::InvalidGrant {
             app_id: self.app_id,
+        })
+    }
+
+    /// Either rate may be the zero one: earlier releases admitted no write under such a grant either.
+    pub fn is_revocation(&self) -> bool {
+        self.quota.bytes_per_second == 0 || self.quota.requests_per_second == 0
+    }
+
+    pub fn compute_hash(&self) -> [u8; 32] {
+        hash_with_domain("certda/v1/grant-hash", self)
+    }
+
+    /// The order of one app's grants, of which the highest is in force (S19). The hash makes all
+    /// validators keep the same one of two with equal serial numbers.
+    pub fn compare_rank(&self, other: &Self) -> Ordering {
+        (self.serial_number.cmp(&other.serial_number)).then_with(|| match self == other {
+            true => Ordering::Equal,
+            false => self.compute_hash().cmp(&other.compute_hash()),
         })
     }
 

@@ -159,6 +159,10 @@ impl Locks {
         locks.for_each(|lock| lock.kind = lock.kind.min(LockKind::Loss));
     }
 
+    pub(crate) fn remove_locks(&mut self, is_removed: impl Fn(&Lock) -> bool) {
+        self.0.retain(|lock| !is_removed(lock));
+    }
+
     /// Ends the locks that `head` covers, and returns them. Also ends those that provably do not
     /// descend from it, and no others: a descendant may have a hidden certificate.
     pub fn apply_head(&mut self, head: &StateHeader) -> Vec<Lock> {

@@ -5,7 +5,7 @@ use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
     CertifiedAmendment, Codec, Completion, Epoch, Fragment, Intent, Intents, Mark, Proposal,
-    Refusal, RoundPromise, SignatureHint, StateHeader, Timestamp, ValidatorStatus, Vote,
+    Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp, ValidatorStatus, Vote,
     WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -163,6 +163,12 @@ pub enum Request {
     /// `Amendments`: the first of those that define the epochs after `after_epoch`. Needs no
     /// authentication, and is answered in any epoch.
     GetAmendments { after_epoch: Epoch },
+    /// `Promises`, with the timestamp of the validator's own vote for a state, or of its promise for
+    /// a blob. It first stores `grant`, which ends the app's key. Needs a validator's authentication.
+    GetClaim {
+        grant: Box<AppGrant>,
+        subject: Box<Subject>,
+    },
 }
 
 impl Request {

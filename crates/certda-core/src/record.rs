@@ -2,7 +2,8 @@
 
 use crate::{
     AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
-    Fragment, Intent, Lock, Mark, SignedHeader, StateRenewal, Subject, Timestamp, WriterRound,
+    Fragment, Intent, Lock, Mark, SignedHeader, StateHeader, StateRenewal, Subject, Timestamp,
+    WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -52,6 +53,8 @@ pub enum Record {
     Mark(Mark),
     /// Removes this prepared intent, whose header was never signed on this validator's answer.
     IntentOmission(Intent),
+    /// Removes the adopted binding lock on this header, which stands for no certified vote (S21).
+    LockOmission(StateHeader),
 }
 
 impl Record {
@@ -68,6 +71,7 @@ impl Record {
             Self::Round(round) => Some(round.app_id),
             Self::Mark(mark) => Some(mark.round.app_id),
             Self::Intent(intent) | Self::IntentOmission(intent) => Some(intent.header.app_id),
+            Self::LockOmission(header) => Some(header.app_id),
             Self::StateRenewal(renewal) => Some(renewal.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),

@@ -70,6 +70,8 @@ pub enum Refusal {
         request_epoch: u32,
         validator_epoch: u32,
     },
+    #[error("the network's admin has revoked the app's grant")]
+    Revoked,
 }
 
 /// In bytes. Holds the message of an I/O error with its path.
@@ -120,6 +122,7 @@ impl Refusal {
             Self::StaleRound { .. } => "stale_round",
             Self::Replaced => "replaced",
             Self::WrongEpoch { .. } => "wrong_epoch",
+            Self::Revoked => "revoked",
         }
     }
 }

@@ -89,6 +89,7 @@ impl AppState {
     }
 
     fn check_round(&self, round: WriterRound) -> Result<(), Refusal> {
+        self.check_key()?;
         match (self.intents.round).filter(|promised| *promised > round) {
             Some(promised) => Err(Refusal::StaleRound {
                 promised: Box::new(promised),

@@ -204,7 +204,7 @@ function renderValidators({ validators }) {
   patchChildren(findElement("#validator-details tbody"), listed.map(createValidatorRow));
 }
 
-function createAppRow({ label, app_id, head, is_held, has_equivocated }) {
+function createAppRow({ label, app_id, head, is_held, has_equivocated, is_revoked }) {
   const row = createElement("tr", "", [
     createForeignCell(label ?? NO_VALUE),
     createNumberCell(formatNumber(head?.sequence)),
@@ -214,6 +214,7 @@ function createAppRow({ label, app_id, head, is_held, has_equivocated }) {
     createNumberCell(formatNumber(head?.signer_count)),
     createElement("td", "", [
       has_equivocated ? createBadge("unreachable", "Equivocated") : "",
+      is_revoked ? createBadge("unreachable", "Revoked") : "",
       is_held ? createBadge("", "Key held here") : "",
     ]),
   ]);

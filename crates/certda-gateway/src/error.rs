@@ -37,6 +37,7 @@ pub enum Reason {
     OutcomeUnknown,
     Preempted,
     RefusedByValidators,
+    Revoked,
 }
 
 impl Reason {
@@ -59,7 +60,7 @@ impl Reason {
         match self {
             Self::InvalidRequest | Self::InvalidCertificate => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::ForbiddenOrigin | Self::AppNotHeld => StatusCode::FORBIDDEN,
+            Self::ForbiddenOrigin | Self::AppNotHeld | Self::Revoked => StatusCode::FORBIDDEN,
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -190,6 +191,7 @@ impl From<WriteError> for ApiError {
             }
             WriteError::Preempted => Reason::Preempted.with_message(error),
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),
+            WriteError::Revoked => Reason::Revoked.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
             WriteError::WrongPredecessor { .. } => Reason::WrongPredecessor.with_message(error),
             WriteError::SequenceGap { next_sequence, .. } => Self {

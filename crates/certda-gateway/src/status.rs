@@ -93,6 +93,7 @@ struct AppEntry {
     /// Whether this gateway holds the app's key.
     is_held: bool,
     has_equivocated: bool,
+    is_revoked: bool,
     head: Option<HeadEntry>,
 }
 
@@ -239,6 +240,7 @@ fn truncate_text(text: &str) -> String {
 }
 
 fn describe_app(context: &GatewayContext, app_id: AppId, view: AppView) -> AppEntry {
+    let is_revoked = view.is_revoked();
     let head = view.head.and_then(|certificate| {
         let header = certificate.subject.state_header()?;
         Some(HeadEntry {
@@ -253,6 +255,7 @@ fn describe_app(context: &GatewayContext, app_id: AppId, view: AppView) -> AppEn
         label: view.grant.map(|grant| grant.label),
         is_held: context.apps.get_app(app_id).is_some(),
         has_equivocated: view.equivocation.is_some(),
+        is_revoked,
         head,
     }
 }

@@ -27,6 +27,7 @@ mod intent_omission;
 mod intents;
 mod labelled_metrics;
 mod link_monitor;
+mod lock_omission;
 mod log;
 mod maintenance;
 mod metrics;

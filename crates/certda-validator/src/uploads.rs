@@ -223,7 +223,11 @@ impl Validator {
                 cause: error.to_string(),
             })?;
         }
-        account.reserve_upload(upload.kind, size)
+        // A revocation's zero quota refuses the upload before it costs anything.
+        (account.reserve_upload(upload.kind, size)).or_else(|refusal| {
+            self.log.lock_app(account.app_id).check_key()?;
+            Err(refusal)
+        })
     }
 
     /// An upload that outlasted the window is kept, so that its retry needs no fragment (S4).

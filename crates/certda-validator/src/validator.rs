@@ -183,6 +183,7 @@ impl Validator {
         environment.spawn(validator.clone().run_group_commits());
         environment.spawn(validator.clone().run_catch_up());
         environment.spawn(validator.clone().run_intent_omission());
+        environment.spawn(validator.clone().run_lock_omission());
         environment.spawn(validator.clone().run_background_verification());
         environment.spawn(validator.clone().run_completion());
         environment.spawn(validator.clone().run_maintenance());

@@ -88,6 +88,7 @@ impl Validator {
         find_refusal: impl FnOnce() -> Option<Refusal>,
     ) -> Result<LogPosition, Refusal> {
         let position = self.record_decision(account, promise, |state, records| match request {
+            _ if state.is_key_ended() => Err(Refusal::Revoked),
             VerifiedRequest::Intent(intent) => {
                 find_refusal().map_or(Ok(()), Err)?;
                 records.extend(state.handle_intent(intent)?.record);
@@ -127,7 +128,8 @@ impl Validator {
     }
 
     /// Runs `decide` and appends its records, as one step. `promise` is kept even if the vote is
-    /// refused: the others may certify the blob, and repair would cost `k` times more.
+    /// refused: the others may certify the blob, and repair would cost `k` times more. That of an
+    /// ended key is not, since it would be a claim (S20).
     pub(crate) fn record_decision(
         &self,
         account: &AppAccount,
@@ -138,6 +140,9 @@ impl Validator {
             (self.store.encode_records(promise.as_slice()), Vec::new());
         let mut guard = self.log.lock_app(account.app_id);
         let state = &*guard;
+        if state.is_key_ended() {
+            encoded.clear();
+        }
         if state.grant.is_none() {
             // Peers adopt a lock only from an app that they can see was admitted.
             records.push(Record::Grant(account.grant.clone()));

@@ -19,6 +19,8 @@ pub enum ExitReason {
     Invalid = 5,
     /// Another state exists at the sequence.
     Conflict = 6,
+    /// The admin has revoked the app's grant.
+    Revoked = 7,
 }
 
 /// An error that the command line itself detects.
@@ -71,6 +73,7 @@ impl ExitReason {
             | WriteError::WrongPredecessor { .. }
             | WriteError::Equivocated { .. } => Self::Conflict,
             WriteError::WrongBlobCertificate { .. } => Self::Invalid,
+            WriteError::Revoked => Self::Revoked,
             WriteError::Read(error) => Self::from_read_error(error),
             _ => Self::Other,
         }

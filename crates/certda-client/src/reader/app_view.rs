@@ -35,6 +35,11 @@ impl AppView {
         self.head.as_ref()?.subject.state_header()
     }
 
+    /// Whether the app's latest grant is a revocation, so that validators refuse its writes.
+    pub fn is_revoked(&self) -> bool {
+        self.grant.as_ref().is_some_and(AppGrant::is_revocation)
+    }
+
     /// The number of certified states.
     pub fn next_sequence(&self) -> u64 {
         self.head_header()
@@ -47,7 +52,7 @@ impl AppView {
         states: &[Claim<AppState>],
     ) -> Self {
         let mut grants = select_claims(states, |state| &state.grant);
-        grants.sort_by_key(|(_, grant)| Reverse(grant.serial_number));
+        grants.sort_by(|(_, left), (_, right)| right.compare_rank(left));
         let grant = verifier.find_valid(&grants, |network, grant| {
             (grant.app_id == app_id && grant.verify(network).is_ok()).then(|| grant.clone())
         });

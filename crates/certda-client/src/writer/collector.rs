@@ -176,6 +176,7 @@ impl QuorumCollector {
                 || matches!(own.get_refusal(), Some(Refusal::TooManyUnresolved { .. }))
         });
         match self.find_permanent_refusal() {
+            Some(code) if code == Refusal::Revoked.reason_code() => WriteError::Revoked,
             Some(reason_code) => WriteError::Refused {
                 reason_code,
                 vote_count,
@@ -329,6 +330,7 @@ fn get_permanent_reason(refusal: &Refusal) -> Option<&'static str> {
         | Refusal::Replaced => Some(CONTENDED_REASON_CODE),
         Refusal::MalformedRequest { .. }
         | Refusal::InvalidGrant { .. }
+        | Refusal::Revoked
         | Refusal::InvalidAuthentication
         | Refusal::UnknownApp { .. }
         | Refusal::InvalidAppSignature { .. }

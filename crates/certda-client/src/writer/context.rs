@@ -10,7 +10,7 @@ use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, NetworkId, Thresholds, Timestamp,
+    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, NetworkId, Quota, Thresholds, Timestamp,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -49,11 +49,16 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(client: Client, key: Ed25519SecretKey, grant: &AppGrant) -> Self {
+        // A zero quota would report overload, where the validators report the revocation.
+        let quota = match grant.is_revocation() {
+            true => Quota::default(),
+            false => grant.quota,
+        };
         Self {
             app_id: key.app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
             applied_grant: Mutex::new((grant.serial_number, Instant::now())),
-            admission: Admission::new(key.app_id(), grant.quota, client.congestion_window.clone()),
+            admission: Admission::new(key.app_id(), quota, client.congestion_window.clone()),
             observations: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),
@@ -166,10 +171,11 @@ impl Context {
             .map(|(_, collector)| collector)
     }
 
-    /// Follows `grant`, if it is a later one of this app, and valid.
+    /// Follows `grant`, if it is a later one of this app, valid, and no revocation.
     pub fn apply_grant(&self, grant: &AppGrant) {
         let mut applied_grant = self.applied_grant.lock();
         if grant.serial_number > applied_grant.0
+            && !grant.is_revocation()
             && grant.app_id == self.app_id
             && grant.verify(&self.client.network).is_ok()
         {

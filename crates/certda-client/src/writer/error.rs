@@ -140,6 +140,13 @@ pub enum WriteError {
         /// The check that failed.
         cause: String,
     },
+    /// The admin has revoked the app's grant. Validators still complete a header that was in flight
+    /// then, so read the head. The same writer works again once a later grant is published.
+    #[error(
+        "the network's admin has revoked the app's grant; a write that was in flight may still be \
+         certified"
+    )]
+    Revoked,
     /// The value is below `q` or above `n`.
     #[error("fast_quorum is {fast_quorum}, expected {min} to {max} on this network")]
     InvalidFastQuorum {
@@ -192,7 +199,8 @@ impl WriteError {
         self
     }
 
-    /// Whether the same call may succeed later. If not, the call adds no state to the chain.
+    /// Whether the same call may succeed later. If not, the call adds no state to the chain,
+    /// except for one that was in flight at a [revocation](Self::Revoked).
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,

@@ -45,6 +45,8 @@ struct ListedApp {
     label: Option<String>,
     #[schema(required = true)]
     quota: Option<AppQuota>,
+    /// Whether the admin has revoked the app, so that its writes get `revoked`.
+    is_revoked: bool,
     /// The highest state certificate that a quorum knows; null if there is none.
     #[schema(required = true)]
     head: Option<StateCertificate>,
@@ -93,6 +95,7 @@ pub async fn list_apps(
 
 fn describe_app(context: &GatewayContext, app: AppSummary) -> Result<ListedApp, ApiError> {
     let view = app.view;
+    let is_revoked = view.is_revoked();
     let head = (view.head).map(|head| describe_state_certificate(context, &head));
     Ok(ListedApp {
         app_id: app.app_id.to_string(),
@@ -101,6 +104,7 @@ fn describe_app(context: &GatewayContext, app: AppSummary) -> Result<ListedApp, 
             requests_per_second: grant.quota.requests_per_second,
         }),
         label: view.grant.map(|grant| grant.label),
+        is_revoked,
         head: head.transpose()?.map(|Json(head)| head),
         has_pending_state: view.highest_locked_sequence.is_some(),
         certified_blob_count: app.usage.blob_count,

@@ -154,6 +154,13 @@ pub fn list_requests() -> Vec<Request> {
         Request::GetAmendments {
             after_epoch: Epoch(0x0102),
         },
+        Request::GetClaim {
+            grant: Box::new(create_grant()),
+            subject: Box::new(Subject::Blob {
+                app_id: APP_ID,
+                blob_id: BLOB_ID,
+            }),
+        },
     ]
 }
 
@@ -294,6 +301,7 @@ pub fn list_refusals() -> Vec<Refusal> {
             request_epoch: 259,
             validator_epoch: 258,
         },
+        Refusal::Revoked,
     ]
 }
 

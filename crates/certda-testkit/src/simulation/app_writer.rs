@@ -269,6 +269,7 @@ impl<'app> AppWriter<'app> {
             WriteError::Equivocated { .. } => {
                 world.report_violation("honest_app_accused", error.to_string());
             }
+            WriteError::Revoked if app.was_revoked() => world.count_event("app/revoked"),
             error if error.is_retryable() => {}
             error => world.report_violation("P4_permanent_error", error.to_string()),
         }

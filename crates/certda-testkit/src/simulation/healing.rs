@@ -1,5 +1,6 @@
 //! After the faults end, the network must converge by itself.
 
+use super::admin::check_revocation;
 use super::honest_app::HonestApp;
 use super::ledger::Certifiable;
 use super::probe::{find_missing_blob, list_app_states, query_index};
@@ -30,6 +31,7 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
         wait_for_success(world, "healing_not_ready", async || check_readiness(world)
             .await),
     );
+    join_all(apps.iter().map(check_revocation)).await;
     join_all(apps.iter().map(HonestApp::check_progress)).await;
     let heads = wait_for_success(world, "healing_not_converged", async || {
         check_convergence(world).await

@@ -9,6 +9,7 @@ use super::process::Host;
 use super::scripted_app::ScriptedApp;
 use super::world::World;
 use bytes::Bytes;
+use certda_client::WriteError;
 use certda_core::{
     AppGrant, AppState, Ed25519SecretKey, Request, StateHeader, StateRoot, ValidatorIndex,
     to_milliseconds,
@@ -18,6 +19,7 @@ use futures::future::join;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -41,6 +43,8 @@ pub(super) struct HonestApp {
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
     pub blocks: Mutex<Blocks>,
+    /// Of the latest grant or revocation that the admin has signed.
+    pub last_serial_number: AtomicU64,
     /// Their clocks differ.
     hosts: [Host; 2],
 }
@@ -73,6 +77,7 @@ impl HonestApp {
             key,
             grant,
             blocks: Mutex::default(),
+            last_serial_number: AtomicU64::new(0),
             hosts,
         }
     }
@@ -231,6 +236,21 @@ impl HonestApp {
             {
                 world.count_event("app/wipe_during_takeover");
             }
+        }
+    }
+
+    pub fn was_revoked(&self) -> bool {
+        self.last_serial_number.load(Ordering::Relaxed) > 0
+    }
+
+    /// S19: all honest validators have the revocation, so a post with the first grant reports it.
+    pub async fn check_refusal(&self) {
+        let writer = self.start_writer(Vec::new());
+        let index = writer.add_block(StateRoot(self.world.random.draw_bytes()), None);
+        let result = writer.process.run_task(writer.post_block(index)).await;
+        if !matches!(result, Some(Err(WriteError::Revoked))) {
+            let detail = format!("the post of app {} gave {result:?}", self.key.app_id());
+            self.world.report_violation("revocation_ignored", detail);
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod abandoner;
 mod acceptors;
+mod admin;
 mod adversaries;
 mod app_writer;
 mod blocks;
@@ -32,7 +33,7 @@ mod transport;
 mod world;
 
 use certda_core::to_milliseconds;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use honest_app::HonestApp;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -136,7 +137,11 @@ async fn run_phases(world: &Arc<World>) {
     if scenario.has_chain_attacker {
         actors.spawn(chain_attacks::run_chain_attacker(world.clone()));
     }
-    join_all(apps.iter().map(HonestApp::post_during_faults)).await;
+    join(
+        join_all(apps.iter().map(HonestApp::post_during_faults)),
+        join_all(apps.iter().take(1).map(admin::revoke_during_faults)),
+    )
+    .await;
     actors.join_all().await;
     if !scenario.is_over_budget {
         sleep_until(world.started_at + scenario.fault_duration + scenario.max_outage).await;

@@ -56,10 +56,12 @@ pub(super) struct Scenario {
     pub max_burst_length: usize,
     pub added_app_latency: Duration,
     pub writers: WriterScenario,
+    /// If set, the admin revokes the first honest app and admits it again, at times drawn from this.
+    pub revocation_seed: Option<u64>,
 }
 
 /// How the honest apps use their writers.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct WriterScenario {
     /// That a failing writer keeps running beside its successor.
     pub overlap_probability: f64,
@@ -113,7 +115,7 @@ impl Scenario {
         faults.truncate(random.draw_count(1..=8));
         faults.extend(random.draw_chance(0.4).then_some(Fault::Wipe));
         faults.extend(random.draw_chance(0.2).then_some(Fault::BitFlip));
-        Self {
+        let mut scenario = Self {
             thresholds,
             parameters: Parameters {
                 max_blob_bytes: 64 << 10,
@@ -147,8 +149,14 @@ impl Scenario {
             has_chain_attacker: random.draw_chance(if is_over_budget { 0.8 } else { 0.4 }),
             max_burst_length: random.choose_item(&[1, 1, 1, 1, 1, 3, 3, 3, 6, 6, 6, 12]),
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
-            writers: WriterScenario::draw(&Random::new(random.draw_seed())),
-        }
+            writers: WriterScenario::default(),
+            revocation_seed: None,
+        };
+        // A generator of their own keeps these draws from changing a seed's other ones.
+        let random = Random::new(random.draw_seed());
+        scenario.writers = WriterScenario::draw(&random);
+        scenario.revocation_seed = random.draw_chance(0.25).then(|| random.draw_seed());
+        scenario
     }
 
     /// Spreads about as many faults over a longer time, so that they do not all overlap.

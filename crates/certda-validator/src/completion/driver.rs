@@ -312,6 +312,10 @@ impl Validator {
     /// An unsigned vote is often alone on a blob that all validators hold. It stands for this validator's
     /// earlier votes too, so every promise counts that the stored certificate does not cover.
     async fn find_min_claim(&self, task: &Task) -> Option<Timestamp> {
+        // Voters count only these claims (S20), and an intent hides no certificate.
+        if task.goal.is_intent() && self.is_key_ended(task.body.subject().app_id()) {
+            return Some(task.body.timestamp());
+        }
         if !task.body.is_unsigned() {
             return None;
         }

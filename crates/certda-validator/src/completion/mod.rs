@@ -3,12 +3,14 @@
 //! `goals` lists this validator's own votes, `schedule` decides when each is examined, and `driver` runs it.
 //! `claims` asks who holds the blob. `attempt` retrieves and disperses it in the app's place, and
 //! `voter` is the other side of that. Repair never sees a blob before it has a certificate.
+//! `ended_keys` has what a voter needs instead of a revoked app's signature.
 //! `undecided` tells a recovering peer which votes are still open, and `vote_windows` which may concern it.
 
 mod attempt;
 mod batches;
 mod claims;
 mod driver;
+mod ended_keys;
 mod goals;
 mod proof_renewal;
 mod reopening;

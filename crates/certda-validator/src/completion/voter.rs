@@ -13,7 +13,7 @@ use crate::validator::Validator;
 use crate::voting::VerifiedBody;
 use certda_core::{
     AppId, Authorization, BlobId, BlobProposal, Certificate, Completion, Proposal, ProposalBody,
-    Receipt, Receipts, Record, Refusal, Response, StateHeader, StateProposal, Timestamp,
+    Receipt, Receipts, Record, Refusal, Response, StateHeader, StateProposal, Subject, Timestamp,
     ValidatorIndex, Verified, check_vote_window, to_milliseconds,
 };
 use certda_net::JobClass;
@@ -120,6 +120,8 @@ impl Validator {
         if let Some(header) = subject.state_header().filter(|_| !is_ancestor) {
             self.wait_for_ancestors(&account, &body, header).await?;
         }
+        // Claims replace the checks of the quota, and the app is not charged.
+        let is_ended = self.is_key_ended(account.app_id);
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
             .map_or(0, |fragment| fragment.header.size);
@@ -129,7 +131,7 @@ impl Validator {
         };
         let is_chargeable = !is_kept_from(self.network.parameters(), status.promised, signed_at)
             || (!is_ancestor && subject.state_header().is_some_and(is_unlocked));
-        let causes_debt = || is_chargeable && !account.has_quota_for(size);
+        let causes_debt = || !is_ended && is_chargeable && !account.has_quota_for(size);
         // Before the checks of the debt, which no wait for peers may separate from the charge.
         let is_polled = causes_debt();
         if is_polled {
@@ -138,8 +140,19 @@ impl Validator {
                 return Ok(Response::Done);
             }
         }
-        let body = self.authorize_completion(completer, &account, body, &status, is_ancestor);
-        let body = body.await?;
+        let body = if is_ended && !is_unsigned {
+            let body = self.verify_body(body, None)?;
+            // An ancestor is final, so only the timestamp from which its blob is kept needs claims.
+            let (app_id, blob_id) = (account.app_id, subject.blob_id());
+            let claimed = match is_ancestor && outdated.is_none() {
+                true => Subject::Blob { app_id, blob_id },
+                false => subject,
+            };
+            (self.check_claims(completer, claimed, signed_at, &status)).await?;
+            body
+        } else {
+            (self.authorize_completion(completer, &account, body, &status, is_ancestor)).await?
+        };
         if let Some(header) = subject.state_header().filter(|_| !is_ahead) {
             completer.reserve_state_vote(*header, timestamp)?;
         }
@@ -149,6 +162,7 @@ impl Validator {
         }
         if let Some(fragment) = &fragment
             && status.promised.is_none()
+            && !is_ended
             && account.get_debt() > MAX_UNCHECKED_DEBT
         {
             let (blob_id, size) = (subject.blob_id(), fragment.header.size);
@@ -172,6 +186,10 @@ impl Validator {
         }
         let mut is_new_vote = false;
         let position = self.record_decision(&account, None, |state, records| {
+            if state.is_key_ended() && !is_ended {
+                // The revocation arrived during the checks. The completer's retry is polled for.
+                return Err(Refusal::Overloaded);
+            }
             // `status` does not show a concurrent copy of this request, which must not be charged again.
             let is_recent = self.store.get_recent_fragment(blob_id).is_some();
             (self.completion.vote_windows.lock()).record_unknown_window(blob_id);
@@ -189,7 +207,9 @@ impl Validator {
                 && let Some(renewal) = state.create_renewal(proposal, outdated, parameters)
             {
                 // An app can sign all its states again, so a renewal costs what a lock does.
-                check_request_debt(&account)?;
+                if !is_ended {
+                    check_request_debt(&account)?;
+                }
                 records.push(renewal);
                 is_new_vote = true;
             }
@@ -219,6 +239,10 @@ impl Validator {
                 let vote = StateProposal::clone(proposal).into();
                 let is_new = state.unresolved.is_new_blob_vote(&vote);
                 records.extend(is_new.then_some(Record::BlobVote(vote)));
+            }
+            if is_ended {
+                records.insert(0, promise.record);
+                return Ok(());
             }
             let age = arrived_at.duration_since(signed_at);
             let is_new_fragment = matches!(promise.record, Record::Fragment { .. }) && !is_recent;

@@ -1,7 +1,7 @@
 //! Whether a validator that need not keep an invalid blob accepts a proof about it (S12).
 //!
 //! Anyone can make up an invalid blob in an app's name, so the app must have posted it. The evidence
-//! is that of a completion: the app's signature, or past its limits a correct validator's admission.
+//! is that of a completion: the app's signature, or past its limits or its revocation a correct validator's admission.
 
 use crate::admission::AppAccount;
 use crate::tuning::MAX_UNCHECKED_DEBT;
@@ -60,6 +60,7 @@ impl Validator {
             return Ok(false);
         }
         let account = self.open_missing_account(app_id).await?;
+        let proposal = proposal.filter(|_| !self.is_key_ended(app_id));
         let is_signed = match proposal.filter(|_| account.get_debt() <= MAX_UNCHECKED_DEBT) {
             Some(proposal) => self.verify_body(ProposalBody::Blob(proposal), None).is_ok(),
             None => false,

@@ -234,6 +234,10 @@ impl ValidatorSession {
                     Request::GetBlobProposal { app_id, blob_id } => {
                         validator.read_blob_proposal(app_id, blob_id)
                     }
+                    Request::GetClaim {
+                        ref grant,
+                        ref subject,
+                    } => validator.read_claim(grant, subject).await,
                     Request::GetAdmission { blob_id } => validator.read_admission(blob_id).await,
                     Request::GetUnsignedVote { app_id, blob_id } => {
                         let timestamp = validator.find_unsigned_vote(app_id, blob_id);

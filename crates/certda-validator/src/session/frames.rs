@@ -55,6 +55,7 @@ fn is_avoidable(refusal: &Refusal) -> bool {
             | InvalidFragment { .. }
             | UnknownApp { .. }
             | NotAValidator
+            | Revoked
     )
 }
 

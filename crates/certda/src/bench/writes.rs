@@ -131,6 +131,7 @@ fn describe_write_error(error: &WriteError) -> Failure {
         | WriteError::Overloaded { .. } => "overloaded",
         WriteError::NoQuorum { .. } => "no_quorum",
         WriteError::Timeout { .. } => "timeout",
+        WriteError::Revoked => "revoked",
         WriteError::Refused { reason_code, .. } => reason_code,
         WriteError::Preempted => "preempted",
         WriteError::Conflict { .. } => "conflict",

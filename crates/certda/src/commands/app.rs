@@ -1,7 +1,7 @@
 //! `certda app`.
 
 use super::app_list::list_apps;
-use super::app_publish::publish_grant;
+use super::app_publish::{publish_grant, revoke_app};
 use super::block_on;
 use super::parameters::QuotaArguments;
 use crate::exit::ExitReason;
@@ -12,10 +12,10 @@ use anyhow::{Context, Result, ensure};
 use certda_client::{
     APP_GRANT_FILE, APP_KEY_FILE, KeyRole, format_grant_file, read_grant_file, read_key_file,
 };
-use certda_core::{AppGrant, AppId, Ed25519SecretKey, MAX_LABEL_BYTES};
+use certda_core::{AppGrant, AppId, Ed25519SecretKey, MAX_LABEL_BYTES, Network};
 use certda_net::get_system_environment;
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum AppCommand {
@@ -29,6 +29,8 @@ pub enum AppCommand {
         #[arg(value_name = "FILE")]
         grant: PathBuf,
     },
+    /// Stop an app's writes, until a later grant. What it has certified stays readable
+    Revoke(RevokeArguments),
     /// Print the app id and grant of --app-dir; with --network, verify the grant
     Show,
 }
@@ -54,26 +56,44 @@ pub struct GrantArguments {
     output: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    /// The admin's secret key file
+    #[arg(long, value_name = "FILE")]
+    pub(super) admin_key: PathBuf,
+    /// The app's public key in hex
+    #[arg(long, value_name = "ID")]
+    pub(super) app_id: AppId,
+    /// Revokes the grants with lower numbers [default: above the validators' grant, and at least the Unix time in milliseconds]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_TOML_INTEGER))]
+    pub(super) serial_number: Option<u64>,
+}
+
 pub fn run_app(options: &GlobalOptions, command: AppCommand) -> Result<()> {
     match command {
         AppCommand::Grant(arguments) => create_grant(options, arguments),
         AppCommand::List => block_on(list_apps(options)),
         AppCommand::Publish { grant } => block_on(publish_grant(options, &grant)),
+        AppCommand::Revoke(arguments) => block_on(revoke_app(options, arguments)),
         AppCommand::Show => print_app(options),
     }
 }
 
-fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()> {
-    (arguments.app_id.public_key().check_order()).context("--app-id")?;
-    let network = options.read_network()?;
-    let admin_key =
-        Ed25519SecretKey::from_seed(read_key_file(&arguments.admin_key, KeyRole::Admin)?);
+pub(super) fn read_admin_key(path: &Path, network: &Network) -> Result<Ed25519SecretKey> {
+    let admin_key = Ed25519SecretKey::from_seed(read_key_file(path, KeyRole::Admin)?);
     ensure!(
         admin_key.public_key() == network.admin_key(),
         "--admin-key has the public key {}, but the network's admin key is {}",
         admin_key.public_key(),
         network.admin_key()
     );
+    Ok(admin_key)
+}
+
+fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()> {
+    (arguments.app_id.public_key().check_order()).context("--app-id")?;
+    let network = options.read_network()?;
+    let admin_key = read_admin_key(&arguments.admin_key, &network)?;
     let output = &arguments.output;
     let is_printed = is_standard_output(output);
     if !is_printed && output.is_file() && read_grant_file(output).is_err() {

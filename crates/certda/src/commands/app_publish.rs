@@ -1,18 +1,18 @@
-//! `certda app publish`.
+//! `certda app publish` and `certda app revoke`.
 
+use super::app::{RevokeArguments, read_admin_key};
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use anyhow::{Result, ensure};
-use certda_client::read_grant_file;
-use certda_core::{Refusal, Request, Response};
+use anyhow::{Context, Result, ensure};
+use certda_client::{Client, Reader, read_grant_file};
+use certda_core::{AppGrant, Quota, Refusal, Request, Response};
 use certda_net::CallError;
 use futures::future::join_all;
 use serde_json::json;
 use std::path::Path;
 use tokio::time::timeout;
 
-/// Succeeds if a quorum has stored the grant, because every certificate then needs a vote under it.
 pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
     let (client, grant) = (options.create_client()?, read_grant_file(path)?);
     ensure!(
@@ -20,13 +20,56 @@ pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
         "{} is not a grant that the network's admin signed",
         path.display()
     );
+    let stored_count = submit_grant(&client, &grant).await?;
+    print_result(
+        options.json,
+        &json!({ "app_id": grant.app_id, "stored_count": stored_count }),
+    )
+}
+
+pub async fn revoke_app(options: &GlobalOptions, arguments: RevokeArguments) -> Result<()> {
+    let (client, app_id) = (options.create_client()?, arguments.app_id);
+    let admin_key = read_admin_key(&arguments.admin_key, &client.network)?;
+    let view = Reader::new(client.clone()).get_app(app_id).await;
+    let latest = view.context("cannot read the app's latest grant")?.grant;
+    // The time also outranks a default grant that no validator has seen, which a thief may hold.
+    let serial_number = arguments.serial_number.unwrap_or_else(|| {
+        let next = (latest.as_ref()).map_or(0, |grant| grant.serial_number.saturating_add(1));
+        next.max(client.environment.now().0)
+    });
+    if latest.is_none() {
+        tracing::warn!("the validators have no grant of app {app_id}; check --app-id");
+    }
+    let label = latest.map(|grant| grant.label).unwrap_or_default();
+    let network_id = client.network.id();
+    let grant = AppGrant::sign(
+        &admin_key,
+        network_id,
+        app_id,
+        label,
+        serial_number,
+        Quota::ZERO,
+    );
+    let stored_count = submit_grant(&client, &grant).await?;
+    let result = json!({
+        "app_id": app_id,
+        "label": grant.label,
+        "serial_number": serial_number,
+        "stored_count": stored_count,
+    });
+    print_result(options.json, &result)
+}
+
+/// Returns how many validators have stored `grant`. Succeeds if they are a quorum, because every
+/// certificate then needs a vote under it.
+async fn submit_grant(client: &Client, grant: &AppGrant) -> Result<usize> {
     let (thresholds, request) = (
         client.network.thresholds(),
         Request::SubmitGrant(grant.clone()),
     );
-    let submit_grant = |index| timeout(client.timeout, client.transport.call(index, &request));
+    let send_request = |index| timeout(client.timeout, client.transport.call(index, &request));
     let (mut stored_count, mut outdated_count) = (0, 0);
-    for response in join_all(thresholds.validator_indexes().map(submit_grant)).await {
+    for response in join_all(thresholds.validator_indexes().map(send_request)).await {
         match response {
             Ok(Ok(Response::Done)) => stored_count += 1,
             Ok(Err(CallError::Refused(Refusal::InvalidGrant { .. }))) => outdated_count += 1,
@@ -44,8 +87,5 @@ pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
             "{stored_count} validators stored the grant, and {quorum} are required"
         )));
     }
-    print_result(
-        options.json,
-        &json!({ "app_id": grant.app_id, "stored_count": stored_count }),
-    )
+    Ok(stored_count)
 }

@@ -39,7 +39,7 @@ fn usage_counts_each_blob_once_and_survives_the_repair_of_every_validator() {
     let row = table.lines().find(|line| line.contains("app-0")).unwrap();
     assert_eq!(
         Vec::from_iter(row.split_whitespace().skip(4)),
-        ["1", "false", "2", "71004"]
+        ["false", "1", "false", "2", "71004"]
     );
 
     for index in 0..4 {

@@ -22,6 +22,7 @@ mod openapi;
 mod pending_blocks;
 mod range_proofs;
 mod read_budget;
+mod revocation;
 mod sequences;
 mod status;
 mod support;

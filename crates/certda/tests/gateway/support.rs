@@ -25,7 +25,7 @@ pub const STATE_ROOT: &str = "01010101010101010101010101010101010101010101010101
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Four validators and two apps, in the directory `net`.
-pub struct TestNetwork(Workspace);
+pub struct TestNetwork(pub Workspace);
 
 impl TestNetwork {
     pub fn start() -> Self {

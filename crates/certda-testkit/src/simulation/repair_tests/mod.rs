@@ -33,6 +33,7 @@ mod repeated_proposals;
 mod replaced_disks;
 mod replacements;
 mod returning_apps;
+mod revocations;
 mod saturation;
 mod scripted_responses;
 mod slow_links;

@@ -1,6 +1,8 @@
 //! Completions stay within an app's quota and retention. `n = 7`, so `k = 3`.
 
 use super::scripted_responses::script_responses;
+use super::super::admin::sign_grant;
+use super::scripted_responses::script_requests;
 use super::*;
 use certda_core::{
     Authorization, Completion, Credential, Principal, Proposal, ProposalBody, Quota,
@@ -85,8 +87,20 @@ async fn check_stored_count(world: &World, blob_ids: &[BlobId]) {
 #[tokio::test(start_paused = true)]
 async fn an_app_with_accomplices_gets_no_more_than_its_quota_completed() {
     let (world, app) = start_with_accomplices(ValidatorBehavior::Honest).await;
-    // The accomplices apply no quota.
+    // The accomplices apply no quota: they keep an earlier grant, and ignore the one in force.
     let unlimited = world.sign_grant(&app.key, "greedy", Quota::default());
+    let limited = sign_grant(&world, app.grant.app_id, 1, QUOTA);
+    let app = ScriptedApp::new(&world, world.add_host(), (app.key, limited));
+    for accomplice in to_indexes(&[5, 6]) {
+        let unlimited = unlimited.clone();
+        script_requests(&world, accomplice, move |request| {
+            if let Request::Complete(completion) = request {
+                completion.grant = unlimited.clone();
+            }
+            None
+        });
+    }
+    sleep(Duration::from_secs(20)).await;
     let accomplice_app = ScriptedApp::new(&world, world.add_host(), (app.key.clone(), unlimited));
     let (mut blob_ids, started_at) = (Vec::new(), Instant::now());
     for holder in world.scenario.list_honest().into_iter().cycle() {

@@ -7,7 +7,7 @@ use certda_net::{ConnectionOwner, Permit, Service, Session};
 use futures::future::BoxFuture;
 use std::net::IpAddr;
 
-type Script = Arc<dyn Fn(&Request) -> Option<Response> + Send + Sync>;
+type Script = Arc<dyn Fn(&mut Request) -> Option<Response> + Send + Sync>;
 
 struct Scripted<T: ?Sized> {
     inner: Arc<T>,
@@ -19,6 +19,15 @@ pub(super) fn script_responses(
     world: &Arc<World>,
     validator: ValidatorIndex,
     script: impl Fn(&Request) -> Option<Response> + Send + Sync + 'static,
+) {
+    script_requests(world, validator, move |request| script(request));
+}
+
+/// Like [`script_responses`], and `script` may change a request that it does not answer.
+pub(super) fn script_requests(
+    world: &Arc<World>,
+    validator: ValidatorIndex,
+    script: impl Fn(&mut Request) -> Option<Response> + Send + Sync + 'static,
 ) {
     (world.cluster.lock().get_node(validator)).stop_for(Duration::ZERO);
     start_validator(world, validator);
@@ -48,10 +57,10 @@ impl Session for Scripted<dyn Session> {
 
     fn handle_request(
         self: Arc<Self>,
-        request: Request,
+        mut request: Request,
         is_one_way: bool,
     ) -> BoxFuture<'static, Response> {
-        match (self.script)(&request) {
+        match (self.script)(&mut request) {
             Some(response) => Box::pin(async { response }),
             None => self.inner.clone().handle_request(request, is_one_way),
         }

@@ -1,0 +1,79 @@
+//! The completion of an ended key's proposals (S20).
+//!
+//! Its thief can still sign anything, so a signature shows nothing. A correct validator must have
+//! accepted the proposal before it knew of the end. A hidden certificate has `f + 1` such signers.
+
+use super::{Completer, is_covered, is_kept_from};
+use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_COST};
+use crate::validator::Validator;
+use certda_core::{AppGrant, AppId, List, Refusal, Request, Response, Subject, Timestamp};
+use certda_store::BlobStatus;
+use futures::stream::{FuturesUnordered, StreamExt};
+
+impl Validator {
+    pub(crate) fn is_key_ended(&self, app_id: AppId) -> bool {
+        self.log.lock_app(app_id).is_key_ended()
+    }
+
+    /// Stores `grant` first, so that a validator which had missed it supplies no further claims.
+    pub(crate) async fn read_claim(
+        &self,
+        grant: &AppGrant,
+        subject: &Subject,
+    ) -> Result<Response, Refusal> {
+        self.open_account(grant.clone())?;
+        let Some(header) = subject.state_header() else {
+            return self.read_promises(vec![subject.blob_id()]).await;
+        };
+        let claim = self.log.lock_app(header.app_id).find_claim(header);
+        Ok(Response::Promises(List(vec![claim])))
+    }
+
+    /// Refuses unless this validator or `f + 1` others claim `subject` from `signed_at` or later.
+    /// `status` is that of its blob.
+    pub(super) async fn check_claims(
+        &self,
+        completer: &Completer,
+        subject: Subject,
+        signed_at: Timestamp,
+        status: &BlobStatus,
+    ) -> Result<(), Refusal> {
+        let (app_id, parameters) = (subject.app_id(), self.network.parameters());
+        // A later signature on a header lets its votes form a later certificate, whatever the retention.
+        let is_claim = |claim: Option<Timestamp>| match subject {
+            Subject::State(_) => claim >= Some(signed_at),
+            _ => is_kept_from(parameters, claim, signed_at),
+        };
+        let (grant, is_claimed) = {
+            let state = self.log.lock_app(app_id);
+            let is_claimed = match subject.state_header() {
+                Some(header) => is_claim(state.find_claim(header)),
+                None => is_claim(status.promised) || is_covered(parameters, status, signed_at),
+            };
+            (state.grant.clone(), is_claimed)
+        };
+        if is_claimed {
+            return Ok(());
+        }
+        completer.charge_cost(POLL_COST);
+        let request = Request::GetClaim {
+            grant: Box::new(grant.ok_or(Refusal::UnknownApp { app_id })?),
+            subject: Box::new(subject),
+        };
+        let mut responses: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
+            .map(|peer| self.call_peer_within(COMPLETION_CALL_TIMEOUT, peer, &request))
+            .collect();
+        let mut missing_count = self.network.thresholds().max_faulty() + 1;
+        while (1..=responses.len()).contains(&missing_count) {
+            if let Some(Ok(Response::Promises(List(claims)))) = responses.next().await {
+                missing_count -= usize::from(is_claim(claims.first().copied().flatten()));
+            }
+        }
+        (missing_count == 0).then_some(()).ok_or_else(|| {
+            let cause = format!(
+                "app {app_id} is revoked, and too few validators claim its proposal from {signed_at}"
+            );
+            Refusal::InvalidFragment { cause }
+        })
+    }
+}
