@@ -251,6 +251,13 @@ test("refuses a write that a web page sends", async () => {
   assert.equal(status, 403);
 });
 
+test("marks a revoked app", async () => {
+  const page = await openEditedPage((snapshot) => {
+    snapshot.apps = snapshot.apps.map((app) => ({ ...app, is_revoked: true }));
+  });
+  await page.locator("#apps tr", { hasText: "app-0" }).getByText("Revoked").waitFor();
+});
+
 test("follows the loss of validators, of the quorum and of the gateway", async () => {
   const page = await openPage();
   await page.goto(gateway.url);
