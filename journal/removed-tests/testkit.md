@@ -21,3 +21,5 @@ Three assertions changed:
 - `a_restarted_validator_rejoins_a_full_pipeline` expects one vote for each state instead of two, for the same reason, and runs at both ends of `fast_quorum`.
 - `the_wait_for_peers_adds_little_traffic` allowed twice the usual bytes, most of which went to the answers to its polls. Each grew from 9 to 13 bytes. It now allows one poll a second for each peer, and
   a quarter more than the usual bytes besides them. The old limit left 27% at the same poll rate.
+- `an_app_with_accomplices_gets_no_more_than_its_quota_completed` gave the accomplices a second grant with the same serial number, and relied on each validator keeping its first. Ties now go by hash.
+  The limited grant has the higher number, and the accomplices replace it in the completions that they receive. The attack and the limits are unchanged.

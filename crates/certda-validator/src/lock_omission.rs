@@ -26,7 +26,7 @@ impl Validator {
             sleep(SCAN_INTERVAL).await;
             let status = *self.catch_up.borrow();
             let candidates = Vec::from_iter(
-                (self.log.lock_apps().iter())
+                (self.log.lock_apps().list_apps(None))
                     .map(|(app_id, state)| (*app_id, state.list_omissible_locks()))
                     .filter(|(_, headers)| !headers.is_empty()),
             );

@@ -1,8 +1,8 @@
 //! Completions stay within an app's quota and retention. `n = 7`, so `k = 3`.
 
-use super::scripted_responses::script_responses;
 use super::super::admin::sign_grant;
 use super::scripted_responses::script_requests;
+use super::scripted_responses::script_responses;
 use super::*;
 use certda_core::{
     Authorization, Completion, Credential, Principal, Proposal, ProposalBody, Quota,
