@@ -222,6 +222,9 @@ V1, V2, V6 and V8 are the fault model's S19 to S21. The code differs from the ru
 The threshold is f + 1 and not k, although a hidden certificate has k correct signers: with n = 5, two votes already keep a reader from ruling the header out.
 The summaries of a background pass have only the grant's serial number, so it does not settle a tie. Forwarding and the first round of a start do.
 
+Revocations were first drawn in a quarter of all seeds. That changed the runs of the seeds that once failed, and 49452 then met an older defect in an app that was never revoked
+(`known_issue_a_round_and_a_wipe_*`). They now have a range of seeds of their own, like long outages.
+
 One case waits until the next grant. A revocation interrupts a header at exactly f validators (one, with n = 4), and another validator later loses its disk and adopts the lock.
 It then has f claims and 2f refutations, so it is neither completed nor removed, and the head reads as pending. The same answers would follow from a certificate of those f, the lost disk and f liars.
 A test met this by accident. A hidden certificate can end the same way if its signers are wiped in turn before it is completed, since `ready` waits for the blob and not for the pending state.

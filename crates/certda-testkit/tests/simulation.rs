@@ -1,6 +1,8 @@
 //! The simulation's quick set. `certda-testkit simulate` runs any number of seeds.
 
-use certda_testkit::simulation::{FIRST_LONG_OUTAGE_SEED, run_seed, run_seeds};
+use certda_testkit::simulation::{
+    FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, run_seed, run_seeds,
+};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
@@ -103,6 +105,14 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([9964, 47493, 54356, 55841, 72330, 77942, 81081, 83829].into_iter());
     // A liar denied a lost header, and did not vote for its replacement.
     assert_seeds_pass([28502].into_iter());
+}
+
+#[test]
+fn seeds_with_revocations_pass() {
+    let counts = assert_seeds_pass((FIRST_REVOCATION_SEED..).take(48));
+    for event in ["admin/revocation", "admin/grant", "app/revoked"] {
+        assert!(counts.contains_key(event), "no seed had the event {event}");
+    }
 }
 
 #[test]

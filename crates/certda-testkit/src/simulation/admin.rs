@@ -2,7 +2,6 @@
 
 use super::honest_app::HonestApp;
 use super::process::Process;
-use super::random::Random;
 use super::world::World;
 use certda_core::{AppGrant, AppId, Quota, Request, ValidatorIndex};
 use futures::future::join_all;
@@ -47,10 +46,10 @@ fn sign_next_grant(app: &HonestApp, quota: Quota) -> AppGrant {
 /// Publishes revocations and grants in turn, each to some validators, until the faults end.
 pub(super) async fn revoke_during_faults(app: &HonestApp) {
     let world = &app.world;
-    let Some(seed) = world.scenario.revocation_seed else {
+    if !world.scenario.has_revocations {
         return;
-    };
-    let (random, process) = (Random::new(seed), Process::start(world, world.add_host()));
+    }
+    let (random, process) = (&world.random, Process::start(world, world.add_host()));
     let thresholds = world.scenario.thresholds;
     let steps = [
         ("admin/revocation", Quota::ZERO, 12_000),

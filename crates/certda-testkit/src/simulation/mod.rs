@@ -44,7 +44,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use world::World;
 
-pub use scenario::FIRST_LONG_OUTAGE_SEED;
+pub use scenario::{FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {

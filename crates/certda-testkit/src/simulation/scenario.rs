@@ -20,6 +20,8 @@ const CATCH_UP_LIARS: [ValidatorBehavior; 3] = [
 
 /// This seed and all higher ones have [long outages](Scenario::lengthen_outages).
 pub const FIRST_LONG_OUTAGE_SEED: u64 = 1_000_000;
+/// In each million seeds, those from this offset have revocations. Earlier seeds keep their scenarios.
+pub const FIRST_REVOCATION_SEED: u64 = 500_000;
 /// Longer than the 60 s that a recovering validator waits for holders, and than every retention.
 const MAX_LONG_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -56,12 +58,12 @@ pub(super) struct Scenario {
     pub max_burst_length: usize,
     pub added_app_latency: Duration,
     pub writers: WriterScenario,
-    /// If set, the admin revokes the first honest app and admits it again, at times drawn from this.
-    pub revocation_seed: Option<u64>,
+    /// The admin revokes the first honest app and admits it again, in turn.
+    pub has_revocations: bool,
 }
 
 /// How the honest apps use their writers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct WriterScenario {
     /// That a failing writer keeps running beside its successor.
     pub overlap_probability: f64,
@@ -115,7 +117,7 @@ impl Scenario {
         faults.truncate(random.draw_count(1..=8));
         faults.extend(random.draw_chance(0.4).then_some(Fault::Wipe));
         faults.extend(random.draw_chance(0.2).then_some(Fault::BitFlip));
-        let mut scenario = Self {
+        Self {
             thresholds,
             parameters: Parameters {
                 max_blob_bytes: 64 << 10,
@@ -149,14 +151,9 @@ impl Scenario {
             has_chain_attacker: random.draw_chance(if is_over_budget { 0.8 } else { 0.4 }),
             max_burst_length: random.choose_item(&[1, 1, 1, 1, 1, 3, 3, 3, 6, 6, 6, 12]),
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
-            writers: WriterScenario::default(),
-            revocation_seed: None,
-        };
-        // A generator of their own keeps these draws from changing a seed's other ones.
-        let random = Random::new(random.draw_seed());
-        scenario.writers = WriterScenario::draw(&random);
-        scenario.revocation_seed = random.draw_chance(0.25).then(|| random.draw_seed());
-        scenario
+            writers: WriterScenario::draw(&Random::new(random.draw_seed())),
+            has_revocations: false,
+        }
     }
 
     /// Spreads about as many faults over a longer time, so that they do not all overlap.

@@ -7,7 +7,7 @@ use super::ledger::Ledger;
 use super::process::{Host, Process};
 use super::proposals::Proposals;
 use super::random::Random;
-use super::scenario::{FIRST_LONG_OUTAGE_SEED, Scenario};
+use super::scenario::{FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, Scenario};
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
 use certda_client::Client;
@@ -68,6 +68,7 @@ impl World {
         if seed >= FIRST_LONG_OUTAGE_SEED {
             scenario.lengthen_outages();
         }
+        scenario.has_revocations = seed % FIRST_LONG_OUTAGE_SEED >= FIRST_REVOCATION_SEED;
         Self::from_scenario(scenario, random)
     }
 
