@@ -127,6 +127,9 @@ masks that during a pause. A pause lasts as long as half of the missing replies 
 spaced replies, a quorum of 67 takes at most 14 wake-ups. It needs dense replies: 25 validators over 16 ms gain nothing.
 A response to a single call may be large, so it still goes to its link's task, and readers decrypt on several threads.
 
+The first version lost a wake-up: the kernel reports nothing when an item that is still in a ready list is unmasked. Later replies hid that in every test. With 8 of 25
+validators killed the last reply is needed, and 1% of the writes waited a second for their app's next block. The poller now reads once more after it unmasks.
+
 **Deferred frames.** The pool now decides, instead of each app, so a gateway's apps gain although each posts once a second. A fragment never waits.
 
 **Inline jobs.** [certificate-submission.md](certificate-submission.md) rejected them because they stall other apps. But queuing 100 requests already holds the thread for

@@ -117,14 +117,29 @@ impl PollerTask {
         loop {
             let has_read = self.handle_events()?;
             let wake_at = self.handle_timers();
-            self.set_pause(self.schedule.select_pause(has_read))?;
-            tokio::select! {
-                biased;
-                guard = self.outer_epoll.readable() => guard?.clear_ready(),
-                () = self.schedule.has_changed.notified() => {}
-                Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
-            }
+            (self.wait_for_work(self.schedule.select_pause(has_read), wake_at)).await?;
         }
+    }
+
+    async fn wait_for_work(
+        &mut self,
+        pause: Option<Duration>,
+        wake_at: Option<Instant>,
+    ) -> io::Result<()> {
+        let is_pause_ending = self.pause_end.is_some() && pause.is_none();
+        self.set_pause(pause)?;
+        // Unmasking wakes nobody if the inner instance is still in the outer one's ready list. So a
+        // message that has arrived since the last read might never be reported.
+        if is_pause_ending {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            guard = self.outer_epoll.readable() => guard?.clear_ready(),
+            () = self.schedule.has_changed.notified() => {}
+            Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
+        }
+        Ok(())
     }
 
     /// Returns whether there were any.
@@ -183,5 +198,33 @@ impl PollerTask {
             epoll::modify(&self.outer_epoll, &self.sockets, UNUSED_DATA, flags)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+
+    #[tokio::test]
+    async fn a_message_that_arrives_as_a_pause_ends_is_read() {
+        let mut task = PollerTask::new(Arc::default(), Vec::new()).unwrap();
+        let (mut sender, receiver) = UnixStream::pair().unwrap();
+        let flags = EventFlags::IN | EventFlags::ET;
+        epoll::add(&task.sockets, &receiver, UNUSED_DATA, flags).unwrap();
+        let read_messages = async {
+            for pause in [Some(Duration::from_millis(1)), None, None].repeat(10) {
+                if pause.is_some() {
+                    task.wait_for_work(pause, None).await.unwrap();
+                }
+                sender.write_all(&[0]).unwrap();
+                task.wait_for_work(None, None).await.unwrap();
+                while !task.handle_events().unwrap() {
+                    task.wait_for_work(None, None).await.unwrap();
+                }
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(20), read_messages).await).unwrap();
     }
 }
