@@ -45,12 +45,14 @@ impl IdleConnections {
         }
     }
 
-    /// The connection first finishes a response that it is still sending.
-    pub fn close_oldest_connection(&self) {
-        if let Some(entry) = self.table.lock().first_entry()
-            && entry.key().0 <= Instant::now()
-        {
-            entry.remove().cancel();
+    /// Each connection first finishes a response that it is still sending.
+    pub fn close_oldest_connections(&self, max_count: usize) {
+        let (mut table, now) = (self.table.lock(), Instant::now());
+        for _ in 0..max_count {
+            match table.first_entry() {
+                Some(entry) if entry.key().0 <= now => entry.remove().cancel(),
+                _ => return,
+            }
         }
     }
 }
@@ -67,9 +69,10 @@ impl ConnectionActivity {
         self.table.lock().remove(&key);
     }
 
-    pub fn record_response(&self) {
+    /// A refused client waits before its retry, so its connection may be closed at once.
+    pub fn record_response(&self, is_refusal: bool) {
         let mut key = self.key.lock();
-        key.0 = Instant::now() + MIN_IDLE_DURATION;
+        key.0 = Instant::now() + MIN_IDLE_DURATION * u32::from(!is_refusal);
         self.table.lock().insert(*key, self.close_token.clone());
     }
 }

@@ -14,11 +14,11 @@ use axum::serve::Listener;
 use certda_client::{Client, Writer};
 use certda_core::AppId;
 use certda_net::ConnectionOwner;
-use futures::FutureExt;
-use hyper::Request;
+use futures::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
+use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::net::{IpAddr, SocketAddr};
@@ -38,6 +38,8 @@ const MAX_HEADER_COUNT: usize = 256;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// At the connection limit, a further idle connection is closed if none has ended for this long.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
+/// `max_connections` divided by this are closed together, since each takes a turn of the scheduler.
+const CONNECTIONS_PER_EVICTION: usize = 64;
 /// One connection for writes, and one for reads.
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
@@ -119,7 +121,12 @@ impl Gateway {
                     activity,
                 ));
             } else if accepted.is_some() {
-                idle_connections.close_oldest_connection();
+                idle_connections.close_oldest_connections(
+                    context
+                        .limits
+                        .max_connections
+                        .div_ceil(CONNECTIONS_PER_EVICTION),
+                );
             }
             tokio::select! {
                 biased;
@@ -199,8 +206,9 @@ async fn serve_connection(
         (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
         activity.record_request();
         let activity = activity.clone();
-        (router.call(half_close.observe_request(request)))
-            .inspect(move |_| activity.record_response())
+        (router.call(half_close.observe_request(request))).inspect_ok(move |response| {
+            activity.record_response(response.status() == StatusCode::TOO_MANY_REQUESTS)
+        })
     });
     let result = {
         let stream =

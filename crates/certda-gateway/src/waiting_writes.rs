@@ -1,8 +1,9 @@
 //! Limits the writes that wait for an earlier sequence. Each occupies a connection, and the request
 //! for that sequence needs one too.
 //!
-//! At the limit, the app with the most waiting writes loses its highest sequence, which is the
-//! furthest from its turn. So the sequences that can start next keep their connections.
+//! At the limit, the apps that have waited longest keep all their writes, and the others lose their highest
+//! sequences. An equal share for every app would refuse most requests of each, and the rate of their
+//! reconnections would then limit the goodput. See journal/overload.md.
 
 use crate::error::{ApiError, Reason};
 use crate::write_budget::MAX_WAITING_WRITES_PER_APP;
@@ -15,6 +16,11 @@ use tokio::sync::oneshot;
 /// An app's only write usually waits just for the writer's task or a takeover, so it is displaced this much later.
 const ONLY_WRITE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
+/// `max_count` divided by this is shared equally among all apps.
+const EQUAL_SHARE_DIVISOR: usize = 4;
+/// After this many writes have had their turn, an app ranks behind the others.
+const WRITES_PER_RANK: usize = 1024;
+
 /// A sequence, and the order of arrival.
 type WriteKey = (u64, u64);
 
@@ -25,10 +31,18 @@ pub struct WaitingWrites {
 
 #[derive(Default)]
 struct State {
-    /// A sender ends its wait after a grace period. An app without a waiting write has no entry.
-    apps: BTreeMap<AppId, BTreeMap<WriteKey, oneshot::Sender<Duration>>>,
+    /// An app without a waiting write has no entry.
+    apps: BTreeMap<AppId, AppWrites>,
     write_count: usize,
     arrival_count: u64,
+}
+
+struct AppWrites {
+    /// A sender ends its wait after a grace period.
+    writes: BTreeMap<WriteKey, oneshot::Sender<Duration>>,
+    /// The `arrival_count` when the app began to wait, or last went behind the others.
+    rank: u64,
+    finished_count: usize,
 }
 
 struct Registration<'a> {
@@ -57,11 +71,11 @@ impl WaitingWrites {
         };
         tokio::select! {
             biased;
-            output = turn => Ok(output),
             () = wait_for_displacement => Err(Reason::Overloaded.with_message(format!(
                 "sequence {sequence} cannot wait for earlier ones: the limits are {} waiting writes, and {MAX_WAITING_WRITES_PER_APP} for each app; retry later",
                 self.max_count
             ))),
+            output = turn => Ok(output),
         }
     }
 
@@ -75,10 +89,17 @@ impl WaitingWrites {
         state.arrival_count += 1;
         state.write_count += 1;
         let key = (sequence, state.arrival_count);
-        let writes = state.apps.entry(app_id).or_default();
-        writes.insert(key, sender);
-        if writes.len() > MAX_WAITING_WRITES_PER_APP || state.write_count > self.max_count {
-            state.displace_write();
+        let app = state.apps.entry(app_id).or_insert_with(|| AppWrites {
+            writes: BTreeMap::new(),
+            rank: key.1,
+            finished_count: 0,
+        });
+        app.writes.insert(key, sender);
+        if app.writes.len() > MAX_WAITING_WRITES_PER_APP {
+            state.displace_write(app_id);
+        } else if state.write_count > self.max_count {
+            let displaced_app_id = state.select_app(self.max_count).unwrap_or(app_id);
+            state.displace_write(displaced_app_id);
         }
         let state = &self.state;
         Registration { state, app_id, key }
@@ -86,21 +107,24 @@ impl WaitingWrites {
 }
 
 impl State {
-    /// Among apps with equally many writes, the one whose highest sequence arrived last loses it.
-    fn displace_write(&mut self) {
-        let candidates = self.apps.iter().filter_map(|(app_id, writes)| {
-            let (key, _) = writes.last_key_value()?;
-            Some((writes.len(), key.1, *app_id, *key))
-        });
-        if let Some((write_count, _, app_id, key)) = candidates.max()
-            && let Some(sender) = self.remove_write(app_id, key)
-        {
-            let _ = sender.send(ONLY_WRITE_GRACE_PERIOD * u32::from(write_count == 1));
-        }
+    /// The last in rank of the apps above their equal share.
+    fn select_app(&self, max_count: usize) -> Option<AppId> {
+        let equal_share = (max_count / EQUAL_SHARE_DIVISOR / self.apps.len().max(1)).max(1);
+        let apps = self.apps.iter();
+        let app = apps.max_by_key(|(_, app)| (app.writes.len() > equal_share, app.rank));
+        app.map(|(app_id, _)| *app_id)
+    }
+
+    /// Ends the wait of the highest sequence of `app_id`.
+    fn displace_write(&mut self, app_id: AppId) -> Option<()> {
+        let writes = &self.apps.get(&app_id)?.writes;
+        let grace_period = ONLY_WRITE_GRACE_PERIOD * u32::from(writes.len() == 1);
+        let key = *writes.last_key_value()?.0;
+        self.remove_write(app_id, key)?.send(grace_period).ok()
     }
 
     fn remove_write(&mut self, app_id: AppId, key: WriteKey) -> Option<oneshot::Sender<Duration>> {
-        let writes = self.apps.get_mut(&app_id)?;
+        let writes = &mut self.apps.get_mut(&app_id)?.writes;
         let sender = writes.remove(&key)?;
         self.write_count -= 1;
         if writes.is_empty() {
@@ -112,7 +136,15 @@ impl State {
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        self.state.lock().remove_write(self.app_id, self.key);
+        let state = &mut *self.state.lock();
+        if state.remove_write(self.app_id, self.key).is_some()
+            && let Some(app) = state.apps.get_mut(&self.app_id)
+        {
+            app.finished_count += 1;
+            if app.finished_count.is_multiple_of(WRITES_PER_RANK) {
+                app.rank = state.arrival_count;
+            }
+        }
     }
 }
 

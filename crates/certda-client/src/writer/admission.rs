@@ -211,7 +211,7 @@ impl Reservation {
         let admission = &self.admission;
         let _queue_guard = admission.queue.lock().await;
         loop {
-            let latency = admission.window.get_latency();
+            let latency = admission.window.get_latency().mean;
             let (is_at_limit, delay) = {
                 let state = admission.state.lock();
                 (state.is_at_limit(latency), state.get_quota_delay())
@@ -235,7 +235,7 @@ impl Reservation {
         let request = WriteRequest {
             app_id: admission.app_id,
             upload_bytes: self.upload_bytes,
-            max_latency: self.timeout / BLOCK_ROUND_TRIP_COUNT,
+            max_latency: self.timeout / super::congestion_window::knob("K_DIV", 5),
         };
         let window_permit = Some(admission.window.acquire_permit(request).await);
         let mut state = admission.state.lock();
@@ -249,6 +249,7 @@ impl Reservation {
         }
     }
 
+    /// Under overload every call has waited, and without a margin each would barely fit.
     /// An app's only write passes if it has hardly waited, or an outdated latency would never be measured again.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
         let remaining_time = self.deadline.saturating_duration_since(Instant::now());
@@ -256,10 +257,14 @@ impl Reservation {
         // A state takes two round trips, so the chain passes half of its window in each.
         let round_trip_count =
             BLOCK_ROUND_TRIP_COUNT + u32::from(running_count > MAX_RUNNING_COUNT / 2);
-        let block_duration = self.admission.window.get_latency() * round_trip_count;
-        if block_duration <= remaining_time
-            || (running_count == 1 && remaining_time >= self.timeout / 10 * 9)
-        {
+        let latency = self.admission.window.get_latency();
+        let block_duration = round_trip_count
+            * match remaining_time >= self.timeout / 10 * 9 {
+                true if running_count == 1 => Duration::ZERO,
+                true => latency.mean,
+                false => latency.compute_upper_bound(),
+            };
+        if block_duration <= remaining_time {
             return Ok(());
         }
         let cause = format!(

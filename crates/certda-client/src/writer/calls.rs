@@ -14,7 +14,7 @@ use tokio::time::Instant;
 /// The most headers in flight. Validators accept twice as many above their heads, which lag.
 pub(super) const WINDOW_LENGTH: u64 = LOCK_WINDOW / 2;
 /// How long a call waits for the call with the sequence that the window needs next.
-const GAP_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) enum BlobSource {

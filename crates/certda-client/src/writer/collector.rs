@@ -15,6 +15,8 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 /// After this long, the request or its response may be lost. A lost connection is reported sooner,
 /// and a repetition makes a validator that is only behind sign twice.
 pub(super) const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request that waits in a known queue is not repeated.
+const RESPONSE_TIMEOUT_FACTOR: u32 = 4;
 const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the uploads that a validator can cause once its answer is not needed.
 const MAX_RETRIES_AFTER_QUORUM: u8 = 2;
@@ -82,14 +84,18 @@ pub(super) struct QuorumCollector {
 }
 
 impl QuorumCollector {
-    pub fn new(thresholds: Thresholds, has_blob: bool, now: Instant) -> Self {
+    /// `latency` is an upper bound on recent round trips.
+    pub fn new(thresholds: Thresholds, has_blob: bool, latency: Duration, now: Instant) -> Self {
+        let response_timeout =
+            Duration::from_secs(super::congestion_window::knob("K_REP", 3).into())
+                .max(RESPONSE_TIMEOUT_FACTOR * latency);
         let create_request = |_| RequestState {
             phase: Phase::Unsent,
             due_at: Some(now),
             sent_at: now,
             attempt: 0,
             backoff: FIRST_BACKOFF,
-            response_timeout: FIRST_RESPONSE_TIMEOUT,
+            response_timeout,
             next_attachments: Attachments::default(),
             sent_attachments: Attachments::default(),
             error: None,
@@ -201,7 +207,9 @@ impl QuorumCollector {
     ) -> (ReplyTag, Attachments) {
         let request = &mut self.requests[validator.to_usize()];
         if request.phase == Phase::InFlight {
-            request.response_timeout = MAX_RESPONSE_TIMEOUT.min(2 * request.response_timeout);
+            request.response_timeout = MAX_RESPONSE_TIMEOUT
+                .min(2 * request.response_timeout)
+                .max(request.response_timeout);
         }
         (request.phase, request.sent_at) = (Phase::InFlight, now);
         request.attempt = request.attempt.wrapping_add(1);

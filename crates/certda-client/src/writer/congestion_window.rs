@@ -44,6 +44,19 @@ pub(super) struct WriteRequest {
     pub max_latency: Duration,
 }
 
+/// As in RFC 6298. Distance is steady, and a queue is not.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LatencyEstimate {
+    pub mean: Duration,
+    deviation: Duration,
+}
+
+impl LatencyEstimate {
+    pub fn compute_upper_bound(self) -> Duration {
+        self.mean + knob("K_DEV", 2) * self.deviation
+    }
+}
+
 /// States precede uploads, each in the order of arrival.
 type WaiterKey = (bool, u64);
 type Waiter = (WriteRequest, oneshot::Sender<WindowPermit>);
@@ -53,7 +66,7 @@ struct WindowState {
     in_flight_bytes: u64,
     /// The shortest latency since the window last held a single write.
     base_latency: Option<Duration>,
-    smoothed_latency: Duration,
+    latency: LatencyEstimate,
     overloaded_at: Option<Instant>,
     /// The bytes in flight of each app that has any.
     apps: BTreeMap<AppId, u64>,
@@ -85,7 +98,7 @@ impl Default for WindowState {
             window_bytes: INITIAL_WINDOW_BYTES,
             in_flight_bytes: 0,
             base_latency: None,
-            smoothed_latency: Duration::ZERO,
+            latency: LatencyEstimate::default(),
             overloaded_at: None,
             apps: BTreeMap::new(),
             waiters: BTreeMap::new(),
@@ -121,8 +134,21 @@ impl WindowState {
         let latency = write.started_at.elapsed().max(Duration::from_micros(1));
         if write.has_quorum {
             let base_latency = self.base_latency.filter(|_| !write.is_probe);
-            self.smoothed_latency =
-                base_latency.map_or(latency, |_| (self.smoothed_latency * 7 + latency) / 8);
+            // The new base may be a queue of other clients, so the window grows from this write again.
+            if base_latency.is_none() && latency > QUEUEING_TARGET {
+                self.window_bytes = self.window_bytes.min(write.in_flight_bytes);
+            }
+            self.latency = match base_latency {
+                Some(_) => LatencyEstimate {
+                    mean: (self.latency.mean * 7 + latency) / 8,
+                    deviation: (self.latency.deviation * 3 + latency.abs_diff(self.latency.mean))
+                        / 4,
+                },
+                None => LatencyEstimate {
+                    mean: latency,
+                    deviation: latency / 2,
+                },
+            };
             self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
         }
         let base_latency = self.base_latency.unwrap_or_default();
@@ -154,8 +180,8 @@ impl WindowState {
 
 impl CongestionWindow {
     /// The recent time from a write's start to its first quorum.
-    pub(super) fn get_latency(&self) -> Duration {
-        self.0.lock().smoothed_latency
+    pub(super) fn get_latency(&self) -> LatencyEstimate {
+        self.0.lock().latency
     }
 
     /// Waits for the write's turn. Cancel safe.
@@ -235,4 +261,8 @@ impl Drop for WindowPermit {
         }
         self.window.start_waiters(state);
     }
+}
+
+pub(super) fn knob(name: &str, default: u32) -> u32 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
 }

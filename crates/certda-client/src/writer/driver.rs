@@ -4,7 +4,7 @@
 //! takeover, so an idle writer holds no block.
 
 use super::ballot::{Ballot, certify_header};
-use super::calls::{Answer, Call, CallKind, Calls, Gap, WINDOW_LENGTH};
+use super::calls::{Answer, Call, CallKind, Calls, GAP_TIMEOUT, Gap, WINDOW_LENGTH};
 use super::chain::{Chain, Event, Step};
 use super::context::Context;
 use super::error::{CONTENDED_REASON_CODE, Interruption, WriteError};
@@ -212,6 +212,9 @@ impl Driver {
                 let expiry = self.calls.find_gap_expiry(call, gap)?;
                 Some(if gap.is_announced {
                     expiry
+                } else if gap.retry_deadline.is_some() {
+                    // Rounds for each refused post would add load to a backlog.
+                    expiry.min(call.arrived_at + GAP_TIMEOUT)
                 } else {
                     call.arrived_at + REORDERING_DELAY
                 })

@@ -120,7 +120,13 @@ impl Exchange {
         let create_request: CreateRequest = Box::new(create_request);
         let is_upload = matches!(fragments, Fragments::Upload(_));
         let has_blob = is_upload || matches!(fragments, Fragments::OnRequest(_));
-        let mut collector = QuorumCollector::new(context.thresholds(), has_blob, Instant::now());
+        let latency = context
+            .client
+            .congestion_window
+            .get_latency()
+            .compute_upper_bound();
+        let mut collector =
+            QuorumCollector::new(context.thresholds(), has_blob, latency, Instant::now());
         collector.attach(|_, attachments| attachments.fragment = is_upload);
         Self {
             attempt: Attempt::new(context, &create_request, 0),
