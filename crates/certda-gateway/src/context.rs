@@ -32,8 +32,6 @@ use tokio_util::task::TaskTracker;
 const WRITE_QUEUE_TIMEOUT_FACTOR: u32 = 3;
 /// `max_connections` divided by this is the number of reads that may wait for a state.
 const CONNECTIONS_PER_STATE_WAIT: usize = 4;
-/// `max_connections` divided by this is the number of writes that may wait for an earlier sequence.
-const CONNECTIONS_PER_WAITING_WRITE: usize = 2;
 /// Each holds a page of apps from every validator, and verifies their heads.
 const MAX_APP_LISTING_COUNT: usize = 2;
 
@@ -135,9 +133,7 @@ impl GatewayContext {
             is_network_id_pinned: config.network_id.is_some(),
             limits: config.limits,
             fast_quorum: config.fast_quorum,
-            waiting_writes: WaitingWrites::new(
-                max_connections.div_ceil(CONNECTIONS_PER_WAITING_WRITE),
-            ),
+            waiting_writes: WaitingWrites::new(max_connections),
             write_budget: WriteBudget::new(&capacities, max_blob_bytes, queue_timeout),
             read_budget: Arc::new(ReadBudget::new(&capacities, max_blob_bytes)),
             lookup_budget: ByteBudget::new("lookup", capacities.lookup_bytes),

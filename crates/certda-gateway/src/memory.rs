@@ -1,5 +1,6 @@
 //! How the gateway's memory is divided. See journal/gateway-memory.md.
 
+use crate::server::count_free_descriptors;
 use crate::write_budget::MAX_SMALL_BODY_BYTES;
 use crate::{GatewayLimits, StartError};
 use certda_core::Network;
@@ -10,6 +11,8 @@ const DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
 const BASE_BYTES: u64 = 128 << 20;
 /// The read buffer and the task of an HTTP connection.
 const CONNECTION_BYTES: u64 = 96 << 10;
+/// A request for each of the 64 sequences in flight of 300 apps, and over 1,000 others.
+const PREFERRED_CONNECTION_COUNT: usize = 20_480;
 /// A write holds a blob and twice as much parity. A read also holds the fragments that it decodes.
 const MEMORY_PER_BLOB_BYTE: u64 = 4;
 /// What a certificate lookup is charged, and a blob read at least: the answers of all validators.
@@ -88,6 +91,25 @@ impl GatewayLimits {
             ..*self
         };
         limits.compute_memory_bytes(network)
+    }
+
+    /// Raises `max_connections` toward 20,480, as far as the descriptors and half of the process's
+    /// `memory_limit_bytes` allow. A backlog that needs more connections drains slowly.
+    pub fn raise_connection_limit(
+        self,
+        network: &Network,
+        memory_limit_bytes: Option<u64>,
+    ) -> Self {
+        let max_memory_bytes = memory_limit_bytes.unwrap_or(u64::MAX) / 2;
+        let free_bytes = max_memory_bytes.saturating_sub(self.compute_memory_bytes(network));
+        let added_count = usize::try_from(free_bytes / CONNECTION_BYTES).unwrap_or(usize::MAX);
+        let connection_count = (self.max_connections.saturating_add(added_count))
+            .min(count_free_descriptors(&self, network.validators().len()))
+            .min(PREFERRED_CONNECTION_COUNT);
+        Self {
+            max_connections: self.max_connections.max(connection_count),
+            ..self
+        }
     }
 
     /// Sets the highest `max_buffered_bytes` that keeps to `max_memory_bytes`. The default is

@@ -121,6 +121,7 @@ impl Gateway {
                     activity,
                 ));
             } else if accepted.is_some() {
+                context.waiting_writes.release_connection();
                 idle_connections.close_oldest_connections(
                     context
                         .limits
@@ -177,10 +178,14 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAdd
     Ok((socket.listen(LISTEN_BACKLOG)?, address))
 }
 
-/// Lowers `max_connections` so that HTTP clients cannot take the descriptors that a write needs.
-fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
+/// The descriptors that HTTP clients may take without those that a write needs.
+pub(crate) fn count_free_descriptors(limits: &GatewayLimits, validator_count: usize) -> usize {
     let reserved_count = SPARE_DESCRIPTORS + DESCRIPTORS_PER_VALIDATOR * validator_count;
-    let free_count = limits.max_descriptors.saturating_sub(reserved_count).max(1);
+    limits.max_descriptors.saturating_sub(reserved_count).max(1)
+}
+
+fn lower_connection_limit(limits: &mut GatewayLimits, validator_count: usize) {
+    let free_count = count_free_descriptors(limits, validator_count);
     if free_count < limits.max_connections {
         limits.max_connections = free_count;
         tracing::warn!(

@@ -16,6 +16,8 @@ use tokio::sync::oneshot;
 /// An app's only write usually waits just for the writer's task or a takeover, so it is displaced this much later.
 const ONLY_WRITE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
+/// Waiting writes leave this many connections to other requests, or half of a lower limit.
+const RESERVED_CONNECTION_COUNT: usize = 512;
 /// `max_count` divided by this is shared equally among all apps.
 const EQUAL_SHARE_DIVISOR: usize = 4;
 /// After this many writes have had their turn, an app ranks behind the others.
@@ -26,6 +28,8 @@ type WriteKey = (u64, u64);
 
 pub struct WaitingWrites {
     max_count: usize,
+    /// This many are not displaced for a new connection.
+    protected_count: usize,
     state: Mutex<State>,
 }
 
@@ -52,9 +56,22 @@ struct Registration<'a> {
 }
 
 impl WaitingWrites {
-    pub fn new(max_count: usize) -> Self {
-        let state = Mutex::default();
-        Self { max_count, state }
+    pub fn new(max_connections: usize) -> Self {
+        Self {
+            max_count: max_connections - RESERVED_CONNECTION_COUNT.min(max_connections / 2),
+            protected_count: max_connections.div_ceil(2),
+            state: Mutex::default(),
+        }
+    }
+
+    /// For a connection beyond the limit, which may be that of a predecessor.
+    pub fn release_connection(&self) {
+        let mut state = self.state.lock();
+        if state.write_count > self.protected_count
+            && let Some(app_id) = state.select_app(self.max_count)
+        {
+            state.displace_write(app_id);
+        }
     }
 
     /// Returns the output of `turn`, or `overloaded` once this write is displaced.
@@ -155,7 +172,7 @@ mod tests {
 
     /// Starts `writes`, each an app and a sequence, in order. Returns those that were displaced.
     async fn list_displaced_writes(max_count: usize, writes: &[(u8, u64)]) -> Vec<(u8, u64)> {
-        let waiting_writes = WaitingWrites::new(max_count);
+        let waiting_writes = WaitingWrites::new(2 * max_count);
         let waits = writes.iter().map(async |&(app, sequence)| {
             let turn = tokio::time::sleep(Duration::from_secs(1));
             let result = waiting_writes.run_wait(AppId([app; 32]), sequence, turn);
@@ -168,7 +185,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_app_with_the_most_waiting_writes_loses_its_highest_sequences() {
+    async fn an_app_above_its_share_loses_its_highest_sequences() {
         let writes = [(0, 9), (0, 7), (0, 8), (1, 50), (0, 6), (2, 90)];
         assert_eq!(list_displaced_writes(4, &writes).await, [(0, 9), (0, 8)]);
     }
@@ -183,6 +200,27 @@ mod tests {
         let wait = waiting_writes.run_wait(AppId([0; 32]), 1, std::future::pending::<()>());
         assert!(wait.await.is_err());
         assert_eq!(started_at.elapsed(), ONLY_WRITE_GRACE_PERIOD);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_app_that_has_waited_longest_keeps_all_its_writes() {
+        let writes = [(0, 1), (0, 2), (1, 1), (1, 2), (0, 3), (1, 3)];
+        assert_eq!(list_displaced_writes(4, &writes).await, [(1, 2), (1, 3)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_connection_displaces_the_writes_beyond_half_of_the_limit() {
+        let waiting_writes = WaitingWrites::new(4096);
+        let waits = (0..3000u64).map(|index| {
+            let app_id = AppId([u8::try_from(index % 30).unwrap(); 32]);
+            waiting_writes.run_wait(app_id, index, tokio::time::sleep(Duration::from_secs(1)))
+        });
+        let accept_connections = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            (0..4096).for_each(|_| waiting_writes.release_connection());
+        };
+        let (results, ()) = tokio::join!(join_all(waits), accept_connections);
+        assert_eq!(results.iter().flatten().count(), 2048);
     }
 
     #[tokio::test(start_paused = true)]

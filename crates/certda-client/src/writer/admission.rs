@@ -235,7 +235,7 @@ impl Reservation {
         let request = WriteRequest {
             app_id: admission.app_id,
             upload_bytes: self.upload_bytes,
-            max_latency: self.timeout / super::congestion_window::knob("K_DIV", 5),
+            timeout: self.timeout,
         };
         let window_permit = Some(admission.window.acquire_permit(request).await);
         let mut state = admission.state.lock();

@@ -86,9 +86,7 @@ pub(super) struct QuorumCollector {
 impl QuorumCollector {
     /// `latency` is an upper bound on recent round trips.
     pub fn new(thresholds: Thresholds, has_blob: bool, latency: Duration, now: Instant) -> Self {
-        let response_timeout =
-            Duration::from_secs(super::congestion_window::knob("K_REP", 3).into())
-                .max(RESPONSE_TIMEOUT_FACTOR * latency);
+        let response_timeout = FIRST_RESPONSE_TIMEOUT.max(RESPONSE_TIMEOUT_FACTOR * latency);
         let create_request = |_| RequestState {
             phase: Phase::Unsent,
             due_at: Some(now),

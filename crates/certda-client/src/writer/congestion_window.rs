@@ -19,6 +19,11 @@ const WRITE_OVERHEAD_BYTES: u64 = 4 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 512 << 10;
 /// The target latency is the path's minimum, an eighth of that for jitter, and this.
 const QUEUEING_TARGET: Duration = Duration::from_millis(500);
+/// The target latency is at most the call's timeout divided by this, which leaves time for a block's
+/// other round trips. Many clients that each take the others' queue for distance stop there.
+const TIMEOUT_DIVISOR: u32 = 5;
+/// A latency within this fraction of the earlier mean is no such queue, and doubles that cap.
+const STEADY_LATENCY_DIVISOR: u32 = 64;
 /// One round trip raises the window to at most this multiple of the bytes in flight.
 const MAX_GAIN: f64 = 4.0;
 /// Replaces `MAX_GAIN` for `OVERLOAD_MEMORY` after the validators have refused a write.
@@ -40,8 +45,7 @@ pub(super) struct WriteRequest {
     pub app_id: AppId,
     /// `None` for the state of a certified blob, which finishes a block.
     pub upload_bytes: Option<u64>,
-    /// Caps the target latency, so that a queue leaves the write time for its other round trips.
-    pub max_latency: Duration,
+    pub timeout: Duration,
 }
 
 /// As in RFC 6298. Distance is steady, and a queue is not.
@@ -53,7 +57,7 @@ pub(super) struct LatencyEstimate {
 
 impl LatencyEstimate {
     pub fn compute_upper_bound(self) -> Duration {
-        self.mean + knob("K_DEV", 2) * self.deviation
+        self.mean + 4 * self.deviation
     }
 }
 
@@ -83,6 +87,7 @@ pub(super) struct WindowPermit {
     in_flight_bytes: u64,
     /// It filled the window by itself, so no smaller window could have shortened its latency.
     is_probe: bool,
+    expected_latency: Duration,
     has_quorum: bool,
 }
 
@@ -158,7 +163,10 @@ impl WindowState {
         if latency <= unqueued_latency {
             target = target.max(2 * latency);
         }
-        let gain = (target.min(write.request.max_latency)).div_duration_f64(latency);
+        let is_steady =
+            latency.abs_diff(write.expected_latency) <= latency / STEADY_LATENCY_DIVISOR;
+        let max_target = write.request.timeout / TIMEOUT_DIVISOR * (1 + u32::from(is_steady));
+        let gain = target.min(max_target).div_duration_f64(latency);
         let max_gain = match self.overloaded_at {
             Some(time) if write.started_at <= time => 0.0,
             Some(time) if time.elapsed() < OVERLOAD_MEMORY => MAX_GAIN_AFTER_OVERLOAD,
@@ -220,6 +228,7 @@ impl CongestionWindow {
             started_at: Instant::now(),
             in_flight_bytes: state.in_flight_bytes,
             is_probe: state.window_bytes <= cost,
+            expected_latency: state.latency.mean,
             has_quorum: false,
         }
     }
@@ -261,8 +270,4 @@ impl Drop for WindowPermit {
         }
         self.window.start_waiters(state);
     }
-}
-
-pub(super) fn knob(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
 }

@@ -154,3 +154,15 @@ async fn a_hundred_blocks_a_second_at_150_ms_take_only_their_round_trips() {
         assert_eq!(max_latency, Some(round_trip * round_trip_count));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_behind_a_known_queue_is_not_repeated() {
+    let cluster = Cluster::new();
+    let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+    let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap();
+    for (block_number, round_trip) in [(0, 2 * SECOND), (1, 5 * SECOND)] {
+        cluster.set_round_trip(round_trip);
+        writer.post_blob(create_block(block_number)).await.unwrap();
+    }
+    assert_eq!(cluster.get_validator(0).list_attachments().count(), 2);
+}

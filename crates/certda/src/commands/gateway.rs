@@ -62,7 +62,7 @@ pub struct GatewayArguments {
     /// The blob bytes in flight, for writes and for reads each [default: what fits --max-memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, conflicts_with = "max_memory")]
     max_buffered: Option<u64>,
-    /// The most open HTTP connections [default: 4096]
+    /// The most open HTTP connections [default: 4096; without --max-memory up to 20480, for 96KiB more each]
     #[arg(long, value_name = "COUNT")]
     max_connections: Option<NonZeroUsize>,
     /// How long a client may stall while it sends or receives [default: 30s]
@@ -89,6 +89,9 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
             });
             limits = limits.fit_to_memory(&client.network, Some(max_memory_bytes))?;
         }
+    }
+    if arguments.max_connections.is_none() && arguments.max_memory.is_none() {
+        limits = limits.raise_connection_limit(&client.network, get_memory_limit_bytes());
     }
     let max_memory_bytes = limits.compute_memory_bytes(&client.network);
     certda_net::limit_retained_memory();
