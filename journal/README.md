@@ -48,7 +48,7 @@ at its own time. [docs/](../docs) describes the present.
 | [writer-cost.md](writer-cost.md) | The writer's CPU for a block, and the start of a command |
 | [backlog.md](backlog.md) | Draining a backlog beside slow validators |
 | [tail-latency.md](tail-latency.md) | The tail with a third of the validators out |
-| [writer-window.md](writer-window.md) | The writer's window, admission and log format 2 |
+| [writer-window.md](writer-window.md) | The writer's window, and one congestion window for each client |
 | [write-ahead-log.md](write-ahead-log.md) | The app's write-ahead log |
 
 ## Reads and audits

@@ -39,3 +39,5 @@ In `known_issue_with_short_timeouts_and_slow_retries_an_app_drains_its_backlog`,
 
 **Tests.** The three in `backlogs.rs`, `a_batch_is_pipelined_after_one_with_varying_round_trips`, `a_dropped_call_does_not_serialize_a_distant_writer` and
 `retries_after_timeouts_upload_each_block_once` fail without the fixes. `saturated_validators_keep_their_goodput` is the model of overload.
+
+**Later.** The [congestion window](../writer-window.md#one-congestion-window-for-each-client) replaced these rules and ended what was open here. The tests lost their prefix.
