@@ -22,7 +22,7 @@ const QUEUEING_TARGET: Duration = Duration::from_millis(500);
 /// The target latency is at most the call's timeout divided by this, which leaves time for a block's
 /// other round trips. Many clients that each take the others' queue for distance stop there.
 const TIMEOUT_DIVISOR: u32 = 5;
-/// A latency within this fraction of the earlier mean is no such queue, and doubles that cap.
+/// A latency within this fraction of the last one before its write is no such queue, and doubles that cap.
 const STEADY_LATENCY_DIVISOR: u32 = 64;
 /// One round trip raises the window to at most this multiple of the bytes in flight.
 const MAX_GAIN: f64 = 4.0;
@@ -52,10 +52,26 @@ pub(super) struct WriteRequest {
 #[derive(Clone, Copy, Default)]
 pub(super) struct LatencyEstimate {
     pub mean: Duration,
+    /// Only upward.
     deviation: Duration,
+    last: Duration,
 }
 
 impl LatencyEstimate {
+    fn record_sample(&mut self, latency: Duration, is_first: bool, is_steady: bool) {
+        self.deviation = match is_first {
+            _ if is_steady => Duration::ZERO,
+            true => latency / 2,
+            false => (self.deviation * 3 + latency.saturating_sub(self.mean)) / 4,
+        };
+        self.mean = if is_first {
+            latency
+        } else {
+            (self.mean * 7 + latency) / 8
+        };
+        self.last = latency;
+    }
+
     pub fn compute_upper_bound(self) -> Duration {
         self.mean + 4 * self.deviation
     }
@@ -87,7 +103,7 @@ pub(super) struct WindowPermit {
     in_flight_bytes: u64,
     /// It filled the window by itself, so no smaller window could have shortened its latency.
     is_probe: bool,
-    expected_latency: Duration,
+    previous_latency: Duration,
     has_quorum: bool,
 }
 
@@ -137,23 +153,16 @@ impl WindowState {
 
     fn update_window(&mut self, write: &WindowPermit) {
         let latency = write.started_at.elapsed().max(Duration::from_micros(1));
+        let is_steady =
+            latency.abs_diff(write.previous_latency) <= latency / STEADY_LATENCY_DIVISOR;
         if write.has_quorum {
             let base_latency = self.base_latency.filter(|_| !write.is_probe);
             // The new base may be a queue of other clients, so the window grows from this write again.
             if base_latency.is_none() && latency > QUEUEING_TARGET {
                 self.window_bytes = self.window_bytes.min(write.in_flight_bytes);
             }
-            self.latency = match base_latency {
-                Some(_) => LatencyEstimate {
-                    mean: (self.latency.mean * 7 + latency) / 8,
-                    deviation: (self.latency.deviation * 3 + latency.abs_diff(self.latency.mean))
-                        / 4,
-                },
-                None => LatencyEstimate {
-                    mean: latency,
-                    deviation: latency / 2,
-                },
-            };
+            self.latency
+                .record_sample(latency, base_latency.is_none(), is_steady);
             self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
         }
         let base_latency = self.base_latency.unwrap_or_default();
@@ -163,8 +172,6 @@ impl WindowState {
         if latency <= unqueued_latency {
             target = target.max(2 * latency);
         }
-        let is_steady =
-            latency.abs_diff(write.expected_latency) <= latency / STEADY_LATENCY_DIVISOR;
         let max_target = write.request.timeout / TIMEOUT_DIVISOR * (1 + u32::from(is_steady));
         let gain = target.min(max_target).div_duration_f64(latency);
         let max_gain = match self.overloaded_at {
@@ -228,7 +235,7 @@ impl CongestionWindow {
             started_at: Instant::now(),
             in_flight_bytes: state.in_flight_bytes,
             is_probe: state.window_bytes <= cost,
-            expected_latency: state.latency.mean,
+            previous_latency: state.latency.last,
             has_quorum: false,
         }
     }

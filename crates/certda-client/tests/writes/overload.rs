@@ -279,7 +279,9 @@ async fn saturated_validators_keep_their_goodput() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_first_window_lowers_the_concurrency_and_fast_quorums_restore_it() {
     let cluster = Cluster::new();
-    let writer = cluster.open_writer();
+    // With a shorter timeout, the varying latency would have the waiting calls refused.
+    let client = cluster.create_client().with_timeout(DEFAULT_TIMEOUT);
+    let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap();
     writer.synchronize().await.unwrap();
     // Equal latencies would be the path's distance.
     cluster.map_validators(ALL, |validator| {
