@@ -243,3 +243,59 @@ Three runs each, alternately, from the flood's fourth second on. The old code is
 - **Admission.** The peers' shared permit is released before any wait that a peer controls. `StoreFragments` is split below the new frame limit. Only
   an anonymous connection is read in batches, and each wait for one ends within 2 s. (Review 5)
 - **Cancellation.** A server polls each request to completion, so `verify_urgently` always finishes the batch that it took. (Review 5)
+
+## Many clients, and one gateway
+
+**Every figure here is one run, on a machine whose load average was 75 to 140.** The validators share one core with builds, so the CPU for a block is more reliable than the rate.
+
+### 600 separate clients
+
+7 validators, 45 KiB blocks in two calls, about six times the capacity for 16 s, a timeout of 10 s. Without waste, a validator group receives 2.5 bytes for each certified one.
+
+| Writer | Certified | Timed out | Bytes received |
+|---|---|---|---|
+| The first [congestion window](writer-window.md#one-congestion-window-for-each-client): a target of up to a third of the timeout, no margin | about 300 | about 6,000 | 70 |
+| A fifth of the timeout, a margin of a third, and a slow first sample restarts the window | 2,168 | 4,339 | 7.8 |
+| + no repetition before 12 s | 6,242 | 1,724 | 3.3 |
+| + a sixth of the timeout, and a margin of 100% | 7,712 | 7 | 2.5 |
+| A fifth of the timeout; the margin and the repetition follow the deviation, twice | 7,807 | 709 | 2.8 |
+| The same, four times | 7,649 | 105 | 2.6 |
+| The same, with a third of the timeout | 6,022 | 1,613 | 3.2 |
+
+A fixed margin of 100% leaves an app at a round trip of 1.5 s one second of a 10 s timeout. A distant path is steady and a queue is not, so the deviation separates them.
+The final code also counts only a rising latency as deviation, and none on a steady path.
+
+### 300 separate clients
+
+`certda bench --apps 300 --size 45KiB --timeout 10s --duration 15s`, before that last change. The other calls were refused unsent.
+
+| Offered a second | One call: certified, timed out | Validator us a block | Two calls: certified, timed out | Validator us a block |
+|---|---|---|---|---|
+| 450 | 6,750, 0 | 268 | 6,750, 0 | 329 |
+| 1,200 | 12,609, 0 | 210 | 8,820, 0 | 311 |
+| 2,400 | 13,707, 273 | 236 | 10,489, 72 | 308 |
+| 6,000 | 14,883, 5 | 194 | 8,995, 811 | 370 |
+| 6,000, with the earlier rules (and an older validator) | 9,916, 666 | 315 | 1,196, 4,834 | 3,149 |
+
+Traffic between validators stayed at or below 0.3% of the payload. Two calls at 6,000 reach 86% of their best run, which misses the goal of 90%.
+
+### One gateway
+
+300 apps keep 64 sequences in flight each, and repeat a refused request after 1 s (`cargo bench -p certda --bench overload`). 4 validators on one core certify 1,000 to 1,700 blocks of 4 KiB a second through separate clients.
+
+| Gateway | Blocks in each second of the backlog |
+|---|---|
+| 4,096 connections, of which 2,048 may wait, in equal shares | 60 to 730, and once 1,490 |
+| + the apps that have waited longest keep all their writes, and a refused post starts no takeover for 2 s | 70 to 370, and once 1,240 |
+| + connections that got 429 are closed first, 64 at a time | 160 to 700 |
+| **19,928 connections, of which all but 512 may wait** | 640 to 1,060, after 10 s of connecting |
+
+**Wrong guess: that the gateway only had to choose better whom it refuses.** A refusal frees a connection, so its client reconnects. With 19,200 sockets to one address,
+57% of all samples were in the kernel's search for a free port (`__inet_hash_connect`), and the predecessors waited in SYN retransmissions. No policy showed a gain above the noise while the client was
+that slow. The policies stay for a gateway that is short of descriptors, **without a measured gain**. What worked is to refuse nothing: the default now has a connection for each sequence in flight of 300 apps.
+
+Idle connections are closed for new ones, after 1 s. Closing them at once would end every keep-alive connection while the listen backlog is full.
+Small blocks are received before their turn, within a quarter of their budget, so one app's uploads overlap.
+
+**Open.** Beyond its connection limit a gateway still drains a backlog at a fraction of the capacity. With sequences, two calls and a backlog longer than half of the timeout, separate clients
+certified 450 to 1,260 blocks a second, against 1,180 to 1,750 in one call. We infer that refused blobs leave gaps, which cause takeovers, and that states of blobs older than 10 s take a further round.

@@ -72,3 +72,35 @@ In two calls they gave 8,151 and 8,497.
 
 100 kills of a gateway with 64 shuffled requests in flight, and its log deleted after every second one, blocked nothing and caused no
 equivocation finding. All 4,876 acknowledged blocks read back.
+
+## One congestion window for each client
+
+The admission above grew to nine rules with thresholds of 1, 2 and 7.5 s, each for one writer. They took distance for congestion, and 30 apps
+on one uplink each took the others' queue for distance. `congestion_window.rs` replaces them. The quota, the 64 headers and the start deadline stay.
+
+| Decision | Reason |
+|---|---|
+| A write is in flight only until its **first** quorum | Every sample is one round trip, so nothing predicts whether a block takes two or three. Confirmations and headers never wait for the window, and the link is not idle during them |
+| The window is `in_flight * target / latency` | Each sample gives the window by itself, so there is no epoch and no threshold for slow start. A sample below the target only raises it, and one above only lowers it |
+| The target is 9/8 of the minimum plus 0.5 s, or twice an unqueued latency | See the first row below |
+| The minimum rises only by a write that filled the window alone | No smaller window could have shortened it. A longer route costs two serial writes |
+| An app within `window / apps` may exceed the window, and so may a state | A light app, or the end of a block, waits for no backlog |
+| An app starts no upload while one is overdue: twice the recent latency plus 250 ms | The window learns nothing until that write ends |
+| An upload that has waited needs three times the mean latency plus four deviations | Under overload every call has waited, so without a margin each one barely fits |
+| A request is repeated after four times that bound, and at least 3 s | It was only queued |
+
+Scripted validators in virtual time. 30 apps keep 64 blocks of 64 KiB in flight, on a link for about 155 blocks in 10 s:
+
+| Design | Blocks in each 10 s |
+|---|---|
+| Separate clients, a target of twice the minimum plus 0.5 s | 3, then 64 to 254: each probe raises the minimum, and the target doubles it |
+| The same, with a first window of 4 MiB in place of 512 KiB | 15 in the first 70 s |
+| Separate clients, 9/8 of the minimum | 3, 267, then 82 to 221 |
+| **One client** | 145 to 157, from the first interval on |
+
+- **Start-time fair queueing failed.** An app has one waiter at a time, so the queue degenerated to turns by writes: apps with blocks of 256, 64 and 32 KiB got 41, 13 and 7 MB.
+  Shares of the bytes in flight give 31, 16 and 14 MB. The rest is granularity: one large block exceeds its share.
+- **`with_short_timeouts_*` was half a matter of the window.** It took block 750 from 132 s to 9.5 s. Calls also gave up on a missing predecessor after 2 s, while its retry came after 3 s, so every
+  new call was refused once. A call now waits for an expected retry for half of its timeout, and block 750 takes under 5 s.
+- **TCP's minimum round trip as the distance** would end the ambiguity between distance and other clients' queue. It was not built: behind a proxy it is near zero, and a distant app would write serially.
+- It is not less code: about 600 lines replace 376, with the sharing that did not exist before. [overload.md](overload.md#many-clients-and-one-gateway) has what the last two decisions gain.
