@@ -250,7 +250,7 @@ Three runs each, alternately, from the flood's fourth second on. The old code is
 
 ### 600 separate clients
 
-7 validators, 45 KiB blocks in two calls, about six times the capacity for 16 s, a timeout of 10 s. Without waste, a validator group receives 2.5 bytes for each certified one.
+7 validators, 45 KiB blocks in two calls, about five times the capacity for 16 s, a timeout of 10 s. Without waste, a validator group receives 2.5 bytes for each certified one.
 
 | Writer | Certified | Timed out | Bytes received |
 |---|---|---|---|
@@ -281,7 +281,7 @@ Traffic between validators stayed at or below 0.3% of the payload. Two calls at 
 
 ### One gateway
 
-300 apps keep 64 sequences in flight each, and repeat a refused request after 1 s (`cargo bench -p certda --bench overload`). 4 validators on one core certify 1,000 to 1,700 blocks of 4 KiB a second through separate clients.
+300 apps keep 64 sequences in flight each, and repeat a refused request after 1 s (`cargo bench -p certda --bench overload`). 4 validators on one core certify 900 to 1,750 blocks of 4 KiB a second through separate clients.
 
 | Gateway | Blocks in each second of the backlog |
 |---|---|
