@@ -278,6 +278,7 @@ The final code also counts only a rising latency as deviation, and none on a ste
 | 6,000, with the earlier rules (and an older validator) | 9,916, 666 | 315 | 1,196, 4,834 | 3,149 |
 
 Traffic between validators stayed at or below 0.3% of the payload. Two calls at 6,000 reach 86% of their best run, which misses the goal of 90%.
+At a load average of 500, the final code certified 8,570 and 10,085 blocks in that case, with **6,338 and 1,709 timeouts**. Between those runs the earlier code certified 9,736, with 2,504 timeouts.
 
 ### One gateway
 

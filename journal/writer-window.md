@@ -104,3 +104,12 @@ Scripted validators in virtual time. 30 apps keep 64 blocks of 64 KiB in flight,
   new call was refused once. A call now waits for an expected retry for half of its timeout, and block 750 takes under 5 s.
 - **TCP's minimum round trip as the distance** would end the ambiguity between distance and other clients' queue. It was not built: behind a proxy it is near zero, and a distant app would write serially.
 - It is not less code: about 600 lines replace 376, with the sharing that did not exist before. [overload.md](overload.md#many-clients-and-one-gateway) has what the last two decisions gain.
+
+One app with 100 blocks of 16 KiB a second, and 7 validator processes behind `delay_link.py` at 150 ms. The load average was 100 to 190, and no block failed:
+
+| Case | SDK p50, p99 | Gateway p50, p99 |
+|---|---|---|
+| All validators up, two runs | 318, 612 and 331, 636 ms | 318, 738 and 336, 754 ms |
+| One down | 490, 869 ms | 478, 620 ms |
+
+The p99 misses two round trips plus 50 ms. The slow seconds are scattered, and in virtual time every block takes exactly its round trips, so we suspect the machine. An idle one was not available.
