@@ -250,6 +250,10 @@ impl Registration {
         (self.control.has_requests).store(has_requests, Ordering::Relaxed);
     }
 
+    pub fn prefetch_flags(&self) {
+        crate::prefetch_value(&*self.control);
+    }
+
     pub fn set_busy(&self, is_busy: bool) {
         self.control.is_busy.store(is_busy, Ordering::Relaxed);
     }

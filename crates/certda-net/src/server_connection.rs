@@ -12,6 +12,7 @@ use crate::responder::{FinishedRequest, Origin, Outbox};
 use crate::{
     ClientProgress, FrameDecoder, FrameEvent, Permit, RequestHeader, ResponseHeader, ServerLimits,
     Session, check_request_epoch, classify_request, encode_frame, is_bound_to_epoch, poll_once,
+    prefetch_value,
 };
 use certda_core::{Refusal, Request, Response};
 use futures::future::BoxFuture;
@@ -141,6 +142,11 @@ impl ServerConnection {
 
     /// Ready with `Ok` once the input is closed and every response is written.
     fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        prefetch_value(self);
+        self.registration.prefetch_flags();
+        prefetch_value(&*self.outbox);
+        prefetch_value(&*self.session);
+        self.session.prefetch_state();
         if self.registration.poll_eviction(context).is_ready() {
             return Poll::Ready(Err(io::Error::other("evicted")));
         }

@@ -116,6 +116,9 @@ pub trait Session: Send + Sync + 'static {
     /// Called whenever the connection has been polled. The owner changes when a key is proved.
     fn get_owner(&self) -> ConnectionOwner;
 
+    /// Called before the connection is polled. See [`crate::prefetch_value`].
+    fn prefetch_state(&self) {}
+
     /// Called whenever the connection has been polled. Ready if it must close to free its buffers.
     fn poll_eviction(&self, _context: &mut Context<'_>, _progress: ClientProgress) -> Poll<()> {
         Poll::Pending

@@ -10,7 +10,7 @@ use crate::validator::Validator;
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{
     ClientProgress, ConnectionOwner, Eviction, Permit, RequestMetadata, Responder, Service,
-    Session, poll_once,
+    Session, poll_once, prefetch_value,
 };
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use parking_lot::Mutex;
@@ -142,6 +142,14 @@ impl Session for ValidatorSession {
             self.validator.metrics.count_refusal(&refusal);
             Response::Refused(self.delay_refusal(refusal).await)
         })
+    }
+
+    fn prefetch_state(&self) {
+        prefetch_value(&*self.connection);
+        if let Some((account, token)) = &self.state.lock().owner {
+            prefetch_value(&**account);
+            prefetch_value(&**token);
+        }
     }
 
     fn get_owner(&self) -> ConnectionOwner {
