@@ -56,7 +56,7 @@ pub fn get_process_usage() -> (Duration, u64) {
     )
 }
 
-/// Returns free heap pages to the system. By itself glibc returns only the top of each heap, so a
+/// Returns free pages of the C heap to the system. By itself glibc returns only the top of each heap, so a
 /// process would stay as large as its largest backlog made it.
 pub fn release_free_memory() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

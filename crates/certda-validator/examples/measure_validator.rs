@@ -14,7 +14,7 @@ use futures::future::join_all;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 const SIGNERS: [ValidatorIndex; 3] = [ValidatorIndex(1), ValidatorIndex(2), ValidatorIndex(3)];
@@ -22,6 +22,8 @@ const BLOCK_BYTES: usize = 4096;
 /// For each block and core, with a margin.
 const SIGNING_TIME: Duration = Duration::from_micros(600);
 const CONNECTION_TIME: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Block {
     timestamp: Timestamp,
@@ -96,7 +98,7 @@ fn create_chain(
     blocks.collect::<Option<_>>().context("a vote is no point")
 }
 
-/// Returns the latency of each block up to the first refusal, from its timestamp.
+/// Returns the latency of each block up to the first failure, from its timestamp.
 async fn post_chain(
     transport: SharedTransport,
     blocks: Vec<Block>,
@@ -110,9 +112,13 @@ async fn post_chain(
     {
         sleep_until(to_instant(*timestamp)).await;
         for request in [preparation, proposal] {
-            if let Err(error) = transport.call(VALIDATOR, request).await {
+            while let Err(error) = transport.call(VALIDATOR, request).await {
                 eprintln!("{error}");
-                return latencies;
+                if error != Refusal::Overloaded.into() || to_instant(*timestamp).elapsed() > TIMEOUT
+                {
+                    return latencies;
+                }
+                sleep(RETRY_DELAY).await;
             }
         }
         latencies.push(to_instant(*timestamp).elapsed());

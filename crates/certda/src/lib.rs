@@ -11,3 +11,6 @@ pub mod options;
 pub mod output;
 pub mod resources;
 pub mod units;
+
+/// The binaries' global allocator. It saves a validator about 6% of its CPU. See journal/request-path.md.
+pub use mimalloc::MiMalloc as Allocator;
