@@ -41,7 +41,7 @@ at its own time. [docs/](../docs) describes the present.
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of a write on 100 machines, and the loads that break it |
 | [write-path.md](write-path.md) | The write path on one machine |
-| [request-path.md](request-path.md) | A validator's CPU for a block: AVX2 lanes, key tables, and the plan for the rest |
+| [request-path.md](request-path.md) | A validator's CPU for a block: batches that adapt to the load, the allocator, shards, and the remaining profile |
 | [performance-release-0.2.md](performance-release-0.2.md) | Figures of release 0.2.0 on one machine |
 | [performance-release-0.1.md](performance-release-0.1.md) | Performance figures of release 0.1 and earlier commits |
 | [certificate-submission.md](certificate-submission.md) | From the quorum to the submitted certificate |

@@ -2,10 +2,96 @@
 
 ## Problem
 
-With one signature check for a block, a validator still took 660 us at nominal load on an idle EPYC without AVX-512 IFMA. With 100 validators, that
-nearly saturates 32 cores.
+A block cost a validator about 350 us with AVX-512 IFMA, and only because a local network waited 32 ms for each commit. That wait was most of a
+write's latency, and an operator had to choose it. A prototype that does only the necessary work takes 170 us.
 
-Figures here are in us for a block on one validator, from a shared Intel Xeon (model 207) with a load average of 40 to 300. They come from
+## Method
+
+Figures are us for a block on one validator, on a virtual Zen 5 with IFMA and the data in memory. 25 validators share 8 cores with the writer, and 300 apps post 136 KiB
+a second each. That is the fragment size and the density of 100 validators on 32 cores, so every wake-up starts with cold caches.
+
+**The machine's load average was 50 to 500 throughout**, and one binary varied by 25% between runs. So variants ran *in one network at the same time*, on every second
+or fifth validator, and each process's CPU clock was read over 9 s. Such pairs repeat within about 2%. Compare only within a row.
+
+## What each change gains by itself
+
+| Change | Before | After | Notes |
+|---|---|---|---|
+| No futures, and adaptive batches in place of 32 ms | 357, 358 | 390, 378 | Separate runs. p50 fell from 65 and 70 ms to 36 and 39. The shorter interval alone costs 39 (below), so the rest gained about 15 |
+| Shards, heartbeats without timers, one wake-up less for a batch | 331 | 329 | Within the noise here. The shards are for many cores |
+| Prefetch of a connection's state | 295, 293 | 290, 283 | |
+| mimalloc without huge pages | 295, 293 | 281, 275 | 54 MiB resident against 63. With the prefetch, over 70 s: 326 to 309, and 71 MiB to 86 |
+| Fragments by reference until the write | | | Not timed by itself. It takes the copy and the checksum of a fragment, of any size, out of the locks |
+
+In the same period, [the lanes](bls-lanes.md) took the app's signature from 42 us to 13, and a certificate from 21 to 15. With them, the first row's result became 299 and 292 against 353 and 348.
+
+**Wrong guess:** that futures, channels and tasks were worth 100 us. The profile is flat because it consists of cache and TLB misses, which cost 0.3 to 0.5 us each under nested
+paging. A request touches about 20 objects of its connection, whether or not it has a future. With warm caches, at 8,000 blocks of 4 KiB a second on 64 connections, a block takes 166 us.
+
+### The interval between batches
+
+| Interval, ms | 0 | 8 | **16** | 22 | 32 |
+|---|---|---|---|---|---|
+| Block | 550 | 377 | **319** | 304 | 280 |
+
+One run. A write waits for two batches, so its p50 is about 1.7 intervals plus 6 ms: 33 to 40 ms at 16, and 65 at 32. 16 ms is the longest interval at which a write that needs the
+third round trip still fits in about 60 ms.
+
+A validator with cores of its own should not wait at all, so the interval needs a sign that CPU is scarce:
+
+| Sign | Verdict |
+|---|---|
+| The thread's run-queue delay | Rejected by calculation. With batches, the machine is a quarter busy, and the delay is that of waking an idle virtual core |
+| The request rate alone | It is the same on a shared machine and a dedicated one |
+| **The utilization of the CPUs that the process may use** | Chosen. `/proc/stat` is read twice a second. Its flaw: unrelated load on those CPUs also turns the wait on, and a CPU quota does not |
+
+Apps that wait for each answer must not be slowed, since waiting collects nothing from them. So the interval applies only with more active apps than a full batch has answers.
+
+## Tried, and not adopted
+
+| Attempt | Before | After | Why not |
+|---|---|---|---|
+| mimalloc with huge pages | 295, 293 | 269, 262 | 93 to 110 MiB resident after 12 s. With all processes on it, one run was no faster than glibc |
+| jemalloc, preloaded | 299, 292 | 285, 283 | mimalloc 3 gains more. Debian's mimalloc 2.0 gained only 4 to 7 |
+| glibc with huge pages | 320, 298 | 308, 293 | Needs a variable in the environment |
+| Fat LTO with one code generation unit | 354 | 341 | A release build took 7 minutes |
+| The commit on the runtime's thread | 295, 293 | 288, 284 | A stalled disk would stop reads, heartbeats and `/health` |
+
+Not built:
+
+- **A TLS record layer of our own**, which would decrypt in the read buffer. rustls copies a fragment twice, and its buffers cost about 12 us by the profile. It would have to handle key updates itself.
+  After rustls, a fragment is copied out of the record and into the aligned write buffer, and once more if its frame spans records.
+- **One owner that decides a whole batch.** The requests of a wake-up already run one after another, and Ed25519 no longer needs a batch to use the lanes.
+
+## Many cores
+
+`examples/measure_validator.rs` of `certda-validator` offers one validator blocks that are signed in advance. On 8 workers, one lock for all apps was held for about 17 us a block, and waiting for it took
+9 more. So the states are now in 16 shards. The store's maintenance takes about 35 us a block on one thread, which is the next limit, near 25,000 blocks a second.
+
+## The remaining profile
+
+Before the prefetch and mimalloc, with a load average of 100:
+
+| | us |
+|---|---|
+| Store in the background: preallocation 15, folding 14, sweeps 6, checkpoints 5, scrubbing 3, other | 55 |
+| Sockets: two sends 34, which include waking the writer; three receives 9 | 43 |
+| Allocator | 35 |
+| Vote | 33 |
+| Connections: TLS 18, decoding, admission, polling | 36 |
+| Decisions, records, the certificate queue | 26 |
+| Wake-ups and `epoll` | 15 |
+| Certificate | 16 |
+| App's signature | 15 |
+| Commit thread | 15 |
+| Periodic scans, and the append of certificates | 13 |
+| Fragment's hash | 6 |
+| Other | 24 |
+| **Total** | **332** |
+
+## Earlier: AVX2 lanes and key tables
+
+The figures of this section are in us for a block on one validator, from a shared Intel Xeon (model 207) with a load average of 40 to 300. They come from
 `scripts/bench-local` with 7 validators on 8 cores, 300 apps, 45 KiB blocks, a commit interval of 32 ms and the data in memory, for 10 to 12 s. That gives each
 validator its nominal load. "Without IFMA" is `CERTDA_DISABLE_IFMA=1`. The same binary varied by 25% from minute to minute, so pairs ran at the same
 time on separate cores where that is stated. **Nothing was measured on an EPYC.**
@@ -13,7 +99,7 @@ time on separate cores where that is stated. **Nothing was measured on an EPYC.*
 **Wrong guess:** that futures, copies, locks and wake-ups were the largest causes. Without IFMA, signatures were 391 of 630 us. No single cause among
 the rest, outside the kernel, exceeded 5 us.
 
-## What each change gains
+### What each change gains
 
 | Change | One operation, minimum | Block, before | Block, after |
 |---|---|---|---|
@@ -25,7 +111,7 @@ the rest, outside the kernel, exceeded 5 us.
 The last row's later build also had some unrelated commits. In the profiles of the third row, Ed25519 fell from 73 and 78 us to 42 and 44, and unclassified
 code, which includes the prefetches, rose by 5.
 
-### AVX2 lanes
+#### AVX2 lanes
 
 An element has fourteen limbs of 29 bits, and a vector holds four elements. A product takes 38 ns an element against blst's 42, so most of the gain
 is elsewhere: additions need no reduction, and two products share one. Fewer than three inputs go to blst. The curve code in `vector/` is compiled once
@@ -41,58 +127,17 @@ for each field, which left the IFMA arithmetic as it was reviewed, apart from tw
   so the noise would have hidden a leak. One message, which blst signs, gave 2.4 and 7.8.
 - **This backend has had no independent review**, unlike the [IFMA one](lanes-review.md).
 
-### Key tables
+#### Key tables
 
 These tables have since [moved into the lanes](bls-lanes.md#ed25519-in-the-lanes).
 
 An app's table has 128 multiples of its key, so a check takes 96 additions and 12 doublings. It computes the same cofactorless equation as aws-lc, and
 tests compare the two on components of small order, unreduced scalars and second encodings. Tables are never evicted: apps after the first 2,048 use aws-lc.
 
-## What failed
+### What failed
 
 | Attempt | Result |
 |---|---|
 | Key tables with the selected points copied first, in place of prefetches | Ed25519 fell by 31 us and copies rose by 10 to 23. Totals: 469 against 468, and 651 against 650 |
 | Four multiples of a key in dalek's precomputed multiscalar multiplication | 51 us against 45. Short scalars do not make it faster |
 | mimalloc, preloaded | Allocation and copies were 1.20 times the Ed25519 check, against 1.23. Both runs were overloaded, so this is weak evidence |
-
-## The remaining profile
-
-One run each, at different times: compare within a column.
-
-| | Without IFMA, before | Without IFMA | With IFMA |
-|---|---|---|---|
-| Vote | 297 | 212 | 63 |
-| Certificate | 116 | 103 | 34 |
-| Ed25519 | 83 | 47 | 44 |
-| Allocator, copies, page faults | 80 | 96 | 89 |
-| Sessions, admission, voting, other user code | 84 | 91 | 84 |
-| Kernel TCP | 37 | 37 | 36 |
-| tokio, wake-ups | 35 | 33 | 32 |
-| Disk | 27 | 28 | 22 |
-| Hashing | 17 | 17 | 15 |
-| Index, store | 17 | 15 | 15 |
-| TLS | 16 | 16 | 13 |
-| **Total** | **810** | **695** | **449** |
-
-The first two columns ran at the same time. In an earlier profile with call graphs, maintenance, index folding and the completion scan were about 45 us of 424.
-rustls's buffered reader caused 11 us of allocations and copies, the boxed request 5, and each other copy of the fragment 1 to 3.
-
-## Plan
-
-Gains are estimates from these profiles, unless a source is named.
-
-1. **One owner, and one batch for each wake-up** (100 to 130 us). A plain struct owns the apps' states, the accounts and the log's buffer. Connections decode
-   `Prepare`, `Propose` and `SubmitCertificate` into its inbox. One synchronous call decides all of them, appends their records, and returns the messages to sign and the
-   replies with their log positions. Requests that must wait, for a quota, a predecessor or a read, keep today's futures. This removes `signing.rs`, the waiters of
-   `group_commit.rs`, the `order` mutex and the boxed futures. One table keyed by the connection's app index replaces the five or so map lookups of a request. For more cores,
-   shard the owner by app, over one log.
-2. **Adaptive batches.** Start a commit at once if the last batch had one app. Otherwise wait for a multiple of the thread's recent run-queue delay, up to 32 ms. A validator with
-   its own core then never waits, and `localnet` needs no setting. Close a batch at a multiple of the lane count where possible: a remainder of one or two votes costs 1.4 times as much.
-3. **One memory pool** (20 to 30 us). A frame takes one buffer, which is its permit. rustls's unbuffered API decrypts in it, the fragment is a slice of it, and the log encodes
-   straight into its aligned write buffer. That leaves one copy of the five or six.
-4. **The writer sends the two square roots of the vote's hash** (30 us without IFMA). They are a quarter of a vote, the validator checks each with a few products, and
-   one writer replaces 100 validators' work. This changes the wire format.
-5. **Certificates** (40 to 80 us without IFMA, by the prototype). Verify them only when something reads them, which needs a review against S6. Short of that, batches of 1.5 s would
-   save about 15 us, but bring late certificates nearer to the completion timeout.
-6. **Ed25519 in the batch** (4 us): the checks of one batch share the inversion that encodes `R`.
