@@ -503,3 +503,27 @@ async fn a_liar_stores_no_proof_about_a_blob_that_the_thief_made_up() {
     }
     finish_test(&world);
 }
+
+/// The three locks also stand for a discarded fourth, which may be a lost vote.
+#[tokio::test(start_paused = true)]
+async fn at_a_saturated_sequence_a_peer_with_any_binding_lock_refutes_none() {
+    let world = start_small_network(None).await;
+    let app = create_app(&world);
+    let locks = [(); 4].map(|()| {
+        let draft = app.create_draft(None, true);
+        let ProposalBody::State(proposal) = app.sign_header(&draft, world.read_true_time()) else {
+            panic!("expected a state's proposal");
+        };
+        let kind = LockKind::Loss;
+        Lock { proposal, kind }
+    });
+    let create_state = |locks: &[Lock]| AppState {
+        locks: locks.iter().cloned().collect(),
+        ..AppState::EMPTY
+    };
+    let (header, peer) = (locks[0].header(), create_state(&locks[3..]));
+    assert!(create_state(&locks[..1]).is_lock_refuted_by(header, &peer));
+    assert!(!create_state(&locks[..3]).is_lock_refuted_by(header, &peer));
+    assert!(create_state(&locks[..3]).is_lock_refuted_by(header, &AppState::EMPTY));
+    finish_test(&world);
+}
