@@ -150,6 +150,15 @@ within that wait, which a write observes whether or not it waits. The figures ar
 | Round trip of 4 ms, and 20 ms for two validators | 24 | 12 |
 | Round trip of 100 ms, a validator that is late at times | up to 400 | at most 325 |
 
+With 25 validators, 60 apps and 128 KiB blocks, in turn, and the fault present from the start. No write failed.
+
+| | p50, ms | p99, ms | Writer, ms a block |
+|---|---|---|---|
+| No fault | 9.4, 8.6, 10.6 | 21, 19, 23 | 4.2, 4.2, 4.8 |
+| 8 killed | 10.8, 9.3, 7.3 | 31, 21, 16 | 3.9, 4.1, 3.8 |
+| 8 paused | 9.6, 11.2 | 19, 23 | 3.9, 3.9 |
+| Two calls, no fault | 13.1, 9.2 | 40, 17 | 4.9, 4.5 |
+
 ### Bytes
 
 The TCP payload for one validator of 100 and a block of 512 KiB, from `ss`. A frame's header and its TLS record add 42 bytes to each request.
