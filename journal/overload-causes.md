@@ -42,3 +42,18 @@ and peers' requests were 4.6% of the received bytes. With writers that abandoned
 - **A longer timeout does not lower the rate** at which abandoned writes are completed, and only delays the first. While the extension is 10 s or more,
   all validators together now examine one overdue vote a second. Votes that a recovering peer awaits are exempt, and an app's limit of overdue votes still applies.
   In the simulation, 100 abandoned uploads were all completed within a backlog before; now one is every 2 s, and the rest follow its end.
+
+## With these changes and the writer's later margins
+
+The first setup, with runs of 12 to 30 s. The load average reached 340 in the later runs, so they understate the result.
+
+| Blocks a second, by offered load | About the capacity | 2x | 10x |
+|---|---|---|---|
+| `post_block` | 592 | Not run | 365 |
+| Two calls | 396 | 402 | 144 |
+
+At 2,400 a second for 20 s, 14,963 and 11,274 blocks were certified, against 299 two-call blocks before. **At 10x the goodput still falls below 90%.**
+Tens of thousands of calls then timed out, and we did not separate the load generator's own saturation from the writers'. Peers' bytes were under 0.4% in all of these runs.
+
+The 31 validators certified 5,440 blocks against 2,802, with 6 completions. Peers' frames were still 2.0% of the received bytes. In the run before, only 15% of one validator's
+bytes from peers were logged as decoded requests, so the rest may be padding that keeps TCP's window open. That is not verified, and it is part of all three percentages.
