@@ -21,7 +21,7 @@ or fifth validator, and each process's CPU clock was read over 9 s. Such pairs r
 | Shards, heartbeats without timers, one wake-up less for a batch | 331 | 329 | Within the noise here. The shards are for many cores |
 | Prefetch of a connection's state | 295, 293 | 290, 283 | |
 | mimalloc without huge pages | 295, 293 | 281, 275 | 54 MiB resident against 63. With the prefetch, over 70 s: 326 to 309, and 71 MiB to 86 |
-| Fragments by reference until the write | | | Not timed by itself. It takes the copy and the checksum of a fragment, of any size, out of the locks |
+| Fragments by reference until the write | | | Not timed by itself. It saves one copy, or two if the frame spans TLS records, and takes the checksum out of the locks |
 
 In the same period, [the lanes](bls-lanes.md) took the app's signature from 42 us to 13, and a certificate from 21 to 15. With them, the first row's result became 299 and 292 against 353 and 348.
 
@@ -60,16 +60,19 @@ Apps that wait for each answer must not be slowed, since waiting collects nothin
 Not built:
 
 - **A TLS record layer of our own**, which would decrypt in the read buffer. rustls copies a fragment twice, and its buffers cost about 12 us by the profile. It would have to handle key updates itself.
-  After rustls, a fragment is copied out of the record and into the aligned write buffer, and once more if its frame spans records.
+  After rustls, a fragment is copied once out of its records, and then into the aligned write buffer.
 - **One owner that decides a whole batch.** The requests of a wake-up already run one after another, and Ed25519 no longer needs a batch to use the lanes.
 
 ## Many cores
 
 `examples/measure_validator.rs` of `certda-validator` offers one validator blocks that are signed in advance. On 8 workers, one lock for all apps was held for about 17 us a block, and waiting for it took
-9 more. So the states are now in 16 shards. The store's maintenance takes about 35 us a block on one thread, which is the next limit, near 25,000 blocks a second.
+9 more. So the states are now in 16 shards, and the wait fell to about 2 us. Both figures are estimates from profiles. The store's maintenance takes about 35 us a block on one thread,
+which by calculation is the next limit, near 25,000 blocks a second. With a load average over 200, 8 workers reached only 11,000 a second with and without the shards, and the store's
+backlog limit refused the rest. That run must be repeated on an idle machine.
 
 ## The remaining profile
 
+One run with 100 validators and all changes took 271 us, with a load average of 250 and so a backlog.
 Before the prefetch and mimalloc, with a load average of 100:
 
 | | us |

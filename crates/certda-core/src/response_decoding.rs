@@ -35,15 +35,20 @@ fn decode_answer(payload: &Bytes, input: &mut &[u8]) -> Option<FragmentAnswer> {
         return FragmentAnswer::deserialize(input).ok();
     };
     *input = fields;
+    decode_fragment(payload, input).map(FragmentAnswer::Found)
+}
+
+/// Consumes a fragment from `input`, which is a part of `payload`.
+pub(crate) fn decode_fragment(payload: &Bytes, input: &mut &[u8]) -> Option<Fragment> {
     let (header, index) = BorshDeserialize::deserialize(input).ok()?;
     let merkle_path = deserialize_list::<MAX_MERKLE_PATH_LENGTH, _, _>(input).ok()?;
     let length = u32::deserialize(input).ok()? as usize;
-    Some(FragmentAnswer::Found(Fragment {
+    Some(Fragment {
         header,
         index,
         merkle_path,
         data: payload.slice_ref(input.split_off(..length)?),
-    }))
+    })
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! Holds a client to its request headers, so that admission can trust one before it reads the payload.
 
 use crate::{AppIndex, RequestHeader, RequestMetadata, classify_request};
-use certda_core::{AppId, Refusal, Request, decode};
+use certda_core::{AppId, Refusal, Request, decode, decode_request};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// The apps that have proved their keys on one connection. Each has one index, so the session's
@@ -31,10 +32,14 @@ impl AppTable {
     pub fn decode_request(
         &self,
         header: &RequestHeader,
-        payload: &[u8],
+        payload: Cow<'_, [u8]>,
     ) -> Result<Request, Refusal> {
         let create_refusal = |cause| Refusal::MalformedRequest { cause };
-        let request = decode(payload).map_err(|error| create_refusal(error.to_string()))?;
+        let request = match payload {
+            Cow::Borrowed(bytes) => decode(bytes),
+            Cow::Owned(bytes) => decode_request(&bytes.into()),
+        };
+        let request = request.map_err(|error| create_refusal(error.to_string()))?;
         self.check_header(header, &request)
             .map_err(create_refusal)?;
         Ok(request)

@@ -277,8 +277,7 @@ impl ServerConnection {
                 }
             }
             Some(FrameEvent::Payload(header, payload)) => {
-                let request = self.apps.decode_request(&header, &payload);
-                drop(payload);
+                let request = self.apps.decode_request(&header, payload);
                 self.start_request(header, request);
             }
             None => {}
