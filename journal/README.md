@@ -23,7 +23,7 @@ at its own time. [docs/](../docs) describes the present.
 | [current-heads.md](current-heads.md) | Current heads (S17) |
 | [signatures.md](signatures.md) | Signatures: scheme, batching and aggregation |
 | [bls-lanes.md](bls-lanes.md) | BLS and Ed25519 arithmetic in vector lanes |
-| [lanes-review.md](lanes-review.md) | An independent review of signing in the lanes |
+| [lanes-review.md](lanes-review.md) | Independent reviews of the arithmetic in the lanes |
 | [codec.md](codec.md) | The erasure codec |
 | [range-proofs.md](range-proofs.md) | Proving a byte range of a block |
 | [evm-verifier.md](evm-verifier.md) | Verifying and settling on an EVM chain |

@@ -178,7 +178,7 @@ With `experiments/signatures`, old and new at the same time on two cores, which 
 | One in four lacks a signer | 34, 30 | 26, 28 | 105, 85 | 93, 63 |
 | Each lacks 33 of 100 | 51, 51 | **63, 63** | 184, 178 | 130, 118 |
 
-The loss in the last row is unexplained. With 128 certificates it appeared in the full benchmark too, and not when that case ran alone (63.7 against 64.3).
+The loss in the last row was [probably noise](#third-round-unequal-bitmaps). With 128 certificates it appeared in the full benchmark too, and not when that case ran alone (63.7 against 64.3).
 Without IFMA, unequal bitmaps remain the largest cost: each takes 90 us for a Miller loop in blst, and 40 us for its weight.
 
 The aggregator now checks late votes together with the accepted ones. When all have voted, that is the total key with its cached lines, which saves 60 us and a sum of keys. It was not timed.
@@ -201,7 +201,7 @@ without lanes now has no tables, and calls aws-lc. The equation, and so the set 
 
 ### Checks of the second round
 
-The author made these. **The new arithmetic has had no independent review.**
+The author made these. An [independent review](lanes-review.md#the-second-review) followed.
 
 - **Differential,** for each backend: 2,124,840 signatures under 250,000 keys equal blst's, with right, wrong and absent hints. 2,000,000 Ed25519 results equal dalek's, with keys
   that have components of small order. Every hint with one bit changed is refused, as are the three other sums of roots.
@@ -211,9 +211,47 @@ The author made these. **The new arithmetic has had no independent review.**
 - **Timing.** Welch's t, with the deliberate leak in parentheses: IFMA 2.4 (68) for one vote and 0.7 (18) for eight; AVX2 2.2 (27) and 1.5 (3.1). **The last one fails on its
   control, as in the first round,** so it shows nothing and must be repeated on an idle machine.
 
+## Third round: unequal bitmaps
+
+With slow or dead validators nearly every bitmap differs. A batch then needs a weighted message for each bitmap, a sum of those for each absent validator, and a Miller loop for each.
+Times are us for one certificate, with cached hashes and hints, from `cargo run --release --bin bitmaps` in `experiments/signatures`. Each is the range of the minima of four
+alternating runs on the EPYC, at a load average of 200 to 450.
+
+**The loss from 51 to 63 us did not reproduce.** Just before and after the shared subgroup check, that case took 41 to 43 and 39 to 41 us alone. In the full benchmark it took 51 and 82 us
+before, and 53 and 55 us after. So one binary varies by more than the loss.
+
+| 256 that each lack 33 of 100, with a switch for each change | IFMA | AVX2 |
+|---|---|---|
+| None | 40 to 47 | 107 to 112 |
+| Only the absent validators' sums in buckets | 27 to 35 | 103 to 134 |
+| Only a Miller loop in each lane | 35 to 42 | 94 to 120 |
+| Only the weights in AVX2 lanes | | 87 to 93 |
+| All | 25 to 30 | 65 to 66 |
+
+- **Buckets.** The 100 sums took 33 additions a point in blst, and several inversions each. Now a window of validators sorts the points by who is absent, which leaves about 19 additions, in the lanes.
+- **Normalized lines.** A validator's cached lines are divided by their first coefficient. A line then takes 18 sums of two products, with one pairing in each lane. Each lane needs its own squarings.
+- **Weights.** The tables of IFMA now compile for AVX2 too. From 32 terms on, a sum is no faster than in blst.
+- **The plan** asks the backend for the cost of each kind of loop. One ratio for all CPUs chose a loop for each bitmap too often.
+
+| Batch | IFMA, before | Now | AVX2, before | Now |
+|---|---|---|---|---|
+| 256, all signed | 11 to 13 | 11 to 14 | 26 to 33 | 26 to 33 |
+| 256 that lack 1 of 100 | 28 to 34 | 21 to 25 | 85 to 119 | 57 to 73 |
+| 256 that lack 4 of 20 | 21 to 25 | 19 to 22 | 69 to 100 | 48 to 52 |
+| 256 that lack 16 of 33 | 27 to 33 | 21 to 27 | 80 to 117 | 53 to 55 |
+| 256 that lack 33 of 100 | 44 to 56 | 27 to 33 | 114 to 147 | 76 to 79 |
+| 64 of those | 102 to 119 | 54 to 68 | 252 to 343 | 162 to 187 |
+| 16 of those | 155 to 200 | 160 to 207 | 290 to 400 | 275 to 280 |
+
+By calculation, a key's first use takes about 30 us more, and the self-test 1 to 2 ms more.
+
+**Wrong guess:** that 12 loops would repay the squarings. With IFMA, 16 certificates that lack one signer each went from 56 to 76 us. The lanes now start at four vectors.
+
+Not built: weights with Jacobian formulas and Eisenstein digits take 760 products for 830 by calculation, and have exceptional cases.
+
 ## Cost of each operation
 
-These figures precede the second round, whose tables have the ones that changed.
+These figures precede the second and third rounds, whose tables have the ones that changed.
 Measured for 100 validators on one core of an AMD EPYC (Zen 5) virtual machine that was running other jobs, with
 `cargo run --release` in `experiments/signatures` and `experiments/bls-lanes`. Each figure is the range of the
 minimum times of two or three runs. Batches have cached message hashes, and their times are for one certificate.

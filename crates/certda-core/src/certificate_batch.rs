@@ -8,7 +8,7 @@
 
 use crate::bls::{
     Bisection, G1Point, Pair, Residual, SubgroupResult, check_weighted_points, compute_missing,
-    decode_signatures, find_invalid_items, generate_weights, hash_messages,
+    decode_signatures, find_invalid_items, generate_weights, get_backend, hash_messages,
 };
 use crate::{
     Certificate, CertificateError, Committee, Network, PointError, SignatureHint, SignerBitmap,
@@ -16,11 +16,6 @@ use crate::{
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-
-/// The relative time of a Miller loop with one validator's key, whose lines are cached.
-const CACHED_KEY_LOOP_COST: usize = 3;
-/// The same with a sum of keys, which is computed and prepared each time.
-const SUMMED_KEY_LOOP_COST: usize = 5;
 
 /// A certificate to check, with its hashed message if the caller already has it.
 pub struct BatchItem {
@@ -244,27 +239,24 @@ fn pair_by_non_signer<'a>(
                 .push(validator);
         }
     }
-    let correction_cost: usize = (validators_by_absences.values())
-        .map(|validators| match validators.len() {
-            1 => CACHED_KEY_LOOP_COST,
-            _ => SUMMED_KEY_LOOP_COST,
-        })
-        .sum();
-    if CACHED_KEY_LOOP_COST + correction_cost >= groups.len() * SUMMED_KEY_LOOP_COST {
+    // Only a single validator's key has cached lines.
+    let cached_count = (validators_by_absences.values())
+        .filter(|validators| validators.len() == 1)
+        .count();
+    let (backend, summed_count) = (get_backend(), validators_by_absences.len() - cached_count);
+    if backend.estimate_pairing_cost(cached_count + 1, summed_count)
+        >= backend.estimate_pairing_cost(0, groups.len())
+    {
         return None;
     }
-    let keys = committee.vote_keys();
-    let all_messages = G1Point::sum(groups.iter().map(|group| group.message_sum));
-    let corrections = validators_by_absences
-        .into_iter()
-        .map(|(absences, validators)| {
-            let messages =
-                G1Point::sum(absences.into_iter().map(|index| groups[index].message_sum));
-            (messages.negate(), keys.prepare_sum(&validators))
-        });
-    Some(
-        corrections
-            .chain([(all_messages, Cow::Borrowed(keys.total()))])
-            .collect(),
-    )
+    let (keys, all_groups) = (committee.vote_keys(), Vec::from_iter(0..groups.len()));
+    let subsets = validators_by_absences.keys().chain([&all_groups]);
+    let mut sums = G1Point::sum_subsets(
+        groups.iter().map(|group| group.message_sum),
+        &Vec::from_iter(subsets.map(Vec::as_slice)),
+    );
+    let total = (sums.pop()?, Cow::Borrowed(keys.total()));
+    let corrections = (sums.iter().zip(validators_by_absences.values()))
+        .map(|(messages, validators)| (messages.negate(), keys.prepare_sum(validators)));
+    Some(corrections.chain([total]).collect())
 }

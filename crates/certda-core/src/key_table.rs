@@ -112,6 +112,41 @@ pub(crate) mod tests {
         }
     }
 
+    /// All of points of small order: `y` is `p` or `p + 1`, or `x` is zero with the sign bit.
+    fn list_second_encodings() -> [[u8; 32]; 6] {
+        [
+            (0xed, 0xff, 0x7f),
+            (0xed, 0xff, 0xff),
+            (0xee, 0xff, 0x7f),
+            (0xee, 0xff, 0xff),
+            (0xec, 0xff, 0xff),
+            (0x01, 0x00, 0x80),
+        ]
+        .map(|(lowest_byte, filler, highest_byte)| {
+            let mut bytes = [filler; 32];
+            (bytes[0], bytes[31]) = (lowest_byte, highest_byte);
+            bytes
+        })
+    }
+
+    /// Under the identity as the key, `(sB, s)` satisfies the equation for every `s`.
+    #[test]
+    fn only_scalars_below_the_group_order_are_valid() {
+        let _guard = TEST_LOCK.lock();
+        let table = KeyTable::new(Ed25519PublicKey(EdwardsPoint::default().compress().0)).unwrap();
+        let check_scalar = |s| {
+            let r = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(s)).compress();
+            compare_results(&table, b"message", [r.0, s])
+        };
+        let largest = (-Scalar::ONE).to_bytes();
+        assert!(check_scalar([0; 32]) && check_scalar(largest));
+        for (index, addend) in [(0, 1), (0, 2), (16, 1), (31, 0x10), (31, 0x40), (31, 0x80)] {
+            let mut s = largest;
+            s[index] += addend;
+            assert!(!check_scalar(s), "byte {index} plus {addend}");
+        }
+    }
+
     /// Implementations of Ed25519 differ on these, and an app can produce them with its own key.
     #[test]
     fn components_of_small_order_give_the_results_of_the_plain_check() {
@@ -129,10 +164,8 @@ pub(crate) mod tests {
         let mut result_counts = [0; 2];
         for (secret, key) in generate_scalars() {
             let table = KeyTable::new(Ed25519PublicKey(key)).unwrap();
-            // The last `R` is a second encoding of the identity.
-            let mut negated_identity = EdwardsPoint::default().compress().0;
-            negated_identity[31] |= 0x80;
-            for (nonce, r) in generate_scalars().chain([(Scalar::ZERO, negated_identity)]) {
+            let second_encodings = list_second_encodings().map(|r| (Scalar::ZERO, r));
+            for (nonce, r) in generate_scalars().chain(second_encodings) {
                 for message in [[0], [1], [2], [3]] {
                     let s = nonce + secret * compute_challenge(&r, table.key, &message);
                     let is_valid = compare_results(&table, &message, [r, s.to_bytes()]);
@@ -149,16 +182,9 @@ pub(crate) mod tests {
     #[test]
     fn a_second_encoding_of_a_point_has_no_table() {
         let _guard = TEST_LOCK.lock();
-        for digits in [
-            "0100000000000000000000000000000000000000000000000000000000000080",
-            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        ] {
-            assert!(
-                KeyTable::new(digits.parse().unwrap())
-                    .unwrap()
-                    .multiples
-                    .is_none()
-            );
+        for key in list_second_encodings().map(Ed25519PublicKey) {
+            assert!(KeyTable::new(key).unwrap().multiples.is_none(), "{key}");
+            assert!(key.check_order().is_err(), "{key}");
         }
     }
 

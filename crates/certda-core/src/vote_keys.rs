@@ -78,12 +78,13 @@ impl VoteKeys {
 
     /// [`Self::sum_keys`], prepared for a pairing.
     pub fn prepare_sum(&self, validators: &[ValidatorIndex]) -> Cow<'_, PreparedG2Point> {
-        let prepare = || PreparedG2Point::new(self.sum_keys(validators.iter().copied()));
+        let sum_keys = || self.sum_keys(validators.iter().copied());
         match validators {
             [validator] => {
+                let prepare = || PreparedG2Point::new_normalized(sum_keys());
                 Cow::Borrowed(self.prepared_keys[validator.to_usize()].get_or_init(prepare))
             }
-            _ => Cow::Owned(prepare()),
+            _ => Cow::Owned(PreparedG2Point::new(sum_keys())),
         }
     }
 

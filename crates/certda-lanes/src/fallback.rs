@@ -2,8 +2,10 @@
 //!
 //! Every blst type is plain data that is valid for any bit pattern, and no function keeps a pointer.
 
+use crate::arena::{Arena, Handle};
 use crate::element::{Element, invert_elements};
-use crate::ternary::{Arena, DigitSums, Handle};
+use crate::subsets::sum_subsets;
+use crate::ternary::DigitSums;
 use crate::{Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint};
 use blst::min_sig::{SecretKey, Signature};
 use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_p1, blst_scalar};
@@ -12,6 +14,8 @@ use std::sync::LazyLock;
 
 const SCALAR_BITS: usize = 255;
 const HALF_WEIGHT_BITS: usize = u64::BITS as usize;
+/// Exceeds the stack that [`sign_without_hints`] uses. A test fails if it does not.
+const SIGNING_STACK_BYTES: usize = 32 << 10;
 /// A cube root of unity in the base field. Multiplying `x` by it multiplies a point by `lambda`.
 static BETA: LazyLock<Element> = LazyLock::new(|| {
     Element::from_words([
@@ -41,9 +45,10 @@ impl Backend for Blst {
         domain: &[u8],
         key: &SecretKey,
     ) -> Vec<SignedMessage> {
-        // blst's map takes no hint.
-        let inputs = (messages.iter()).map(|(message, _)| expand_message(message, domain));
-        convert_signed_messages(inputs.map(|input| sign_input(&input, key.into())).collect())
+        let signed = sign_without_hints(messages, domain, key.into());
+        // blst leaves intermediate values that depend on the key in its frames.
+        zeroize::zeroize_stack::<SIGNING_STACK_BYTES>();
+        signed
     }
 
     fn decompress_points(&self, encodings: &[[u8; 48]]) -> Vec<Result<Point, BLST_ERROR>> {
@@ -54,6 +59,10 @@ impl Backend for Blst {
         // SAFETY: the argument is a reference.
         let check_point = |point: &Point| unsafe { blst::blst_p1_affine_in_g1(point) };
         points.iter().map(check_point).collect()
+    }
+
+    fn sum_subsets(&self, points: &[Point], subsets: &[&[usize]]) -> Vec<Point> {
+        sum_subsets(points, subsets, BlstArena::default())
     }
 
     fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
@@ -76,7 +85,11 @@ impl Backend for Blst {
     }
 
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
-        crate::lines::multiply_pairings(factors)
+        crate::lines::multiply_pairings(factors, None)
+    }
+
+    fn estimate_pairing_cost(&self, normalized_count: usize, new_count: usize) -> usize {
+        90 * normalized_count + 190 * new_count
     }
 }
 
@@ -139,6 +152,17 @@ pub fn expand_message(message: &[u8], domain: &[u8]) -> [u8; 128] {
         );
     }
     bytes
+}
+
+/// blst's map takes no hint. Never inlined, so that its frame lies in the stack that the caller zeroizes.
+#[inline(never)]
+fn sign_without_hints(
+    messages: &[HintedMessage],
+    domain: &[u8],
+    key: &blst_scalar,
+) -> Vec<SignedMessage> {
+    let inputs = (messages.iter()).map(|(message, _)| expand_message(message, domain));
+    convert_signed_messages(inputs.map(|input| sign_input(&input, key)).collect())
 }
 
 /// Returns the hash and its signature.

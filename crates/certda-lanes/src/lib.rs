@@ -5,6 +5,7 @@
 //! The secret key is used only by [`Backend::sign_messages`], with no branch or memory address
 //! that depends on it. Messages, and the number of inputs, are public.
 
+mod arena;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg_attr(
@@ -25,6 +26,7 @@ mod ifma;
 mod key_digits;
 mod lines;
 mod self_test;
+mod subsets;
 mod ternary;
 
 pub use edwards::{EdwardsBackend, EdwardsTable};
@@ -105,6 +107,9 @@ pub trait Backend: Sync {
     /// Returns the weighted sum of each group.
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point>;
 
+    /// Returns the sum of each subset, which lists distinct indexes of `points`.
+    fn sum_subsets(&self, points: &[Point], subsets: &[&[usize]]) -> Vec<Point>;
+
     /// The step of [`Self::sum_and_check_subgroup`] that differs between backends.
     #[doc(hidden)]
     fn sum_digits(&self, terms: &[WeightedPoint]) -> ternary::DigitSums;
@@ -124,6 +129,10 @@ pub trait Backend: Sync {
 
     /// Returns the product of the pairings, after the final exponentiation.
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12;
+
+    /// The relative time of Miller loops with `normalized_count` keys that have normalized lines, and
+    /// `new_count` that must first be summed and prepared. The unit is about a microsecond.
+    fn estimate_pairing_cost(&self, normalized_count: usize, new_count: usize) -> usize;
 }
 
 pub const BLST_BACKEND: &dyn Backend = &fallback::Blst;

@@ -5,13 +5,17 @@
 //! pinned, and tested against blst's own loop.
 
 use crate::Point;
+use crate::element::{Element, invert_elements};
 use blst::{blst_fp, blst_fp6, blst_fp12, blst_p2_affine};
 
 pub const LINE_COUNT: usize = 68;
 
 /// The part of a Miller loop that depends only on the G2 point. It takes 19 KiB.
 #[derive(Clone, Debug)]
-pub struct Lines(Box<[blst_fp6; LINE_COUNT]>);
+pub struct Lines {
+    lines: Box<[blst_fp6; LINE_COUNT]>,
+    is_normalized: bool,
+}
 
 /// A finite point of G1, and the lines that it is paired with.
 pub type PairingFactor<'a> = (Point, &'a Lines);
@@ -22,11 +26,40 @@ impl Lines {
         let mut lines = Box::new([blst_fp6::default(); LINE_COUNT]);
         // SAFETY: blst writes exactly `LINE_COUNT` lines.
         unsafe { blst::blst_precompute_lines(lines.as_mut_ptr(), point) };
-        Self(lines)
+        Self {
+            lines,
+            is_normalized: false,
+        }
+    }
+
+    /// Divides each line by its first coefficient, which changes no pairing. That takes half the time
+    /// of [`Self::new`], and halves the time of a Miller loop among many.
+    pub fn normalize(&mut self) {
+        let get_divisor = |line: &blst_fp6| line.fp2[0].fp.map(Element);
+        let compute_norm = |[real, imaginary]: [Element; 2]| real.square() + imaginary.square();
+        let mut norms = Vec::from_iter(self.lines.iter().map(get_divisor).map(compute_norm));
+        // No point of G2 with such a line is known.
+        if norms.iter().any(|norm| norm.is_zero()) {
+            return;
+        }
+        invert_elements(&mut norms);
+        for (line, inverse_norm) in self.lines.iter_mut().zip(norms) {
+            let [c, d] = get_divisor(line).map(|part| part * inverse_norm);
+            for coefficient in &mut line.fp2 {
+                let [a, b] = coefficient.fp.map(Element);
+                coefficient.fp = [(a * c + b * d).0, (b * c - a * d).0];
+            }
+        }
+        self.is_normalized = true;
+    }
+
+    /// Whether the first coefficient of every line is 1.
+    pub fn is_normalized(&self) -> bool {
+        self.is_normalized
     }
 
     pub(crate) fn get_line(&self, index: usize) -> &blst_fp6 {
-        &self.0[index]
+        &self.lines[index]
     }
 }
 
@@ -36,7 +69,7 @@ pub fn is_squared_before(line_index: usize) -> bool {
 }
 
 /// `-2x` and `2y`, by which blst scales a line's second and third coefficient.
-fn compute_scales(point: &Point) -> [blst_fp; 2] {
+pub fn compute_scales(point: &Point) -> [blst_fp; 2] {
     let [mut double_x, mut x_scale, mut y_scale] = [blst_fp::default(); 3];
     // SAFETY: all pointers are references.
     unsafe {
@@ -58,7 +91,11 @@ fn scale_line(mut line: blst_fp6, scales: &[blst_fp; 2]) -> blst_fp6 {
     line
 }
 
-pub fn multiply_pairings(factors: &[PairingFactor]) -> blst_fp12 {
+/// `partial_product` is the result of further Miller loops, before the conjugation.
+pub fn multiply_pairings(
+    factors: &[PairingFactor],
+    partial_product: Option<blst_fp12>,
+) -> blst_fp12 {
     let scales: Vec<_> = (factors.iter().map(|(point, _)| compute_scales(point))).collect();
     // The default is 1.
     let mut product = blst_fp12::default();
@@ -73,6 +110,9 @@ pub fn multiply_pairings(factors: &[PairingFactor]) -> blst_fp12 {
                 let line = scale_line(*lines.get_line(line_index), scales);
                 blst::blst_fp12_mul_by_xy00z0(pointer, pointer, &line);
             }
+        }
+        if let Some(partial_product) = partial_product {
+            blst::blst_fp12_mul(pointer, pointer, &partial_product);
         }
         // The curve's parameter is negative.
         blst::blst_fp12_conjugate(pointer);

@@ -1,4 +1,4 @@
-//! A known-answer test of every operation, in every lane. It takes about three milliseconds.
+//! A known-answer test of every operation, in every lane. It takes about five milliseconds.
 
 use crate::edwards::{BASE_POINT, EdwardsBackend};
 use crate::{Backend, Lines, compute_root_hint};
@@ -9,8 +9,8 @@ const DOMAIN: &[u8] = b"self-test";
 const MESSAGE_COUNT: u8 = 10;
 /// The result of [`compute_checksum`] with blst.
 const EXPECTED_CHECKSUM: [u8; 32] = [
-    0xb1, 0x69, 0x1f, 0x42, 0x17, 0xf7, 0x5e, 0xed, 0x57, 0x1a, 0x0d, 0x79, 0xa5, 0x62, 0x78, 0xbc,
-    0x5e, 0x73, 0x09, 0x80, 0xab, 0x48, 0x43, 0x23, 0x40, 0x34, 0x57, 0x16, 0x40, 0xd0, 0x23, 0x95,
+    0x87, 0x40, 0x93, 0xa4, 0x2c, 0x1b, 0x13, 0xac, 0x3d, 0x6a, 0x25, 0xc8, 0x3f, 0x9c, 0x19, 0x94,
+    0xb1, 0x53, 0x73, 0xa8, 0xa7, 0x2e, 0xda, 0xcd, 0xc9, 0x76, 0x11, 0xba, 0xb3, 0x61, 0xd4, 0x58,
 ];
 
 pub fn run_self_test(backend: &dyn Backend) -> bool {
@@ -47,17 +47,24 @@ fn compute_checksum(backend: &dyn Backend) -> Option<[u8; 32]> {
     let mut points = points.ok()?;
     let terms: Vec<_> = (u128::MAX / 7..).zip(points.iter().copied()).collect();
     let sum = *backend.sum_weighted(&[&terms]).first()?;
+    let mut sums = backend.sum_subsets(&points, &[&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], &[1, 4, 9]]);
+    sums.extend([sum, backend.sum_digits(&terms).combine()]);
     // The compressed point with `x = 4` is on the curve and outside G1.
     let mut outside = [0; 48];
     (outside[0], outside[47]) = (0x80, 4);
     *points.first_mut()? = Signature::uncompress(&outside).ok()?.into();
 
     let mut output = encodings.into_flattened();
-    output.extend(Signature::from(sum).compress());
+    output.extend(sums.iter().flat_map(|sum| Signature::from(*sum).compress()));
     output.extend(backend.check_subgroup(&points).into_iter().map(u8::from));
     // SAFETY: the constant is initialized at compile time and never written.
     let lines = Lines::new(&unsafe { blst::BLS12_381_G2 });
-    output.extend(backend.multiply_pairings(&[(sum, &lines)]).to_bendian());
+    let mut normalized = lines.clone();
+    normalized.normalize();
+    // Fewer factors with normalized lines would not get a lane each.
+    let factors = (points[1..].iter().cycle().take(32)).map(|point| (*point, &normalized));
+    let factors = Vec::from_iter(factors.chain([(sum, &lines)]));
+    output.extend(backend.multiply_pairings(&factors).to_bendian());
     let mut checksum = [0; 32];
     // SAFETY: blst writes 32 bytes, and the input's pointer comes with its length.
     unsafe { blst::blst_sha256(checksum.as_mut_ptr(), output.as_ptr(), output.len()) };

@@ -4,6 +4,7 @@
 //! This module plans the additions, with buckets. An [`Arena`] makes them, many at a time, so that
 //! they share an inversion. All inputs are public.
 
+use crate::arena::{Arena, Handle, Lists, export_sums};
 use crate::fallback::{convert_to_affine, multiply_by_lambda};
 use crate::{Point, WeightedPoint};
 use blst::blst_p1;
@@ -11,36 +12,6 @@ use blst::blst_p1;
 /// 41 balanced digits end just below 2^64.
 const HALF_DIGIT_COUNT: usize = 42;
 const DIGIT_COUNT: usize = 2 * HALF_DIGIT_COUNT;
-
-/// A finite point of an [`Arena`], or its negation.
-#[derive(Clone, Copy)]
-pub struct Handle {
-    pub index: usize,
-    pub is_negated: bool,
-}
-
-impl Handle {
-    pub fn new(index: usize) -> Self {
-        Self {
-            index,
-            is_negated: false,
-        }
-    }
-
-    fn negate_if(self, condition: bool) -> Self {
-        let is_negated = self.is_negated != condition;
-        Self { is_negated, ..self }
-    }
-}
-
-/// Holds points in a backend's representation.
-pub trait Arena {
-    /// Called first, and once. `points[i]` gets the index `i`. About `addition_count` sums follow.
-    fn import_points(&mut self, points: &[Point], addition_count: usize);
-    /// Returns the sum of each pair. `None` is infinity.
-    fn add_pairs(&mut self, pairs: &[[Handle; 2]]) -> Vec<Option<Handle>>;
-    fn export_points(&self, handles: &[Handle]) -> Vec<Point>;
-}
 
 /// For each digit, the sum of the points times that digit of their weights. The low halves' digits
 /// come first, little-endian.
@@ -89,16 +60,7 @@ impl DigitSums {
             }
             (buckets, bucket_count) = (lists.sum_lists(&mut arena), power / 2);
         }
-        let mut lists = Lists::default();
-        for terms in digit_terms.drain(..DIGIT_COUNT) {
-            lists.push_list(terms);
-        }
-        let sums = lists.sum_lists(&mut arena);
-        let handles = Vec::from_iter(sums.iter().flatten().copied());
-        let mut points = arena.export_points(&handles).into_iter();
-        let get_point =
-            |sum: &Option<_>| sum.and_then(|_: Handle| points.next()).unwrap_or_default();
-        Self(sums.iter().map(get_point).collect())
+        Self(export_sums(digit_terms.drain(..DIGIT_COUNT), &mut arena))
     }
 
     /// The weighted sum of the terms, by Horner's rule.
@@ -130,39 +92,4 @@ fn split_weight(weight: u128) -> [i8; DIGIT_COUNT] {
         }
     }
     digits
-}
-
-/// Lists of points, one after the other.
-#[derive(Default)]
-struct Lists {
-    handles: Vec<Handle>,
-    lengths: Vec<usize>,
-}
-
-impl Lists {
-    fn push_list(&mut self, handles: impl IntoIterator<Item = Handle>) {
-        let start = self.handles.len();
-        self.handles.extend(handles);
-        self.lengths.push(self.handles.len() - start);
-    }
-
-    fn iterate_lists(&self) -> impl Iterator<Item = &[Handle]> {
-        let mut rest = self.handles.as_slice();
-        (self.lengths.iter()).map(move |length| rest.split_off(..*length).unwrap_or_default())
-    }
-
-    /// Returns the sum of each list. Every round halves all lists.
-    fn sum_lists(mut self, arena: &mut impl Arena) -> Vec<Option<Handle>> {
-        while self.lengths.iter().any(|length| *length > 1) {
-            let pairs = self.iterate_lists().flat_map(|list| list.as_chunks().0);
-            let mut sums = arena.add_pairs(&Vec::from_iter(pairs.copied())).into_iter();
-            let mut halved = Self::default();
-            for (pairs, rest) in self.iterate_lists().map(<[_]>::as_chunks::<2>) {
-                let sums = sums.by_ref().take(pairs.len()).flatten();
-                halved.push_list(sums.chain(rest.iter().copied()));
-            }
-            self = halved;
-        }
-        (self.iterate_lists().map(|list| list.first().copied())).collect()
-    }
 }

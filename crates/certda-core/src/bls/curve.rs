@@ -116,6 +116,13 @@ impl G1Point {
         }
     }
 
+    /// Returns the sum of each subset, which lists distinct indexes of `points`.
+    pub fn sum_subsets(points: impl IntoIterator<Item = Self>, subsets: &[&[usize]]) -> Vec<Self> {
+        let points = Vec::from_iter(points.into_iter().map(|point| point.0));
+        let sums = get_backend().sum_subsets(&points, subsets);
+        sums.into_iter().map(Self).collect()
+    }
+
     /// See [`certda_lanes::WeightedPoint`] for the scalar that a weight stands for.
     pub fn sum_weighted(terms: impl IntoIterator<Item = (u128, Self)>) -> Self {
         Self::sum_weighted_groups([terms.into_iter().collect()])[0]

@@ -24,6 +24,13 @@ impl PreparedG2Point {
         Self { point, lines }
     }
 
+    /// For a point that will be paired many times, each time beside many others.
+    pub fn new_normalized(point: G2Point) -> Self {
+        let mut prepared = Self::new(point);
+        prepared.lines.normalize();
+        prepared
+    }
+
     pub fn point(&self) -> G2Point {
         self.point
     }

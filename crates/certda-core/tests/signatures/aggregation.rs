@@ -172,3 +172,45 @@ fn refuses_copied_and_negated_votes() {
     round.assert_signers(33..100);
     round.assert_invalid_voters(0..33);
 }
+
+/// Late votes are checked in one sum with the accepted ones, against the key of all their voters.
+#[test]
+fn late_votes_never_spoil_the_certificate() {
+    let committee = Committee::new(10);
+    let subgroup_point = parse_point(&committee.sign_vote(0, &create_subject(1)).0);
+    let votes = (0..9).map(|validator| committee.sign_vote(validator, &create_subject(0)));
+    let other_votes = sum_points(votes.map(|vote| parse_point(&vote.0)));
+    let last_vote = parse_point(&committee.sign_vote(9, &create_subject(0)).0);
+    let create_round = || {
+        let mut round = Round::new(&committee);
+        round.add_votes(0..7, 0);
+        round.assert_signers(0..7);
+        round
+    };
+    // The last offset makes the sum of all ten votes infinite.
+    let negated_total = negate_point(sum_points([other_votes, last_vote]));
+    for offset in [subgroup_point, create_cofactor_point(), negated_total] {
+        let mut round = create_round();
+        round.add_votes(7..9, 0);
+        round.add_shifted_vote(9, offset);
+        round.assert_signers(0..9);
+        round.assert_invalid_voters([9]);
+
+        // Errors that would cancel, in separate checks.
+        let mut round = create_round();
+        round.add_shifted_vote(7, offset);
+        round.assert_signers(0..7);
+        round.add_shifted_vote(8, negate_point(offset));
+        round.add_votes([9], 0);
+        round.assert_signers((0..7).chain([9]));
+        round.assert_invalid_voters([7, 8]);
+
+        // In one check they do cancel, and the sum is the valid aggregate.
+        let mut round = create_round();
+        round.add_shifted_vote(7, offset);
+        round.add_shifted_vote(8, negate_point(offset));
+        round.assert_signers(0..9);
+        round.add_votes([9], 0);
+        round.assert_signers(0..10);
+    }
+}

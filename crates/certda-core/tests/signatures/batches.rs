@@ -221,3 +221,22 @@ fn refuses_errors_that_cancel_in_a_large_diverse_batch() {
         check_batch(&committee, &batch, &[0, 149]);
     }
 }
+
+/// Each validator is absent from other certificates, so a hundred Miller loops share the lanes.
+#[test]
+fn finds_one_wrong_signer_among_bitmaps_that_each_lack_33() {
+    let committee = &*LARGE_COMMITTEE;
+    let select_signers = |index: u16, first_rank: usize| {
+        let mut signers: Vec<u16> = (0..100).collect();
+        signers.sort_by_key(|signer| hash_with_domain("order", &(index, *signer)));
+        signers[first_rank..][..67].to_vec()
+    };
+    let certify =
+        |index| committee.certify_subject(create_subject(index), select_signers(index, 0));
+    let mut batch = Vec::from_iter((0..100).map(certify));
+    check_batch(committee, &batch, &[]);
+    for index in [0, 61] {
+        batch[usize::from(index)].signers = committee.create_bitmap(select_signers(index, 1));
+    }
+    check_batch(committee, &batch, &[0, 61]);
+}

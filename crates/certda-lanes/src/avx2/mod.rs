@@ -1,4 +1,4 @@
-//! Hashing, signing and subgroup checks in four AVX2 lanes. The other operations gain nothing over blst.
+//! The operations in four AVX2 lanes. Those that gain nothing from the lanes call blst.
 
 #![expect(
     clippy::duplicate_mod,
@@ -29,16 +29,21 @@ mod field;
 mod hash;
 #[path = "../vector/jacobian.rs"]
 mod jacobian;
+#[path = "../vector/miller.rs"]
+mod miller;
 #[path = "../vector/narrow.rs"]
 mod narrow;
 mod products;
 #[path = "../vector/roots.rs"]
 mod roots;
+#[path = "../vector/weighted.rs"]
+mod weighted;
 #[path = "../vector/wide.rs"]
 mod wide;
 
 use crate::edwards::{EdwardsBackend, EdwardsTable};
 use crate::hint::expand_hinted_messages;
+use crate::subsets::sum_subsets;
 use crate::ternary::DigitSums;
 use crate::{
     BLST_BACKEND, Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint,
@@ -48,6 +53,8 @@ use blst::{BLST_ERROR, blst_fp12};
 
 /// For more points than this, one wide vector takes less time than the narrow ones.
 const MAX_NARROW_COUNT: usize = 2;
+/// For a longer weighted sum, the buckets of blst take less time than the tables of the lanes.
+const MAX_LANE_GROUP_LENGTH: usize = 32;
 /// Exceeds the stack that [`chunks::sign_inputs`] uses. A test fails if it does not.
 const SIGNING_STACK_BYTES: usize = 128 << 10;
 
@@ -104,17 +111,38 @@ impl Backend for Avx2 {
         unsafe { chunks::check_points(points) }
     }
 
+    fn sum_subsets(&self, points: &[Point], subsets: &[&[usize]]) -> Vec<Point> {
+        // SAFETY: `self` proves the target features.
+        sum_subsets(points, subsets, unsafe { affine::LaneArena::new() })
+    }
+
     fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
         // SAFETY: `self` proves the target features.
         DigitSums::new(terms, unsafe { affine::LaneArena::new() })
     }
 
     fn sum_weighted(&self, groups: &[&[WeightedPoint]]) -> Vec<Point> {
-        BLST_BACKEND.sum_weighted(groups)
+        let is_short = |group: &[WeightedPoint]| group.len() <= MAX_LANE_GROUP_LENGTH;
+        let (short, long): (Vec<_>, Vec<_>) = groups.iter().partition(|group| is_short(group));
+        if short.iter().map(|group: &&[_]| group.len()).sum::<usize>() <= 1 {
+            return BLST_BACKEND.sum_weighted(groups);
+        }
+        // SAFETY: `self` proves the target features.
+        let short_sums = unsafe { weighted::sum_groups(&short) };
+        let mut sums = [BLST_BACKEND.sum_weighted(&long), short_sums].map(Vec::into_iter);
+        (groups.iter())
+            .filter_map(|group| sums[usize::from(is_short(group))].next())
+            .collect()
     }
 
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
-        BLST_BACKEND.multiply_pairings(factors)
+        // SAFETY: `self` proves the target features.
+        let (partial_product, factors) = unsafe { miller::run_normalized_loops(factors) };
+        crate::lines::multiply_pairings(&factors, partial_product)
+    }
+
+    fn estimate_pairing_cost(&self, normalized_count: usize, new_count: usize) -> usize {
+        (90 * normalized_count).min(650 + 50 * normalized_count) + 190 * new_count
     }
 }
 

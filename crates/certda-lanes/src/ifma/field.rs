@@ -396,3 +396,63 @@ impl Fp {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::element::Element;
+
+    /// The largest integer with `highest_limb`, and its value, which blst alone computes.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn create_operand(highest_limb: u64) -> (Fp, Element) {
+        let mut limbs = [LIMB_MASK; 8];
+        limbs[7] = highest_limb;
+        let convert_word = |word| Element::from_words([word, 0, 0, 0, 0, 0]);
+        let inverse_base = convert_word(1 << LIMB_BITS).invert();
+        let add_limb = |sum, limb: &u64| (sum + convert_word(*limb)) * inverse_base;
+        (
+            Fp::splat(&limbs),
+            limbs.iter().fold(Element::default(), add_limb),
+        )
+    }
+
+    /// Random operands stay far below the bounds of the columns.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn compare_largest_operands() {
+        let (large, value) = create_operand((MODULUS[7] << 16) - 1);
+        let (subtrahend, subtrahend_value) = create_operand(SUBTRACTION_OFFSET[7] - 1);
+        let square = value * value;
+        let gathered = (large.mul_for_gather(&large)).gather([0; LANE_COUNT], [-37; LANE_COUNT]);
+        for (actual, expected) in [
+            (large.square(), square),
+            (large.mul(&large), square),
+            (
+                Fp::sum_products(&large, &large, &large, &large),
+                square + square,
+            ),
+            (
+                gathered.add_offset().carry(),
+                -square * Element::from_words([37, 0, 0, 0, 0, 0]),
+            ),
+            (subtrahend.negate(), -subtrahend_value),
+            (
+                subtrahend.times(2).reduce(),
+                subtrahend_value + subtrahend_value,
+            ),
+        ] {
+            assert_eq!(actual.export(), [expected.0; LANE_COUNT]);
+        }
+        for zero in [Fp::zero(), Fp::splat(&MODULUS), Fp::zero().negate()] {
+            assert_eq!(zero.get_zero_mask(), LaneMask::MAX);
+            assert_eq!(zero.export(), [blst_fp::default(); LANE_COUNT]);
+        }
+    }
+
+    #[test]
+    fn largest_operands_give_the_results_of_blst() {
+        if super::super::Ifma::detect().is_some() {
+            // SAFETY: the CPU has the target features.
+            unsafe { compare_largest_operands() }
+        }
+    }
+}

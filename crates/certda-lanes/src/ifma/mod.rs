@@ -26,17 +26,21 @@ mod field;
 mod hash;
 #[path = "../vector/jacobian.rs"]
 mod jacobian;
+#[path = "../vector/miller.rs"]
+mod miller;
 #[path = "../vector/narrow.rs"]
 mod narrow;
 mod pairing;
 #[path = "../vector/roots.rs"]
 mod roots;
+#[path = "../vector/weighted.rs"]
 mod weighted;
 #[path = "../vector/wide.rs"]
 mod wide;
 
 use crate::edwards::{EdwardsBackend, EdwardsTable};
 use crate::hint::expand_hinted_messages;
+use crate::subsets::sum_subsets;
 use crate::ternary::DigitSums;
 use crate::{
     BLST_BACKEND, Backend, HintedMessage, PairingFactor, Point, SignedMessage, WeightedPoint,
@@ -102,6 +106,11 @@ impl Backend for Ifma {
         unsafe { chunks::check_points(points) }
     }
 
+    fn sum_subsets(&self, points: &[Point], subsets: &[&[usize]]) -> Vec<Point> {
+        // SAFETY: `self` proves the target features.
+        sum_subsets(points, subsets, unsafe { affine::LaneArena::new() })
+    }
+
     fn sum_digits(&self, terms: &[WeightedPoint]) -> DigitSums {
         // SAFETY: `self` proves the target features.
         DigitSums::new(terms, unsafe { affine::LaneArena::new() })
@@ -118,6 +127,10 @@ impl Backend for Ifma {
     fn multiply_pairings(&self, factors: &[PairingFactor]) -> blst_fp12 {
         // SAFETY: `self` proves the target features.
         unsafe { pairing::multiply_pairings(factors) }
+    }
+
+    fn estimate_pairing_cost(&self, normalized_count: usize, new_count: usize) -> usize {
+        (34 * normalized_count).min(640 + 14 * normalized_count) + 130 * new_count
     }
 }
 

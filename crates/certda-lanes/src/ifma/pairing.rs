@@ -3,6 +3,7 @@
 use super::constants::{FROM_BLST, ONE};
 use super::extension::Fp12;
 use super::field::{Fp, LANE_COUNT};
+use super::miller::run_normalized_loops;
 use crate::Point;
 use crate::key_digits::CURVE_PARAMETER;
 use crate::lines::{LINE_COUNT, PairingFactor, is_squared_before};
@@ -10,6 +11,7 @@ use blst::blst_fp12;
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn multiply_pairings(factors: &[PairingFactor]) -> blst_fp12 {
+    let (partial_product, factors) = run_normalized_loops(factors);
     let scales: Vec<_> = (factors.iter().map(|(point, _)| compute_scales(point))).collect();
     // The default is 1.
     let mut product = Fp12::import(&blst_fp12::default());
@@ -25,6 +27,9 @@ pub fn multiply_pairings(factors: &[PairingFactor]) -> blst_fp12 {
             // The line stays in blst's radix. The final exponentiation removes that constant factor.
             product = product.multiply_by_line(&Fp::from_words(&words, scales));
         }
+    }
+    if let Some(partial_product) = partial_product {
+        product = product.mul(&Fp12::import(&partial_product));
     }
     // The curve's parameter is negative.
     raise_to_final_exponent(&product.conjugate()).export()

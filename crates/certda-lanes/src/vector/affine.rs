@@ -4,8 +4,8 @@ use super::constants::{FROM_BLST, ONE};
 use super::field::{Fp, LANE_COUNT, LaneMask};
 use super::wide::WidePoints;
 use crate::Point;
+use crate::arena::{Arena, Handle};
 use crate::element::{Element, invert_elements};
-use crate::ternary::{Arena, Handle};
 use macro_rules_attribute::apply;
 
 /// The vectors of additions that share an inversion. More would not stay in the cache.

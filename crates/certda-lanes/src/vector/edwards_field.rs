@@ -154,3 +154,89 @@ impl Element {
         Self(result)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX: u64 = u64::MAX;
+    const MODULUS: Words = [MAX - 18, MAX, MAX, MAX >> 1];
+
+    fn create_words(value: u64) -> Words {
+        [value, 0, 0, 0]
+    }
+
+    /// Double-and-add, which uses no product.
+    #[apply(enable_features)]
+    fn multiply_by_additions(element: &Element, factor: &Words) -> Words {
+        let mut product = Element::splat(&[0; 4]);
+        for index in (0..256).rev() {
+            product = product.add(&product);
+            if factor[index / 64] >> (index % 64) & 1 == 1 {
+                product = product.add(element);
+            }
+        }
+        product.export(0)
+    }
+
+    #[apply(enable_features)]
+    fn compare_largest_limbs() {
+        let create_limb = |index| splat_vector(get_mask(index) + get_mask(index) / 100);
+        let (large, zero) = (
+            Element(std::array::from_fn(create_limb)),
+            Element::splat(&[0; 4]),
+        );
+        let square = large.mul(&large);
+        assert_eq!(
+            square.export(0),
+            multiply_by_additions(&large, &large.export(0))
+        );
+        assert_eq!(zero.sub(&large).add(&large).export(0), [0; 4]);
+        for result in [
+            square,
+            large.add(&large),
+            large.sub(&zero),
+            zero.sub(&large),
+        ] {
+            for (limb, limit) in result.0.into_iter().zip(large.0) {
+                assert!(store_vector(limb)[0] <= store_vector(limit)[0]);
+            }
+        }
+        for excess in 0..19 {
+            let unreduced = Element::splat(&[MODULUS[0] + excess, MAX, MAX, MAX >> 1]);
+            assert_eq!(unreduced.export(0), create_words(excess));
+        }
+    }
+
+    /// Long runs of equal bits give the division steps their largest matrices.
+    #[apply(enable_features)]
+    fn invert_exceptional_elements() {
+        let (zero, one) = (Element::splat(&[0; 4]), Element::splat(&create_words(1)));
+        assert_eq!(zero.invert(1).export(0), [0; 4]);
+        let powers = std::iter::successors(Some(one), |power| Some(power.add(power)));
+        let powers = Vec::from_iter(powers.take(255));
+        for (index, high) in powers.iter().enumerate() {
+            let sums = powers[..index]
+                .iter()
+                .flat_map(|low| [high.add(low), high.sub(low)]);
+            for element in sums.flat_map(|sum| [sum, zero.sub(&sum), sum.invert(1)]) {
+                assert_eq!(element.invert(1).mul(&element).export(0), create_words(1));
+            }
+        }
+    }
+
+    #[test]
+    fn largest_limbs_and_exceptional_inverses_are_exact() {
+        let is_supported = match LANE_COUNT {
+            8 => crate::detect_ifma_backend().is_some(),
+            _ => crate::detect_avx2_backend().is_some(),
+        };
+        if is_supported {
+            // SAFETY: the CPU has the target features.
+            unsafe {
+                compare_largest_limbs();
+                invert_exceptional_elements();
+            }
+        }
+    }
+}

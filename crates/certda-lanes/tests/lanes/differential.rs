@@ -12,9 +12,6 @@ const LONG_KEY_COUNT: u64 = 250_000;
 /// The square root of `-1/Z`, for which the denominator of the SWU map is zero.
 const EXCEPTIONAL_INPUT: &str = "01f7462c8b6cbf74db38f4a9a3d71bda12f01df4948d09ff\
                                  046edbdd403fc31088b69520ee5c57fb7cc51062bde821b8";
-/// The primes that divide the cofactor. The exponent of the curve's group is their product times
-/// the group order.
-const COFACTOR_PRIMES: [u64; 5] = [3, 11, 10_177, 859_267, 52_437_899];
 
 fn compare_signatures(backend: &dyn Backend, key: &SecretKey, count: usize, random: &mut Rng) {
     let buffers: Vec<_> = (0..count).map(|_| generate_bytes::<200>(random)).collect();
@@ -141,13 +138,6 @@ fn compare_in_batches<T, R: PartialEq + std::fmt::Debug>(
     }
 }
 
-/// A point of the order `prime`, or infinity.
-fn generate_torsion_point(prime: u64, random: &mut Rng) -> Point {
-    let torsion = multiply_point(&generate_curve_point(random), &parse_hex::<32>(GROUP_ORDER));
-    let factor = COFACTOR_PRIMES.iter().product::<u64>() / prime;
-    multiply_point(&torsion, &factor.to_be_bytes())
-}
-
 /// Covers infinity, points of each small prime order, and their sums with points of G1.
 pub fn subgroup_checks_equal_those_of_blst(backend: &dyn Backend) {
     let random = &mut Rng::with_seed(2);
@@ -199,7 +189,7 @@ pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
     let (first, second) = (generate_group_point(random), generate_group_point(random));
     let points = [first, negate_point(&first), second, Point::default()];
     let weights = [0, 1, 1 << 64, u128::MAX, random.u128(..)];
-    let shapes: [&[usize]; 7] = [
+    let shapes: [&[usize]; 8] = [
         &[],
         &[1],
         &[0, 2],
@@ -207,6 +197,7 @@ pub fn weighted_sums_equal_those_of_blst(backend: &dyn Backend) {
         &[9],
         &[3, 0, 70, 1, 1, 12],
         &[200, 16, 900],
+        &[32, 33, 1, 33, 31],
     ];
     for (shape, is_random) in shapes.iter().flat_map(|s| [(s, false), (s, true)]) {
         let mut generate_term = || match is_random {
@@ -235,14 +226,47 @@ pub fn checked_sums_refuse_points_outside_the_subgroup(backend: &dyn Backend) {
     for (round, prime) in COFACTOR_PRIMES.repeat(8).into_iter().enumerate() {
         let mut terms: Vec<_> = points.iter().map(|own| (random.u128(..), *own)).collect();
         terms[0].0 = 1;
-        let torsion = std::iter::repeat_with(|| generate_torsion_point(prime, random))
-            .find(|point| *point != Point::default())
-            .expect("the iterator is endless");
+        let torsion = generate_torsion_point(prime, random);
         let first_index = random.usize(..50) * (round % 3);
         for (offset, torsion) in [torsion, negate_point(&torsion)].iter().enumerate() {
             let point = &mut terms[first_index + offset].1;
             *point = add_points(point, torsion);
             assert_eq!(backend.sum_and_check_subgroup(&terms), None, "{round}");
+        }
+    }
+}
+
+/// Covers every window width. Few distinct points make equal and opposite summands frequent.
+pub fn subset_sums_equal_those_of_blst(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(9);
+    let mut pool = Vec::from_iter((0..100).map(|_| generate_group_point(random)));
+    (pool[0], pool[1]) = (Point::default(), negate_point(&pool[2]));
+    for point_count in [0, 1, 3, 10, 30, 100, 256, 700, 3000] {
+        for (subset_count, pool_length) in [(0, 4), (1, 4), (8, 100), (21, 4), (101, 100)] {
+            let points =
+                Vec::from_iter((0..point_count).map(|_| pool[random.usize(..pool_length)]));
+            let subsets = Vec::from_iter((0..subset_count).map(|_| {
+                let density = [0, 1, 33, 90, 100][random.usize(..5)];
+                Vec::from_iter((0..point_count).filter(|_| random.u8(..100) < density))
+            }));
+            let expected = subsets.iter().map(|subset| {
+                let mut sum = blst_p1::default();
+                let pointer = &raw mut sum;
+                for index in subset {
+                    // SAFETY: `pointer` is the only access to `sum`, and an output may be an input.
+                    unsafe {
+                        blst::blst_p1_add_or_double_affine(pointer, pointer, &points[*index])
+                    };
+                }
+                convert_to_affine(&sum)
+            });
+            let slices = Vec::from_iter(subsets.iter().map(Vec::as_slice));
+            let actual = backend.sum_subsets(&points, &slices);
+            assert_eq!(
+                actual,
+                Vec::from_iter(expected),
+                "{subset_count} subsets of {point_count}"
+            );
         }
     }
 }
@@ -284,6 +308,29 @@ pub fn pairings_equal_those_of_blst(backend: &dyn Backend) {
         backend.multiply_pairings(&inverse_factors),
         blst_fp12::default()
     );
+}
+
+/// The counts surround the first use of the lanes, and the reductions between their lines.
+pub fn pairings_with_normalized_lines_equal_those_of_blst(backend: &dyn Backend) {
+    let random = &mut Rng::with_seed(10);
+    let mut pairings = Vec::from_iter((0..1000).map(|_| generate_pairing(random)));
+    for (_, lines, _) in &mut pairings[2..] {
+        lines.normalize();
+        assert!(lines.is_normalized());
+    }
+    for count in [1, 15, 16, 17, 31, 32, 33, 56, 57, 100, 112, 113, 998] {
+        // With two, one and no factors whose lines are not normalized.
+        for selected in [0, 1, 2].map(|start| &pairings[start..2 + count]) {
+            let factors = Vec::from_iter(selected.iter().map(|(point, lines, _)| (*point, lines)));
+            let expected =
+                (selected.iter()).fold(blst_fp12::default(), |product, own| product * own.2);
+            assert_eq!(
+                backend.multiply_pairings(&factors),
+                expected.final_exp(),
+                "{count}"
+            );
+        }
+    }
 }
 
 pub fn many_pairings_equal_those_of_blst(backend: &dyn Backend) {

@@ -11,6 +11,9 @@ pub const Z_SQUARED: u128 = 0xd201_0000_0001_0000_u128.pow(2);
 pub const GROUP_ORDER: &str = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
 pub const MODULUS: &str = "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf\
                            6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab";
+/// The primes that divide the cofactor. The exponent of the curve's group is their product times
+/// the group order.
+pub const COFACTOR_PRIMES: [u64; 5] = [3, 11, 10_177, 859_267, 52_437_899];
 
 /// Returns a big-endian integer.
 pub fn parse_hex<const LENGTH: usize>(digits: &str) -> [u8; LENGTH] {
@@ -139,4 +142,16 @@ pub fn multiply_point(point: &Point, scalar: &[u8]) -> Point {
         }
     }
     convert_to_affine(&product)
+}
+
+/// A point of the order `prime`.
+pub fn generate_torsion_point(prime: u64, random: &mut Rng) -> Point {
+    let factor = COFACTOR_PRIMES.iter().product::<u64>() / prime;
+    loop {
+        let torsion = multiply_point(&generate_curve_point(random), &parse_hex::<32>(GROUP_ORDER));
+        let point = multiply_point(&torsion, &factor.to_be_bytes());
+        if point != Point::default() {
+            return point;
+        }
+    }
 }

@@ -37,8 +37,14 @@ fn take_unused_stack(copy: &mut [u64]) {
 pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn Backend) {
     let random = &mut Rng::with_seed(5);
     let keys = [generate_key(random), generate_key(random)];
-    for length in BATCH_LENGTHS {
-        let messages = create_messages(length);
+    // A writer that omits its hint may select other code.
+    let unhinted = BATCH_LENGTHS.map(|length| vec![(&b"message"[..], None); length]);
+    for messages in BATCH_LENGTHS
+        .map(create_messages)
+        .into_iter()
+        .chain(unhinted)
+    {
+        let (length, is_hinted) = (messages.len(), messages[0].1.is_some());
         let stacks = keys.each_ref().map(|key| {
             let mut stack = vec![0; INSPECTED_STACK_WORDS];
             take_unused_stack(&mut stack);
@@ -53,7 +59,10 @@ pub fn signing_leaves_nothing_on_the_stack_that_depends_on_the_key(backend: &dyn
             .filter(|index| stacks.iter().any(|stack| is_secret(stack[*index])))
             .map(|index| format!("{index}: {:x} and {:x}", stacks[0][index], stacks[1][index]))
             .collect();
-        assert_eq!(differences, [""; 0], "batch of {length}");
+        assert_eq!(
+            differences, [""; 0],
+            "batch of {length}, hinted: {is_hinted}"
+        );
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of all backends. Those of the lanes are reported as ignored on a CPU without them.
 
+mod crafted;
 mod differential;
 mod edwards;
 mod inputs;
@@ -22,13 +23,17 @@ const COMMON_TESTS: &[BackendTest] = list_tests![
     differential::decompression_equals_that_of_blst,
     differential::weighted_sums_equal_those_of_blst,
     differential::checked_sums_refuse_points_outside_the_subgroup,
+    differential::subset_sums_equal_those_of_blst,
     differential::pairings_equal_those_of_blst,
+    differential::pairings_with_normalized_lines_equal_those_of_blst,
+    crafted::crafted_hints_change_no_signature_in_any_lane,
+    crafted::every_bit_of_a_weight_takes_part_in_the_subgroup_check,
+    key_secrecy::signing_leaves_nothing_on_the_stack_that_depends_on_the_key,
 ];
 const LANE_TESTS: &[BackendTest] = list_tests![
     self::lanes_pass_the_self_test_and_are_selected_unless_disabled,
     edwards::commitments_equal_those_of_dalek,
     edwards::only_canonical_encodings_of_points_have_tables,
-    key_secrecy::signing_leaves_nothing_on_the_stack_that_depends_on_the_key,
 ];
 /// These take minutes: run them with `cargo test --release -p certda-lanes -- --ignored`.
 const LONG_TESTS: &[BackendTest] = list_tests![

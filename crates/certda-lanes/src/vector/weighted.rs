@@ -7,6 +7,7 @@ use super::wide::WidePoints;
 use crate::fallback::convert_to_affine;
 use crate::{Point, WeightedPoint};
 use blst::blst_p1;
+use macro_rules_attribute::apply;
 
 const DIGIT_BITS: usize = 5;
 /// Leaves a spare bit for the carry into the highest digit of half a weight.
@@ -25,7 +26,7 @@ struct Term {
 
 impl Term {
     /// Lanes beyond `terms` hold zero.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn new(terms: &[WeightedPoint]) -> Self {
         let points = WidePoints::import(terms.iter().map(|term| term.1));
         let mut table = [points; TABLE_LENGTH];
@@ -53,7 +54,7 @@ impl Term {
         Self { table, digits }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn select_multiples(&self, half: usize, index: usize) -> WidePoints {
         let (
             digits,
@@ -76,7 +77,7 @@ impl Term {
     }
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn create_infinity() -> WidePoints {
     WidePoints {
         x: Fp::zero(),
@@ -85,7 +86,7 @@ fn create_infinity() -> WidePoints {
     }
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn double_points(points: &WidePoints) -> WidePoints {
     let (yy, zz) = (points.y.square(), points.z.square());
     let (xy, yz) = (points.x.mul(&points.y), points.y.mul(&points.z));
@@ -99,7 +100,7 @@ fn double_points(points: &WidePoints) -> WidePoints {
     }
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn add_points(left: &WidePoints, right: &WidePoints) -> WidePoints {
     let [xx, yy, zz, xy, yz, xz] = left.compute_cross_terms(right);
     let difference = yy.times(1).add(zz.times(-12)).add_offset().carry();
@@ -114,8 +115,8 @@ fn add_points(left: &WidePoints, right: &WidePoints) -> WidePoints {
     }
 }
 
-/// Sums up to eight `runs`, which are ordered by descending length.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+/// Sums up to `LANE_COUNT` `runs`, which are ordered by descending length.
+#[apply(enable_features)]
 fn sum_runs(runs: &[&[WeightedPoint]]) -> [blst_p1; LANE_COUNT] {
     let get_terms = |index| Vec::from_iter(runs.iter().map_while(|run| run.get(index).copied()));
     let terms = Vec::from_iter((0..runs[0].len()).map(|index| Term::new(&get_terms(index))));
@@ -135,7 +136,7 @@ fn sum_runs(runs: &[&[WeightedPoint]]) -> [blst_p1; LANE_COUNT] {
     JacobianPoints::from_wide(&sum).export()
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub fn sum_groups(groups: &[&[WeightedPoint]]) -> Vec<Point> {
     let term_count: usize = groups.iter().map(|group| group.len()).sum();
     // A lane sums one run of a group's terms. Runs of similar lengths share a vector.
