@@ -13,6 +13,17 @@ a second each. That is the fragment size and the density of 100 validators on 32
 **The machine's load average was 50 to 500 throughout**, and one binary varied by 25% between runs. So variants ran *in one network at the same time*, on every second
 or fifth validator, and each process's CPU clock was read over 9 s. Such pairs repeat within about 2%. Compare only within a row.
 
+## Result
+
+Three runs each, in turn, with the lanes' and the writer's changes of the same period:
+
+| | Block | p50, ms | p99, ms |
+|---|---|---|---|
+| Before, with an interval of 32 ms | 315, 335, 309 | 71, 72, 70 | 101, 97, 92 |
+| After | 264, 258, 279 | 36, 37, 36 | 61, 63, 52 |
+
+Without IFMA a block takes 386 us, paired with 304. The goal of 220 us is missed: the largest items left are the store's background work and the sockets.
+
 ## What each change gains by itself
 
 | Change | Before | After | Notes |
