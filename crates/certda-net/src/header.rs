@@ -97,10 +97,12 @@ impl RequestHeader {
         }
     }
 
-    /// `frame` starts with an encoded header.
-    pub(crate) fn overwrite_app_index(frame: &mut [u8], app_index: AppIndex) {
-        const OFFSET: usize = 14;
-        frame[OFFSET..][..2].copy_from_slice(&app_index.0.to_le_bytes());
+    /// Sets the app index and the payload's length in `frame`, which starts with an encoded header.
+    pub(crate) fn overwrite_fields(frame: &mut [u8], app_index: AppIndex) {
+        const APP_INDEX_OFFSET: usize = 14;
+        let payload_bytes = u32::try_from(frame.len() - Self::BYTES).unwrap_or(u32::MAX);
+        frame[..4].copy_from_slice(&payload_bytes.to_le_bytes());
+        frame[APP_INDEX_OFFSET..][..2].copy_from_slice(&app_index.0.to_le_bytes());
     }
 }
 

@@ -1,5 +1,6 @@
 //! Holds a client to its request headers, so that admission can trust one before it reads the payload.
 
+use crate::intent_cache::IntentCache;
 use crate::{AppIndex, RequestHeader, RequestMetadata, classify_request};
 use certda_core::{AppId, Refusal, Request, decode, decode_request};
 use std::borrow::Cow;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 pub(crate) struct AppTable {
     app_ids: BTreeMap<AppIndex, AppId>,
     indexes: BTreeMap<AppId, AppIndex>,
+    intent_cache: IntentCache,
 }
 
 impl AppTable {
@@ -28,14 +30,14 @@ impl AppTable {
         }
     }
 
-    /// Refuses a request that contradicts `header`.
+    /// Takes every payload of the connection, in order. Refuses a request that contradicts `header`.
     pub fn decode_request(
-        &self,
+        &mut self,
         header: &RequestHeader,
         payload: Cow<'_, [u8]>,
     ) -> Result<Request, Refusal> {
         let create_refusal = |cause| Refusal::MalformedRequest { cause };
-        let request = match payload {
+        let request = match self.intent_cache.expand_payload(header.app_index, payload) {
             Cow::Borrowed(bytes) => decode(bytes),
             Cow::Owned(bytes) => decode_request(&bytes.into()),
         };

@@ -18,6 +18,7 @@ mod header;
 mod header_check;
 mod heartbeat;
 mod inline_budget;
+mod intent_cache;
 mod link;
 mod poll_schedule;
 mod poller;

@@ -10,10 +10,13 @@ use crate::client_connection::{
     ClientConnection, IndexedCredential, PendingCall, PendingCalls, decode_payload,
     get_principal_key,
 };
+use crate::intent_cache::IntentCache;
 use crate::poller::Poller;
 use crate::replies::ReplySender;
 use crate::tls::open_raw_stream;
-use crate::{AppIndex, CallError, RequestHeader, SharedRequest, classify_request, encode_frame};
+use crate::{
+    AppIndex, CallError, FrameHeader, RequestHeader, SharedRequest, classify_request, encode_frame,
+};
 use borsh::BorshSerialize;
 use certda_core::{
     AppId, Credential, Epoch, Fragment, MAX_METADATA_BYTES, Network, NetworkId, Request, Response,
@@ -99,6 +102,8 @@ struct LinkState {
     deferred_frames: SendQueue,
     /// When the first of `deferred_frames` is due.
     flush_deadline: Option<Instant>,
+    /// Has seen the frames of this connection, including the queued ones.
+    intent_cache: IntentCache,
     calls: PendingCalls,
     credentials: BTreeMap<Option<AppId>, IndexedCredential>,
     backoff: Duration,
@@ -287,15 +292,15 @@ impl Link {
     ) -> Result<u64, CallError> {
         let mut state = self.state.lock();
         self.follow_epoch(&mut state)?;
-        let (request_id, frame) = (frame.request_id, frame.finish_header(&state));
         let frame_count = state.queue.frame_count();
         if frame_count >= MAX_QUEUED_FRAMES
             || (frame_count > 0
-                && state.queue.byte_count() + frame.len() > self.context.max_queue_bytes)
+                && state.queue.byte_count() + frame.bytes.len() > self.context.max_queue_bytes)
         {
             return Err(CallError::QueueFull);
         }
         let needs_task = state.begin_connecting()?;
+        let (request_id, frame) = (frame.request_id, frame.finish_encoding(&mut state));
         if let Some(call) = call {
             state.calls.insert(request_id, call);
             if let Phase::Connected(connection) = &mut state.phase {
@@ -460,9 +465,11 @@ struct RequestFrame {
 }
 
 impl RequestFrame {
-    /// Sets the app index under the lock, so that it agrees with the authentications queued before.
-    fn finish_header(mut self, state: &LinkState) -> Vec<u8> {
-        RequestHeader::overwrite_app_index(&mut self.bytes, state.get_app_index(self.app_id));
+    /// Runs under the lock, so that the result agrees with the frames queued before. It must be queued.
+    fn finish_encoding(mut self, state: &mut LinkState) -> Vec<u8> {
+        let app_index = state.get_app_index(self.app_id);
+        (state.intent_cache).compress_payload(app_index, &mut self.bytes, RequestHeader::BYTES);
+        RequestHeader::overwrite_fields(&mut self.bytes, app_index);
         self.bytes
     }
 }
@@ -561,7 +568,7 @@ impl Drop for LinkTask {
             error: self.error.clone(),
         };
         (state.queue, state.deferred_frames, state.flush_deadline) = Default::default();
-        (state.task_waker, state.error) = (None, None);
+        (state.task_waker, state.error, state.intent_cache) = Default::default();
         let calls = std::mem::take(&mut state.calls);
         drop(state);
         for call in calls.into_values() {

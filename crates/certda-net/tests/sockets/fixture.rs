@@ -208,9 +208,10 @@ impl TestSession {
                 return Ok(Response::Amendments(List(page)));
             }
             Request::StoreFragments { fragments } => return Ok(create_echo_response(fragments.0)),
-            Request::Prepare { .. } | Request::Propose(_) | Request::StoreBlob(_) => {
-                service.uploads.lock().push(request)
-            }
+            Request::Prepare { .. }
+            | Request::ConfirmIntent(_)
+            | Request::Propose(_)
+            | Request::StoreBlob(_) => service.uploads.lock().push(request),
             _ => {}
         }
         Ok(Response::Done)

@@ -187,6 +187,38 @@ async fn oversized_call_gets_its_refusal_and_the_pool_reconnects_with_its_creden
     panic!("the pool did not reconnect");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_steps_of_a_write_omit_its_intent_only_on_the_same_connection() {
+    let fixture = Fixture::start();
+    let pool = fixture.create_pool();
+    let credential = fixture.create_credential(0, &create_admin_key());
+    let [prepare, proposal, _] = list_uploads(&credential, None);
+    let Request::Prepare { intent, .. } = prepare.clone() else {
+        panic!("expected Prepare");
+    };
+    let confirmation = Request::ConfirmIntent(intent);
+    pool.add_credential(credential);
+    let measure_omitted_bytes = async |request: &Request| {
+        while let Err(error) = pool.call(VALIDATOR, request).await {
+            assert!(matches!(error, CallError::Unreachable { .. }), "{error}");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(fixture.service.uploads.lock().last(), Some(request));
+        let frames = fixture.service.admitted_frames.lock();
+        encode(request).len() - frames.last().unwrap().payload_bytes
+    };
+    assert_eq!(measure_omitted_bytes(&prepare).await, 0);
+    assert_eq!(measure_omitted_bytes(&confirmation).await, 263);
+    assert_eq!(measure_omitted_bytes(&proposal).await, 135);
+
+    // Ends the connection.
+    let oversized_request = create_echo_request(MAX_FRAME_BYTES).0;
+    pool.call(VALIDATOR, &oversized_request).await.unwrap_err();
+    assert_eq!(measure_omitted_bytes(&proposal).await, 0);
+    assert_eq!(measure_omitted_bytes(&confirmation).await, 0);
+    assert_eq!(measure_omitted_bytes(&proposal).await, 135);
+}
+
 #[tokio::test]
 async fn lost_connection_fails_its_calls() {
     let fixture = Fixture::start();

@@ -44,11 +44,13 @@ async fn a_shared_request_with_a_fragment_is_sent_as_the_whole_request() {
         create_bounded_pool(&fixture.network, 2),
     ] {
         pool.add_credential(credential.clone());
-        for kind in 0..3 {
+        // A small request omits what the connection's last intent had.
+        for (kind, omitted_byte_counts) in [(0, [0, 263, 0]), (1, [135, 135, 0]), (2, [0; 3])] {
             let create_request = |fragment| list_uploads(&credential, fragment)[kind].clone();
             // A fragment that was left in the shared request reaches no validator.
             let request = SharedRequest::new(create_request(create_fragment(5)));
-            for fragment in [None, create_fragment(0), create_fragment(100_000)] {
+            let fragments = [None, create_fragment(0), create_fragment(100_000)];
+            for (fragment, omitted_bytes) in fragments.into_iter().zip(omitted_byte_counts) {
                 let mut replies = Replies::default();
                 pool.send(create_tag(0, 0), &request, fragment.clone(), &mut replies);
                 assert_eq!(
@@ -57,7 +59,7 @@ async fn a_shared_request_with_a_fragment_is_sent_as_the_whole_request() {
                 );
                 let expected = create_request(fragment);
                 let metadata = fixture.service.admitted_frames.lock().pop().unwrap();
-                let payload_bytes = encode(&expected).len();
+                let payload_bytes = encode(&expected).len() - omitted_bytes;
                 assert_eq!(
                     metadata,
                     RequestMetadata::from_request(&expected, payload_bytes)
