@@ -22,10 +22,14 @@
 Clocks differ, so there are three cases:
 
 - The post has seen two different marks of other writers. The second is later than the post, on any clock.
-- It was over 1 s old when the takeover began. It is preempted unless the mark is dated over twice the clock allowance before its arrival. A wrong guess costs a retry.
+- It was over 1 s old when the takeover began. It is preempted, and a wrong guess costs a retry. Only a writer's first takeover spares it, if the mark is dated over twice the clock allowance before its arrival: a command that posts once cannot retry.
 - Otherwise it is preempted if the mark is dated between its arrival and its discovery. A date in the future is ignored, or each failover from a fast clock would fail.
 
 So with clocks inside the allowance, a request escapes only if its gateway takes the next round within 1 s of its arrival, and only through a difference of the clocks.
+
+An independent test found two more escapes. Every writer spared such an old post, so a `synchronize` on a clock that lagged by 15 s did not end a slow upload.
+And a `synchronize` beside a post of the same writer took that post's intent as its view, and left no new mark. It now always takes a round.
+On real gateways with most requests under 1 s old, 56 of 839 states still took a free sequence with clocks 1 s apart, and none of 1,063 with equal clocks. None broke its `previous_state_root`.
 
 **In transit, no rule helps.** In one run the old process sends a request, which the network delays until the new process has synchronized. In another the new process sends the same bytes at that time.
 All gateways and validators see the same, and the second request must succeed. So only the request can carry the difference. `previous_state_root` does: a delayed block then follows only the state that it

@@ -42,6 +42,8 @@ pub(super) struct Driver {
     /// The calls before this index arrived before a request that shows the writer's round to be the
     /// highest. It counts once the round is marked.
     view_index: u64,
+    /// The calls before this index arrived before the writer's latest round.
+    round_index: u64,
     round_started_at: Timestamp,
     /// When the window last grew, or a takeover ended.
     advanced_at: Instant,
@@ -69,6 +71,7 @@ impl Driver {
             preconditions: PreconditionChecker::default(),
             calls: Calls::default(),
             view_index: 0,
+            round_index: 0,
             round_started_at: Timestamp::default(),
             advanced_at: Instant::now(),
             window_permits: Arc::new(Semaphore::new(permit_count)),
@@ -186,7 +189,12 @@ impl Driver {
     }
 
     fn lacks_view(&self, call: &Call) -> bool {
-        call.needs_view && call.index >= self.view_index
+        let end_index = match call.kind {
+            // Only a new mark preempts the posts that have reached other writers.
+            CallKind::Synchronize => self.round_index,
+            _ => self.view_index,
+        };
+        call.needs_view && call.index >= end_index
     }
 
     fn find_gap(&self) -> Option<Gap> {
@@ -237,7 +245,8 @@ impl Driver {
         );
         self.chain.begin_takeover(round);
         self.preconditions.record_takeover_start();
-        self.view_index = self.calls.get_end_index();
+        self.round_index = self.calls.get_end_index();
+        self.view_index = self.round_index;
         self.round_started_at = context.client.environment.now();
         let (head, events) = (self.chain.head().cloned(), self.create_event_sender());
         self.start_step(async move { collect_promises(&context, round, head, events).await });
@@ -309,7 +318,7 @@ impl Driver {
                     marked_round,
                 } => {
                     let foreign_round = marked_round.filter(|own| !self.rounds.is_own_round(own));
-                    (self.preconditions).record_foreign_mark(&context, foreign_round);
+                    (self.preconditions).record_takeover_end(&context, foreign_round);
                     self.cancel_steps();
                     self.history
                         .lock()

@@ -38,8 +38,9 @@ struct ForeignMark {
     round: WriterRound,
     takeover_started_at: Instant,
     found_at: ClockReading,
-    /// Two correct clocks differ by at most this.
-    max_clock_difference: Duration,
+    /// Two correct clocks differ by at most this. `None` if the other writer has displaced this one.
+    /// Unlike a new writer, that seldom finds a mark late, so it can afford to trust no clock.
+    max_clock_difference: Option<Duration>,
     /// When the mark before it was found. This one is later, whatever the clocks are.
     previous_found_at: Option<Instant>,
 }
@@ -52,7 +53,8 @@ impl ForeignMark {
         match self.takeover_started_at > arrived_at.instant + MAX_PROMPT_POST_AGE {
             _ if arrived_at.instant > self.found_at.instant => false,
             _ if self.previous_found_at > Some(arrived_at.instant) => true,
-            true => marked_at >= arrived_at.timestamp - self.max_clock_difference,
+            true => (self.max_clock_difference)
+                .is_none_or(|difference| marked_at >= arrived_at.timestamp - difference),
             false => (arrived_at.timestamp..self.found_at.timestamp).contains(&marked_at),
         }
     }
@@ -62,6 +64,7 @@ impl ForeignMark {
 #[derive(Default)]
 pub(super) struct PreconditionChecker {
     takeover_started_at: Option<Instant>,
+    has_taken_over: bool,
     foreign_mark: Option<ForeignMark>,
 }
 
@@ -71,7 +74,9 @@ impl PreconditionChecker {
     }
 
     /// `round` is that of the highest mark in the promises, if it is another writer's.
-    pub fn record_foreign_mark(&mut self, context: &Context, round: Option<WriterRound>) {
+    pub fn record_takeover_end(&mut self, context: &Context, round: Option<WriterRound>) {
+        let is_new_writer = !std::mem::replace(&mut self.has_taken_over, true);
+        let clock_allowance = context.client.network.parameters().clock_allowance;
         let previous = self.foreign_mark.as_ref();
         if let Some(round) = round.filter(|round| previous.is_none_or(|own| own.round < *round)) {
             let found_at = ClockReading::read_clocks(context);
@@ -79,7 +84,7 @@ impl PreconditionChecker {
                 round,
                 takeover_started_at: self.takeover_started_at.unwrap_or(found_at.instant),
                 found_at,
-                max_clock_difference: 2 * context.client.network.parameters().clock_allowance,
+                max_clock_difference: is_new_writer.then_some(2 * clock_allowance),
                 previous_found_at: previous.map(|own| own.found_at.instant),
             });
         }

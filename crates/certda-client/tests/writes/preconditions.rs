@@ -65,6 +65,38 @@ async fn a_post_from_before_another_writers_synchronize_adds_no_state() {
     }
 }
 
+/// The writer's own round is so old that the other writer's lagging clock exceeds its number.
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_preempted_by_a_synchronize_on_any_clock() {
+    for skew_ms in [-11_000, -60_000, -3_600_000, 3_600_000] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        sleep(Duration::from_secs(120)).await;
+        let post = writer.begin_post(1);
+        let other_writer = open_skewed_writer(&cluster, skew_ms);
+        assert_eq!(other_writer.synchronize().await.unwrap(), 1);
+        sleep(Duration::from_millis(1100)).await;
+        let result = post.post_block(create_block(1), ROOT).await;
+        assert_matches!(result, Err(WriteError::Preempted), "skew_ms {skew_ms}");
+        assert_eq!(post_after_failover(&cluster).await, 1);
+    }
+}
+
+/// The other writer's post shows that its round is still the highest.
+#[tokio::test(start_paused = true)]
+async fn a_synchronize_beside_a_post_preempts_another_writers_upload() {
+    let cluster = Cluster::new();
+    let other_writer = start_writer_with_one_state(&cluster).await;
+    sleep(Duration::from_secs(120)).await;
+    let post = cluster.open_writer().begin_post(2);
+    let other_post = other_writer.post_block(create_block(1), ROOT, Some(1));
+    let (_, next_sequence) = join(other_post, other_writer.synchronize()).await;
+    assert_eq!(next_sequence.unwrap(), 2);
+    sleep(Duration::from_millis(1100)).await;
+    let result = post.post_block(create_block(2), ROOT).await;
+    assert_matches!(result, Err(WriteError::Preempted));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_call_that_was_cut_off_during_another_writers_synchronize_adds_no_state() {
     let cluster = Cluster::new();
