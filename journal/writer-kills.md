@@ -95,3 +95,12 @@ A writer that sends no mark was also tried, and is inconclusive: the harness tak
 - An app without sequences has at most one of its equal blocks pending. With two, `equal_sequence` cannot tell it which one was certified.
 - A call that is still open in an old writer may take a new round, and fill a sequence that `synchronize` has reported as free. The two calls overlap, so this is no violation.
 - Not covered: a retention, lost blobs, chains of over 1,024 states, wrong clocks, and the gateway.
+
+## After the rewrite of the request path
+
+On 97f7378, `--kills 80` with `none`, `restarted` and `wiped` at n = 4, and with `lying-and-wiped` at n = 7, had 333 kills and no violation.
+
+A second harness aimed at S2. 64 apps posted through a gateway to three of four validators, so every certificate needed each vote, and a preloaded library changed their disk calls.
+Writes were delayed by up to 150 ms before SIGKILL or SIGTERM, or were cut in half with `ENOSPC`. Syncs hung for 5 s, or failed with `EIO` and lost their write.
+After each fault all three were stopped, and two restarted beside the fourth, so one lost fragment would have failed a read. No block was acknowledged while a sync hung or failed,
+all 3,709 acknowledged blocks were read back, and no head was older than its app's last block.

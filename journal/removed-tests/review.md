@@ -40,3 +40,34 @@ Two costs of the new writer showed in these tests. Both are bounded, and now pin
 - An Alt-DA commitment of another network still stalls a rollup node, until the operator lists that network. In version 2 it does so with `--network-id` too, which used to give 418. The gateway's manual says so, and the tests assert it.
 - [writer.md](writer.md) lists the unseen lock as fixed. That holds for a takeover. Its holder can still complete it: `known_issue_an_unseen_lock_of_an_earlier_release_*`.
 - A chain beside a liar and a wipe was searched exhaustively by default. That search is now ignored, and CI has only random runs of it.
+
+# Second review: the request path, the transport and the congestion window
+
+It compared every test of fee69c0 with its successor, and read the changed fixtures, models and mutations. 22 test names were gone, and 41 tests had changed.
+No change hid a wrong answer or lost data.
+
+## Restored
+
+| Test | Problem | Now |
+|---|---|---|
+| Both `known_issue_apps_on_a_saturated_uplink_*` | They passed only because their 30 apps were given one client. With the original workload both still fail, and the README no longer said so | `known_issue_separate_clients_on_a_saturated_uplink_*` have the original workload and limits, and a row in the README |
+| `full_batches_are_signed_at_once_*` | Its replacement passed without any batching. No test held a commit behind a full batch, whose votes take another path | `full_batches_are_signed_at_once_and_leave_only_after_their_commit`, and `a_failed_commit_releases_no_vote_*` |
+| `a_slow_upload_is_not_closed_beside_large_uploads` | The case of an earlier upload in memory was dropped | `a_slow_upload_is_not_closed_behind_one_that_is_in_memory` |
+
+## Accepted, and not listed by their authors
+
+| Change | Why |
+|---|---|
+| The takeover model decides an earlier release's first header with a vote window of zero | It encodes the assumption that an upgrade outlasts the vote window. In return every upgrade scenario checks the free sequence. An upgrade that skips its wait for `ready` is no longer explored |
+| The model of the agreement calls the product's rules | Its mutations now alter the input or the result of those calls |
+| `admission_gets_the_size_class_*` lost the epoch, and is renamed | Admission no longer gets it. `sockets/epochs.rs` tests the check |
+| `names_the_cause_*` use version 3, and a network file of 32 MiB | Version 2 exists, and the limit rose |
+| `a_second_encoding_of_a_point_has_no_table` expects a table without multiples | The plain check then decides |
+| `expect_error` reads an Alt-DA error from its headers | Those responses have no body, which it asserts |
+
+## Accepted as listed
+
+- Four known issues became waits that the fault model states. **The product behaves as before**, with the same faults. Each test now asserts the wait, and what ends it.
+- `a_slow_first_window_*` and `a_backlog_starts_gradually_*` have new workloads, since distance is no longer congestion. No test now bounds the uploads of a client whose very first write is slow.
+- `exhausted_descriptors_*` no longer covers a pool that is created without free descriptors.
+- The other replacements are as strict as their predecessors, or stricter.

@@ -434,6 +434,30 @@ async fn apps_on_a_saturated_uplink_certify_blocks_from_their_start() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the first windows fill a saturated uplink")]
+async fn known_issue_separate_clients_on_a_saturated_uplink_certify_blocks_from_their_start() {
+    let block_counts = measure_shared_uplink_goodput(5, false).await;
+    assert!(
+        block_counts.iter().all(|count| *count >= 30),
+        "known issue: the first windows fill a saturated uplink: {block_counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: writes stall on a saturated uplink")]
+async fn known_issue_separate_clients_on_a_saturated_uplink_make_steady_progress() {
+    let block_counts = measure_shared_uplink_goodput(12, false).await;
+    assert!(
+        block_counts[4..].iter().sum::<u32>() >= 800,
+        "{block_counts:?}"
+    );
+    assert!(
+        block_counts[4..].iter().all(|count| *count >= 100),
+        "known issue: writes stall on a saturated uplink: {block_counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn apps_on_a_saturated_uplink_make_steady_progress() {
     let block_counts = measure_shared_uplink_goodput(12, true).await;
     assert!(

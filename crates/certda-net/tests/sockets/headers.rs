@@ -44,7 +44,7 @@ fn assert_malformed(response: &Response, expected_cause: &str) {
 }
 
 #[tokio::test]
-async fn admission_gets_the_size_class_app_and_epoch_of_each_request() {
+async fn admission_gets_the_size_class_and_app_of_each_request() {
     let fixture = Fixture::start();
     let pool = fixture.create_pool();
     let credentials = [0, 1].map(|index| fixture.create_credential(index, &create_admin_key()));

@@ -447,7 +447,6 @@ fn a_full_disk_that_lost_the_index_of_a_long_log_opens() {
     }
 }
 
-/// Unmounts its path when it is dropped.
 #[test]
 #[ignore = "mounts a tmpfs; .ci/privileged runs it"]
 fn a_file_system_with_no_free_byte_opens_without_an_index() {

@@ -118,3 +118,46 @@ async fn no_vote_leaves_before_its_commit() {
     fixture.host.release_jobs();
     assert_vote(response).await;
 }
+
+/// Returns the responses to a request whose commit is held, and to two full batches and a partial one behind it.
+async fn propose_behind_held_commit(fixture: &Fixture, apps: &[App]) -> Vec<JoinHandle<Response>> {
+    fixture.host.hold_jobs(JobClass::Commit);
+    let mut responses = Vec::new();
+    for app in apps {
+        responses.push(propose_blob(fixture, app, 1).await);
+        sleep(Duration::from_millis(1)).await;
+    }
+    responses
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_batches_are_signed_at_once_and_leave_only_after_their_commit() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let apps = join_all((1..=20).map(|seed| fixture.connect_app(seed))).await;
+    let assert_batch_count = |count: usize| {
+        let metrics = fixture.validator.encode_metrics();
+        let line = format!("signing_batches_total {count}\n");
+        assert!(metrics.contains(&line), "{metrics}");
+    };
+    let responses = propose_behind_held_commit(&fixture, &apps).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_batch_count(3);
+    assert!(!responses.iter().any(JoinHandle::is_finished));
+    fixture.host.release_jobs();
+    join_all(responses.into_iter().map(assert_vote)).await;
+    assert_batch_count(4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_commit_releases_no_vote_to_its_requests_or_their_repetitions() {
+    let fixture = Fixture::start(Parameters::default()).await;
+    let apps = join_all((1..=20).map(|seed| fixture.connect_app(seed))).await;
+    let mut responses = propose_behind_held_commit(&fixture, &apps).await;
+    fixture.disk.fail_writes_after(Some(0));
+    fixture.host.release_jobs();
+    sleep(Duration::from_millis(1)).await;
+    responses.extend(join_all(apps.iter().map(|app| propose_blob(&fixture, app, 1))).await);
+    for response in join_all(responses).await {
+        assert!(matches!(response, Ok(Response::Refused(_))), "{response:?}");
+    }
+}

@@ -225,6 +225,18 @@ async fn count_surviving_uploads(upload_count: u32, bytes_per_second: usize) -> 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_not_closed_behind_one_that_is_in_memory() {
+    let admission = start_admission(4);
+    let apps = [64, 65].map(|index| App::connect(&admission, index));
+    let admit_frame = |index: usize| apps[index].admit_frame(&admission, MAX_FRAGMENT_BYTES);
+    let _frames = (admit_frame(0).await, admit_frame(1).await);
+    let _posts = spawn_large_posts(&admission);
+    let eviction = wait_for_eviction(&apps[1].connection, MAX_FRAGMENT_BYTES as u64 / 8);
+    timeout(Duration::from_secs(8), eviction).await.unwrap_err();
+    assert!(!apps.iter().any(|app| app.connection.is_evicted()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_uploads_may_fill_three_quarters_of_a_full_share_and_stalled_ones_a_quarter() {
     for upload_count in 1..=3 {
         let count = count_surviving_uploads(upload_count, MAX_FRAGMENT_BYTES / 8).await;
