@@ -198,6 +198,7 @@ benchmark=target/release/examples/store_benchmark
 $benchmark fill /tmp/history --blob-count 10000000   # about 9 GB
 $benchmark read /tmp/history --blob-count 10000000
 $benchmark load /tmp --seconds 30 --retention 15s    # 100 stores at nominal load
+$benchmark maintenance /dev/shm --retention 40s      # CPU of checkpoints, expiry and the scrub
 $benchmark checkpoint /tmp                           # 300 apps with up to 128 locks and 300 votes
 ```
 

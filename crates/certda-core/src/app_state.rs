@@ -6,6 +6,7 @@ use crate::{
     StateHeader, StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::borrow::BorrowMut;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -35,7 +36,11 @@ pub struct AppState {
 }
 
 /// Applies a verified record, and returns the app whose state it may have changed.
-pub fn apply_to_apps(apps: &mut BTreeMap<AppId, AppState>, record: &Record) -> Option<AppId> {
+/// A large map should box its states, since a third of its nodes' space is unused.
+pub fn apply_to_apps<S: BorrowMut<AppState> + Default>(
+    apps: &mut BTreeMap<AppId, S>,
+    record: &Record,
+) -> Option<AppId> {
     let app_id = record.app_id()?;
     let state = match record {
         Record::Certificate(_) | Record::Settlement { .. } if !record.is_lock_record() => {
@@ -43,7 +48,7 @@ pub fn apply_to_apps(apps: &mut BTreeMap<AppId, AppState>, record: &Record) -> O
         }
         _ => apps.entry(app_id).or_default(),
     };
-    state.apply_record(record);
+    state.borrow_mut().apply_record(record);
     Some(app_id)
 }
 

@@ -117,9 +117,25 @@ pub(crate) fn deserialize_list<const MAX_COUNT: usize, T: BorshDeserialize, R: i
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
+
+        impl Ord for $name {
+            /// The order of the bytes. The first eight usually decide it, without a call of `memcmp`.
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let read_prefix = |value: &Self| value.0.first_chunk().copied().map(u64::from_be_bytes);
+                (read_prefix(self).cmp(&read_prefix(other))).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl $name {
             pub const ZERO: Self = Self([0; $length]);

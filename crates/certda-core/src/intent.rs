@@ -197,6 +197,8 @@ impl Intents {
             self.raise_round(intent.round);
             match self.find_index(intent.header.sequence) {
                 Ok(index) => self.accepted[index] = intent.clone(),
+                // Most apps have one intent at a time, and `insert` would allocate space for four.
+                Err(_) if self.accepted.is_empty() => self.accepted = vec![intent.clone()],
                 Err(index) => self.accepted.insert(index, intent.clone()),
             }
         }
@@ -213,6 +215,9 @@ impl Intents {
 
     pub fn remove_below(&mut self, next_sequence: u64) {
         (self.accepted).retain(|held| held.header.sequence >= next_sequence);
+        if self.accepted.is_empty() {
+            self.accepted.shrink_to_fit();
+        }
     }
 }
 

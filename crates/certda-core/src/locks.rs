@@ -148,6 +148,8 @@ impl Locks {
     pub(crate) fn insert_lock(&mut self, lock: Lock) {
         match self.binary_search_by_key(lock.header(), |held| *held.header()) {
             Ok(index) => self.0[index] = lock,
+            // Most apps have one lock at a time, and `insert` would allocate space for four.
+            Err(_) if self.0.is_empty() => self.0 = vec![lock],
             Err(index) => self.0.insert(index, lock),
         }
     }
@@ -167,6 +169,9 @@ impl Locks {
     /// descend from it, and no others: a descendant may have a hidden certificate.
     pub fn apply_head(&mut self, head: &StateHeader) -> Vec<Lock> {
         let covered_count = self.partition_point(|lock| lock.header().sequence <= head.sequence);
+        if covered_count == self.len() {
+            return std::mem::take(&mut self.0);
+        }
         let covered = self.0.drain(..covered_count).collect();
         let (head_hash, mut ended_hashes) = (head.compute_hash(), BTreeSet::<SubjectHash>::new());
         let mut ended_headers = BTreeSet::new();

@@ -36,6 +36,13 @@ fn is_unsigned(vote: &BlobProposal) -> bool {
     vote.authorization == Authorization::Unsigned
 }
 
+/// A map keeps its last node, which has space for eleven votes, and most apps have none.
+fn release_if_empty<K, V>(votes: &mut BTreeMap<K, V>) {
+    if votes.is_empty() {
+        *votes = BTreeMap::new();
+    }
+}
+
 impl UnresolvedVotes {
     pub const EMPTY: Self = Self {
         blobs: BTreeMap::new(),
@@ -78,6 +85,7 @@ impl UnresolvedVotes {
             self.remove_renewal(&certified, certificate.timestamp);
             let latest = self.ancestors.remove(&certified);
             (self.ancestors).retain(|header, _| header.sequence != certified.sequence);
+            release_if_empty(&mut self.ancestors);
             // A hidden certificate of a later round would promise the blob for longer.
             if let Some(latest) = latest.filter(|vote| vote.timestamp() > certificate.timestamp) {
                 self.apply_blob_vote(&latest.into());
@@ -122,6 +130,7 @@ impl UnresolvedVotes {
         for votes in [&mut self.blobs, &mut self.earlier_blobs] {
             if (votes.get(&blob_id)).is_some_and(|vote| vote.timestamp <= timestamp) {
                 votes.remove(&blob_id);
+                release_if_empty(votes);
             }
         }
     }

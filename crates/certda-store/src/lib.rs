@@ -32,8 +32,8 @@ mod uncertified;
 mod unlisted_segments;
 
 pub use disk::{
-    Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, FileIdentity, KeyValue, KeyValueIndex,
-    MemoryDisk, open_directory,
+    Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
+    KeyValueIndex, MemoryDisk, open_directory,
 };
 pub use early_expiry::EarlyExpiredCertificate;
 pub use error::StoreError;

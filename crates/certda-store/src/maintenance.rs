@@ -3,24 +3,29 @@
 use crate::disk::{BLOCK_BYTES, DiskFile, DiskSpace, to_usize};
 use crate::error::{allow_missing, is_disk_full, is_transient};
 use crate::index::{Index, overlay::PAGE_LENGTH};
+use crate::log::SegmentId;
 use crate::log::segment::{
     ActiveSegment, SEGMENT_HEADER_BYTES, SegmentInfo, format_segment_name, measure_segment,
     remove_segment, replace_with_tombstone, round_up_to_block, truncate_zero_tail,
 };
-use crate::log::{SegmentId, writer::LogAmount};
+use crate::log::writer::{LogAmount, MAX_BACKLOG_RECORD_COUNT};
 use crate::{Store, StoreError};
 use certda_core::Timestamp;
 use std::{io, time::Duration};
 
 // A checkpoint costs about five syncs, and what it leaves out is replayed at a restart.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
-const CHECKPOINT_RECORD_COUNT: u64 = 12_000;
+/// A checkpoint rewrites the state of each app that has written, so it should cover several blocks of each.
+const CHECKPOINT_RECORD_COUNT: u64 = MAX_BACKLOG_RECORD_COUNT / 3;
 const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
-/// Also the most entries that one call removes, which bounds the overlay.
-const CHECKPOINT_CHANGE_COUNT: usize = 32_768;
+const CHECKPOINT_CHANGE_COUNT: usize = 98_304;
+/// The most certificates that one call removes, which bounds the overlay.
+const MAX_EXPIRED_ENTRY_COUNT: usize = 32_768;
+/// The sweep pauses above this, until a checkpoint.
+const MAX_SWEEP_CHANGE_COUNT: usize = 131_072;
 
-/// Entries swept for each new record. A record adds under one, so about a fifth of them are dead.
-const SWEPT_ENTRIES_PER_RECORD: u64 = 3;
+/// The expiry filter leaves only the entries of blobs without a fragment to the sweep, and those are rare.
+const RECORDS_PER_SWEPT_ENTRY: u64 = 16;
 const MIN_SWEPT_ENTRY_COUNT: u64 = 256;
 const SWEPT_ENTRY_COUNT_AFTER_DAMAGE: usize = 1 << 19;
 /// Closed segments checked for truncation in each call.
@@ -137,7 +142,10 @@ impl Store {
             self.expire_entries(now, interval)?;
             self.sweep_entries(committed.record_count - previous.record_count)?;
             self.backfill_usage()?;
-            self.update_index(Index::update_summaries)?;
+            self.update_index(match committed.record_count == previous.record_count {
+                true => Index::update_summaries,
+                false => Index::defer_summaries,
+            })?;
             self.update_index(Index::raise_missing_floor)?;
             if self.is_checkpoint_due(state)? {
                 self.write_checkpoint(state)?;
@@ -171,6 +179,7 @@ impl Store {
         self.mark.lock().is_saved = false;
         self.run_maintenance(|state| {
             self.sweep_entries(0)?;
+            self.update_index(Index::update_summaries)?;
             self.write_checkpoint(state)
         })
     }
@@ -240,7 +249,7 @@ impl Store {
         // The target is computed and first applied under one lock, since the first certificate voids
         // a provisional one. Only a store with certificates needs a second page.
         let mut target = None;
-        for _ in 0..CHECKPOINT_CHANGE_COUNT / PAGE_LENGTH {
+        for _ in 0..MAX_EXPIRED_ENTRY_COUNT / PAGE_LENGTH {
             let has_arrived = self.update_index(|index| {
                 let target = match target {
                     Some(target) => target,
@@ -252,13 +261,13 @@ impl Store {
                 break;
             }
         }
-        self.update_index(|index| index.expire_missing(CHECKPOINT_CHANGE_COUNT / 2))
+        self.update_index(|index| index.expire_missing(MAX_EXPIRED_ENTRY_COUNT / 2))
     }
 
     /// Sweeps in pages, so that readers get the lock in between.
     fn sweep_entries(&self, new_record_count: u64) -> io::Result<()> {
         let mut expiry_budget = self.retention.map_or(0, |_| {
-            to_usize(MIN_SWEPT_ENTRY_COUNT + SWEPT_ENTRIES_PER_RECORD * new_record_count)
+            to_usize(MIN_SWEPT_ENTRY_COUNT.max(new_record_count / RECORDS_PER_SWEPT_ENTRY))
         });
         for _ in 0..SWEPT_ENTRY_COUNT_AFTER_DAMAGE / PAGE_LENGTH {
             let is_finished = self.update_index(|index| {
@@ -268,7 +277,7 @@ impl Store {
                 } else {
                     expiry_budget.min(PAGE_LENGTH)
                 };
-                if limit == 0 || index.tables.count_changes() > 4 * CHECKPOINT_CHANGE_COUNT {
+                if limit == 0 || index.tables.count_changes() > MAX_SWEEP_CHANGE_COUNT {
                     return Ok(true);
                 }
                 expiry_budget = expiry_budget.saturating_sub(limit);
@@ -385,13 +394,14 @@ impl Store {
             });
         }
         let committed = self.log.get_committed();
-        let (changes, base, segment_id, damage_count) = self.update_index(|index| {
+        let (changes, base, filter, segment_id, damage_count) = self.update_index(|index| {
             state.record_rollover(index);
             let changes = index.begin_checkpoint()?;
             let segment_id = index.progress.cursor.segment_id;
             Ok((
                 changes,
                 index.tables.base.clone(),
+                index.create_expiry_filter(),
                 segment_id,
                 index.damage_count,
             ))
@@ -401,6 +411,7 @@ impl Store {
         drop(changes);
         self.lock_index(|index| index.tables.unfreeze_changes(result.is_ok()));
         result?;
+        base.set_expiry_filter(filter);
         self.log.set_checkpointed(committed);
         state.has_checkpoint = true;
         state.checkpointed_at = state.elapsed;

@@ -224,6 +224,9 @@ impl Store {
 impl Store {
     /// The non-empty children of `parent`, in time order.
     pub fn read_summaries(&self, parent: Bucket) -> Result<Vec<BucketSummary>, StoreError> {
+        if self.peek_index(|index| index.is_summary_update_due) {
+            self.update_summaries()?;
+        }
         Ok(self.read_index(|index| index.read_summaries(parent))?)
     }
 

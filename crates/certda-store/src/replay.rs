@@ -21,6 +21,9 @@ use crate::unlisted_segments::index_unlisted_segment;
 use certda_core::{BlobHeader, Codec, Network, Record, Timestamp};
 use std::{collections::BTreeSet, io, mem};
 
+/// Each checkpoint of a rebuild also checks its memory against the limit for a full disk.
+const REBUILD_CHECKPOINT_RECORD_COUNT: u64 = 60_000;
+
 /// Returns an index of everything durable in the log. Signs of lost locks go into `mark`, which
 /// must be saved before the next checkpoint erases them.
 pub(crate) fn recover_index(
@@ -296,7 +299,7 @@ impl Replay<'_> {
             let loss = Loss {
                 segment_id,
                 record_count: self.counts.record_count,
-                may_hold_state: header.counts.state_record_count != self.counts.state_record_count,
+                may_hold_state: self.counts.may_precede_state_record(header.counts),
                 fragment: None,
             };
             self.add_loss(loss, cause)?;
@@ -340,7 +343,11 @@ impl Replay<'_> {
     /// Only a rebuild replays more than the backlog's limit, and it checkpoints as it goes.
     fn limit_overlay(&mut self) -> io::Result<()> {
         self.unsaved_record_count += 1;
-        if self.unsaved_record_count > MAX_BACKLOG_RECORD_COUNT && self.torn_losses.is_empty() {
+        let max_count = match self.mark.lock_loss {
+            Some(_) => REBUILD_CHECKPOINT_RECORD_COUNT,
+            None => MAX_BACKLOG_RECORD_COUNT,
+        };
+        if self.unsaved_record_count > max_count && self.torn_losses.is_empty() {
             self.unsaved_record_count = 0;
             let result = (self.mark.save(self.disk)).and_then(|()| self.index.write_checkpoint());
             if !self.index.allow_full_disk(result)? && self.mark.lock_loss.is_some() {

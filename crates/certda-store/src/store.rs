@@ -14,7 +14,7 @@ use crate::{
     Disk, EarlyExpiredCertificate, EncodedRecord, FragmentInfo, LogPosition, OpenedStore,
     StoreError, StoreStatistics, index::Index,
 };
-use certda_core::{BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
+use certda_core::{AppState, BlobId, Codec, Network, Record, Timestamp, ValidatorIndex};
 use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
@@ -95,7 +95,10 @@ impl Store {
         let mut mark = Mark::load(&*disk, owner)?;
         remove_scratch_files(&*disk)?;
         let index = recover_index(&*disk, network, owner, &mut mark)?;
-        let (apps, lock_loss) = (index.apps.clone(), mark.lock_loss.clone());
+        let apps = (index.apps.iter())
+            .map(|(app_id, state)| (*app_id, AppState::clone(state)))
+            .collect();
+        let lock_loss = mark.lock_loss.clone();
         let record_count = index.progress.cursor.counts.record_count;
         let is_first_open = record_count == 0 && index.segments.is_empty() && lock_loss.is_none();
         let store = Self {

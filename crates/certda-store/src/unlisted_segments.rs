@@ -63,7 +63,7 @@ pub(crate) fn index_unlisted_segment(
         if is_restored && read_version(&segment_header) == Some(1) {
             convert_record(index, disk, codec, &summary)?;
         }
-        if index.tables.count_changes() as u64 > unsaved_count + 4 * MAX_BACKLOG_RECORD_COUNT {
+        if index.tables.count_changes() as u64 > unsaved_count + MAX_BACKLOG_RECORD_COUNT {
             let result =
                 (mark.save(disk)).and_then(|()| write_checkpoint_without(index, segment_id));
             index.allow_full_disk(result)?;

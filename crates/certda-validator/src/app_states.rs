@@ -9,7 +9,7 @@ const SHARD_COUNT: usize = 16;
 
 static EMPTY_STATE: AppState = AppState::EMPTY;
 
-type States = BTreeMap<AppId, AppState>;
+type States = BTreeMap<AppId, Box<AppState>>;
 
 /// Aligned, so that two cores which lock different shards share no cache line.
 #[derive(Default)]
@@ -25,10 +25,10 @@ fn compute_shard_index(app_id: AppId) -> usize {
 pub(crate) struct AppStates([Shard; SHARD_COUNT]);
 
 impl AppStates {
-    pub fn new(states: States) -> Self {
+    pub fn new(states: BTreeMap<AppId, AppState>) -> Self {
         let mut shards: [Shard; SHARD_COUNT] = Default::default();
         for (app_id, state) in states {
-            (shards[compute_shard_index(app_id)].0.get_mut()).insert(app_id, state);
+            (shards[compute_shard_index(app_id)].0.get_mut()).insert(app_id, Box::new(state));
         }
         Self(shards)
     }
@@ -61,7 +61,7 @@ impl Deref for AppGuard<'_> {
     type Target = AppState;
 
     fn deref(&self) -> &AppState {
-        self.states.get(&self.app_id).unwrap_or(&EMPTY_STATE)
+        (self.states.get(&self.app_id)).map_or(&EMPTY_STATE, Box::as_ref)
     }
 }
 
@@ -85,7 +85,7 @@ impl AllAppsGuard<'_> {
     }
 
     pub fn find_state(&self, app_id: AppId) -> Option<&AppState> {
-        self.0[compute_shard_index(app_id)].get(&app_id)
+        (self.0[compute_shard_index(app_id)].get(&app_id)).map(Box::as_ref)
     }
 
     pub fn count_apps(&self) -> usize {
@@ -96,7 +96,8 @@ impl AllAppsGuard<'_> {
     pub fn list_apps(&self, after: Option<AppId>) -> impl Iterator<Item = (&AppId, &AppState)> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let shards = self.0[after.map_or(0, compute_shard_index)..].iter();
-        shards.flat_map(move |states| states.range((start, Bound::Unbounded)))
+        (shards.flat_map(move |states| states.range((start, Bound::Unbounded))))
+            .map(|(app_id, state)| (app_id, &**state))
     }
 
     /// Those of [`Self::list_apps`] that have a grant or a head. A torn write can keep a lock and
@@ -138,7 +139,7 @@ mod tests {
 
     #[test]
     fn both_guards_see_one_state_and_an_app_guard_covers_no_other_app() {
-        let (states, app_id) = (AppStates::new(States::new()), AppId([200; 32]));
+        let (states, app_id) = (AppStates::new(BTreeMap::new()), AppId([200; 32]));
         let timestamp = Timestamp(7);
         let record = Record::Fence { app_id, timestamp };
         assert!(!states.lock_one(AppId([201; 32])).covers_record(&record));

@@ -188,7 +188,7 @@ impl Validator {
     }
 
     /// A peer's comparison starts at the root, and must find every committed certificate: that is
-    /// what resolved a vote. Clients cannot cause the update, which locks the index.
+    /// what resolved a vote. The update locks the index, so clients cause at most one for each maintenance.
     pub(crate) async fn read_summaries(
         &self,
         parent: Bucket,

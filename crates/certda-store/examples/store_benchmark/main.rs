@@ -5,6 +5,7 @@ mod blocks;
 mod checkpoint;
 mod history;
 mod load;
+mod maintenance;
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -20,6 +21,8 @@ enum Command {
     Load(load::Arguments),
     /// Times checkpoints of 300 apps with few and with many locks and unresolved votes.
     Checkpoint(checkpoint::Arguments),
+    /// Measures the CPU time of checkpoints, expiry and the scrub for each block, in virtual time.
+    Maintenance(maintenance::Arguments),
 }
 
 fn main() -> Result<()> {
@@ -28,6 +31,7 @@ fn main() -> Result<()> {
         Command::Read(arguments) => history::read_store(&arguments),
         Command::Checkpoint(arguments) => checkpoint::measure_checkpoints(&arguments),
         Command::Load(arguments) => load::run_load(&arguments),
+        Command::Maintenance(arguments) => maintenance::measure_maintenance(&arguments),
     }
 }
 

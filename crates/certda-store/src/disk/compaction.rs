@@ -8,6 +8,8 @@
 pub(super) const LEVEL_COUNT: usize = 7;
 const LEVEL_RATIO: u64 = 6;
 const MERGED_BATCH_COUNT: usize = 4;
+/// A checkpoint waits for the merge of the batches, so a larger level is left to the merge thread.
+const MAX_BATCH_TARGET_BYTES: u64 = 12 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LevelState {
@@ -32,12 +34,10 @@ fn find_next_level(levels: &Levels, level: usize) -> Option<usize> {
 
 /// The merge of the latest batches, which is always short.
 pub(super) fn choose_batch_merge(levels: &Levels) -> Option<Merge> {
+    let max_target_bytes = (levels[0].bytes * LEVEL_RATIO).min(MAX_BATCH_TARGET_BYTES);
     let target = match find_next_level(levels, 0) {
         None => LEVEL_COUNT - 1,
-        Some(top)
-            if top > 1
-                && (levels[top].is_busy || levels[top].bytes > levels[0].bytes * LEVEL_RATIO) =>
-        {
+        Some(top) if top > 1 && (levels[top].is_busy || levels[top].bytes > max_target_bytes) => {
             top - 1
         }
         Some(top) => top,

@@ -1,7 +1,7 @@
 //! An index that is not on the disk yet. Even an empty tree takes space, which a full disk lacks.
 
 use super::lsm_index::LsmIndex;
-use super::{Changes, KeyValue, KeyValueIndex};
+use super::{Changes, ExpiryFilter, KeyValue, KeyValueIndex};
 use std::{io, path::PathBuf, sync::OnceLock};
 
 /// Reads as empty until its first batch creates the tree.
@@ -36,6 +36,12 @@ impl KeyValueIndex for DeferredIndex {
             }
         };
         tree.write_batch(changes)
+    }
+
+    fn set_expiry_filter(&self, filter: Option<ExpiryFilter>) {
+        if let Some(tree) = self.tree.get() {
+            tree.set_expiry_filter(filter);
+        }
     }
 
     fn get_size_bytes(&self) -> u64 {

@@ -19,6 +19,11 @@ const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 const MIN_SEGMENTS_PER_DISK: u64 = 32;
 /// Bounds the aligned copy of a write.
 const MAX_WRITE_BYTES: usize = 1 << 20;
+/// Shorter extensions always reserve their blocks, which the format mark needs on a full disk.
+const MIN_SPARSE_EXTENSION_BYTES: u64 = 1 << 20;
+/// Far above the headroom and the largest preallocation, so the reservations resume before a disk is full.
+const MIN_SPARSE_FREE_BYTES: u64 = 4 << 30;
+const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
 
@@ -127,6 +132,16 @@ fn get_direct_alignment(file: &File) -> usize {
     use rustix::fs::{AtFlags, StatxFlags, statx};
     statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).map_or(0, |status| {
         status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize
+    })
+}
+
+/// There a reservation saves no journal commit. It clears pages long before they are written, and some
+/// that never are. See journal/disk-write-method.md.
+fn is_spacious_tmpfs(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|statistics| {
+        let block_bytes = u64::try_from(statistics.f_bsize).unwrap_or(0);
+        u64::try_from(statistics.f_type) == Ok(TMPFS_MAGIC)
+            && statistics.f_bavail.saturating_mul(block_bytes) >= MIN_SPARSE_FREE_BYTES
     })
 }
 
@@ -270,7 +285,17 @@ impl DiskFile for DirectFile {
     }
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
+        // Not from offset 0, since tmpfs would visit every page of the file.
+        let start = self.get_length()?;
+        if start >= length {
+            return Ok(());
+        }
+        if length - start >= MIN_SPARSE_EXTENSION_BYTES && is_spacious_tmpfs(&self.file) {
+            let result = self.file.set_len(length);
+            return result.map_err(describe_error("extend", &self.path));
+        }
+        let flags = rustix::fs::FallocateFlags::empty();
+        match rustix::fs::fallocate(&self.file, flags, start, length - start) {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
             Err(error) => Err(describe_error("extend", &self.path)(error.into())),
         }

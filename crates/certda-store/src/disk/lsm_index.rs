@@ -2,8 +2,9 @@
 
 use super::compaction::{LEVEL_COUNT, Levels, Merge, choose_batch_merge, choose_level_merge};
 use super::directory::{describe_error, measure_space};
+use super::merge_filter::MergeFilterSource;
 use super::table_check::TableCheck;
-use super::{Changes, KeyValue, KeyValueIndex};
+use super::{Changes, ExpiryFilter, KeyValue, KeyValueIndex};
 use crate::error::{
     allow_missing, is_corrupt_index, is_disk_full, make_transient, report_corrupt_index,
 };
@@ -39,6 +40,7 @@ type ManifestPointer = (u64, u128, u8);
 
 pub(super) struct LsmIndex {
     shared: Arc<SharedTree>,
+    merge_filter: Arc<MergeFilterSource>,
     table_check: Mutex<TableCheck>,
     batch_merge_backoff: Mutex<MergeBackoff>,
     compactor: Option<(mpsc::SyncSender<()>, thread::JoinHandle<()>)>,
@@ -75,6 +77,7 @@ impl LsmIndex {
         check_manifest(&path).map_err(|error| convert_error(&path)(error.into()))?;
         let sequence = SequenceNumberCounter::default();
         let bloom = BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY);
+        let merge_filter = Arc::new(MergeFilterSource::default());
         // Partitioned and unpinned filters and block indexes live in the cache, so memory does
         // not grow with the tree.
         let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
@@ -86,6 +89,7 @@ impl LsmIndex {
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .filter_block_pinning_policy(PinningPolicy::all(false))
             .index_block_pinning_policy(PinningPolicy::all(false))
+            .with_compaction_filter_factory(Some(merge_filter.clone()))
             .open()
             .map_err(convert_error(&path))?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
@@ -110,6 +114,7 @@ impl LsmIndex {
             })?;
         Ok(Self {
             shared,
+            merge_filter,
             table_check: Mutex::default(),
             batch_merge_backoff: Mutex::new(MergeBackoff {
                 max_retry_count: Some(MAX_BATCH_MERGE_RETRY_COUNT),
@@ -331,6 +336,10 @@ impl KeyValueIndex for LsmIndex {
             let _ = sender.try_send(());
         }
         Ok(())
+    }
+
+    fn set_expiry_filter(&self, filter: Option<ExpiryFilter>) {
+        *self.merge_filter.0.lock() = filter;
     }
 
     fn get_size_bytes(&self) -> u64 {

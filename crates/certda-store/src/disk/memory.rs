@@ -1,8 +1,8 @@
 //! A deterministic disk in memory, for the simulation, crash tests and fuzzing.
 
 use super::{
-    BLOCK_BYTES, Changes, Disk, DiskFile, DiskSpace, FileIdentity, KeyValue, KeyValueIndex,
-    SECTOR_BYTES, to_usize,
+    BLOCK_BYTES, Changes, Disk, DiskFile, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
+    KeyValueIndex, SECTOR_BYTES, to_usize,
 };
 use crate::error::report_corrupt_index;
 use bytes::Bytes;
@@ -35,6 +35,8 @@ pub(super) struct DiskState {
     pub unreadable_range: Option<(String, Range<u64>)>,
     pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub space_hook: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// With the epoch of the handle that set it. The next batch applies it, as a merge would.
+    expiry_filter: Option<(u64, ExpiryFilter)>,
 }
 
 /// Releases the lock first, so that the hook can write to the disk.
@@ -127,6 +129,16 @@ impl DiskState {
 }
 
 impl DiskContent {
+    fn remove_index_entries(&mut self, is_expired: &ExpiryFilter) {
+        self.index.retain(|key, value| {
+            let is_kept = self.corrupt_keys.contains(key) || !is_expired(key, value);
+            if !is_kept {
+                self.index_bytes -= (key.len() + value.len()) as u64;
+            }
+            is_kept
+        });
+    }
+
     pub fn set_index_entry(&mut self, key: &[u8], value: Option<&[u8]>) {
         let count_bytes = |value: &[u8]| (key.len() + value.len()) as u64;
         self.index_bytes += value.map_or(0, count_bytes);
@@ -274,6 +286,11 @@ impl MemoryHandle {
         let added_bytes = self.inspect_file(|file| length.saturating_sub(file.bytes.len()))?;
         let mut state = self.lock_state()?;
         state.begin_write(added_bytes as u64)?;
+        if let Some((epoch, is_expired)) = state.expiry_filter.take()
+            && epoch == state.epoch
+        {
+            state.content.remove_index_entries(&is_expired);
+        }
         let file = state.content.files.entry(self.inode).or_default();
         file.bytes.resize(length.max(file.bytes.len()), 0);
         change(file);
@@ -401,6 +418,12 @@ impl KeyValueIndex for MemoryHandle {
             state.content.set_index_entry(key, value.as_deref());
         }
         Ok(())
+    }
+
+    fn set_expiry_filter(&self, filter: Option<ExpiryFilter>) {
+        if let Ok(mut state) = self.lock_state() {
+            state.expiry_filter = filter.map(|filter| (state.epoch, filter));
+        }
     }
 
     fn get_size_bytes(&self) -> u64 {

@@ -7,6 +7,7 @@ mod identity;
 mod lsm_index;
 mod memory;
 mod memory_faults;
+mod merge_filter;
 mod table_check;
 
 pub use directory::open_directory;
@@ -25,6 +26,8 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 /// New values by key; `None` deletes the key.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 pub type KeyValue = (Vec<u8>, Vec<u8>);
+/// Whether the entry with this key and value may be dropped.
+pub type ExpiryFilter = Arc<dyn Fn(&[u8], &[u8]) -> bool + Send + Sync>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
@@ -76,6 +79,9 @@ pub trait KeyValueIndex: Send + Sync {
     fn scan_range(&self, start: &[u8], end: &[u8], limit: usize) -> io::Result<Vec<KeyValue>>;
     /// Atomic, and durable on return.
     fn write_batch(&self, changes: &Changes) -> io::Result<()>;
+    /// From now on, the index may drop the entries that `filter` matches at any time. The previous filter
+    /// never applies to later batches.
+    fn set_expiry_filter(&self, filter: Option<ExpiryFilter>);
     fn get_size_bytes(&self) -> u64;
     /// Checks about `max_bytes` more of the index's files, if it has any.
     fn scrub_files(&self, _max_bytes: u64) -> io::Result<()> {

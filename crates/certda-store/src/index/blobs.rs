@@ -73,12 +73,14 @@ impl BlobEntry {
         })
     }
 
-    fn is_expired(&self, horizon: Timestamp) -> bool {
-        let latest = self
-            .promised
+    pub fn get_latest_timestamp(&self) -> Option<Timestamp> {
+        (self.promised)
             .max(self.get_certified_timestamp())
-            .max(self.get_invalid_timestamp());
-        self.get_location().is_none() && latest < Some(horizon)
+            .max(self.get_invalid_timestamp())
+    }
+
+    fn is_expired(&self, horizon: Timestamp) -> bool {
+        self.get_location().is_none() && self.get_latest_timestamp() < Some(horizon)
     }
 }
 

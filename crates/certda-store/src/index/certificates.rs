@@ -121,7 +121,9 @@ impl Index {
         for (key, value) in self.tables.scan_range(&start, &end, usize::MAX)? {
             let certificate: Certificate = decode_value(&value)?;
             self.record_if_expired(&certificate)?;
-            self.raise_state_floor(certificate.subject.app_id())?;
+            if let Some(header) = certificate.subject.state_header() {
+                self.raise_state_floor(header)?;
+            }
             self.tables.delete_key(key);
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Removes what expiry and damage have made dead, in bounded steps.
 //!
-//! No table maps a segment to its entries, since that would double the index. A sweep over all
-//! entries finds the dead ones instead.
+//! No table maps a segment to its entries, since that would double the index. The merges of the index
+//! drop most expired entries, and a sweep over all entries finds the other dead ones.
 
 use super::overlay::{PAGE_LENGTH, compute_successor, decode_value};
 use super::{Index, StateEntry, blobs::BlobEntry, keys};
@@ -33,6 +33,8 @@ impl Index {
         if retention.is_premature(self.progress.horizon, now) {
             let step = self.progress.horizon.duration_since(target);
             tracing::warn!(?step, "the clock was set back; expiry follows it");
+            self.tables.base.set_expiry_filter(None);
+            self.delete_expired_usage()?;
             self.progress.horizon = target;
             self.progress.is_restored = false;
             self.horizon_decrease_count += 1;

@@ -5,6 +5,7 @@ mod blobs;
 mod certificates;
 mod checks;
 mod cleanup;
+mod expiry_filter;
 pub(crate) mod keys;
 pub(crate) mod overlay;
 mod state_floors;
@@ -22,7 +23,7 @@ use crate::log::segment::SegmentInfo;
 use crate::log::{CommittedRecord, Location, LogCursor, RecordSummary, SegmentId};
 use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, AppState, Bucket, Record, Timestamp, apply_to_apps};
+use certda_core::{AppId, AppState, Bucket, BucketSummary, Record, Timestamp, apply_to_apps};
 use checks::PendingChecks;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +63,7 @@ pub(crate) struct Index {
     /// Where the pass over the damaged ranges resumes.
     pub recheck_position: (SegmentId, u32),
     pub segments: BTreeMap<SegmentId, SegmentInfo>,
-    pub apps: BTreeMap<AppId, AppState>,
+    pub apps: BTreeMap<AppId, Box<AppState>>,
     pub usage: UsageCounters,
     /// The checkpoint that `load` read covers every segment below this.
     pub loaded_segment_id: SegmentId,
@@ -81,7 +82,14 @@ pub(crate) struct Index {
     retention: Option<Retention>,
     changed_segments: BTreeSet<SegmentId>,
     changed_apps: BTreeSet<AppId>,
+    /// The leaves whose summaries, and those of their ancestors, are stale.
     changed_leaves: BTreeSet<Bucket>,
+    /// The summaries below the buckets that changed last. Every update and comparison reads those.
+    cached_children: BTreeMap<Bucket, Vec<BucketSummary>>,
+    /// Whether the tables hold a list of such leaves.
+    has_saved_leaves: bool,
+    /// Whether the next reader of the summaries must update them first.
+    pub is_summary_update_due: bool,
 }
 
 fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> {
@@ -92,6 +100,7 @@ fn unseal_entry<T: BorshDeserialize>(bytes: &[u8], name: &str) -> io::Result<T> 
 impl Index {
     /// An index that covers none of the log, over an empty `base`.
     pub fn new(base: Arc<dyn KeyValueIndex>, retention: Option<Retention>) -> Self {
+        base.set_expiry_filter(None);
         Self {
             tables: Overlay::new(base),
             progress: Progress::default(),
@@ -111,6 +120,9 @@ impl Index {
             changed_segments: BTreeSet::new(),
             changed_apps: BTreeSet::new(),
             changed_leaves: BTreeSet::new(),
+            cached_children: BTreeMap::new(),
+            has_saved_leaves: false,
+            is_summary_update_due: false,
         }
     }
 
@@ -127,7 +139,8 @@ impl Index {
         };
         index.loaded_segment_id = index.progress.cursor.segment_id;
         index.load_checks()?;
-        index.usage = UsageCounters::load(&index.tables)?;
+        index.usage = UsageCounters::load(&index.tables, index.progress.horizon)?;
+        index.load_changed_leaves()?;
         index
             .tables
             .visit_range(&[keys::APPS], &[keys::APPS + 1], |key, value| {
@@ -135,7 +148,7 @@ impl Index {
                 index.changed_apps.extend(is_version_1.then_some(app_id));
                 index
                     .apps
-                    .extend((keys::decode_id(key)? == app_id.0).then_some((app_id, state)));
+                    .extend((keys::decode_id(key)? == app_id.0).then(|| (app_id, Box::new(state))));
                 Ok(())
             })?;
         let (found_count, expected_count) = (index.apps.len(), index.progress.app_count);
@@ -296,7 +309,8 @@ impl Index {
 
     /// Returns the batch to write. The caller reports the outcome to [`Overlay::unfreeze_changes`].
     pub fn begin_checkpoint(&mut self) -> io::Result<Arc<Changes>> {
-        self.update_summaries()?;
+        self.defer_summaries()?;
+        self.save_changed_leaves();
         for app_id in mem::take(&mut self.changed_apps) {
             if let Some(state) = self.apps.get(&app_id) {
                 (self.tables).put_bytes(

@@ -4,18 +4,36 @@ use crate::disk::{Changes, KeyValue, KeyValueIndex};
 use crate::error::report_corrupt_index;
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{decode, encode};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::{io, mem, sync::Arc};
 
 /// Entries fetched at a time by a scan of unknown length.
 pub(crate) const PAGE_LENGTH: usize = 1024;
 
+/// Ordered as its bytes. Their start is inline, so a search follows no pointer until it finds the key.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    prefix: (u64, u64),
+    bytes: Vec<u8>,
+}
+
+impl Key {
+    fn new(bytes: Vec<u8>) -> Self {
+        let read_word = |start: usize| {
+            let get_byte = |index| bytes.get(start + index).copied().unwrap_or(0);
+            u64::from_be_bytes(std::array::from_fn(get_byte))
+        };
+        let prefix = (read_word(0), read_word(8));
+        Self { prefix, bytes }
+    }
+}
+
 pub(crate) struct Overlay {
     pub base: Arc<dyn KeyValueIndex>,
     /// The batch that a checkpoint is writing.
     frozen: Arc<Changes>,
-    changes: Changes,
+    changes: BTreeMap<Key, Option<Vec<u8>>>,
     /// Keys that exist only in `changes`. Most list entries end before a checkpoint, and this
     /// saves their tombstones.
     new_keys: BTreeSet<Vec<u8>>,
@@ -35,7 +53,7 @@ impl Overlay {
         Self {
             base,
             frozen: Arc::default(),
-            changes: Changes::new(),
+            changes: BTreeMap::new(),
             new_keys: BTreeSet::new(),
         }
     }
@@ -53,7 +71,7 @@ impl Overlay {
         key: &[u8],
         decode: impl FnOnce(&[u8]) -> io::Result<T>,
     ) -> io::Result<Option<T>> {
-        match self.changes.get(key).or_else(|| self.frozen.get(key)) {
+        match (self.changes.get(&Key::new(key.into()))).or_else(|| self.frozen.get(key)) {
             Some(value) => value.as_deref().map(decode).transpose(),
             None => self.base.get_value(key)?.as_deref().map(decode).transpose(),
         }
@@ -64,14 +82,14 @@ impl Overlay {
     }
 
     pub fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        self.changes.insert(key, Some(value));
+        self.changes.insert(Key::new(key), Some(value));
     }
 
     /// [`Self::put_value`] for a key that is known to be absent.
     pub fn put_new_value(&mut self, key: Vec<u8>, value: &impl BorshSerialize) {
         if self
             .changes
-            .insert(key.clone(), Some(encode(value)))
+            .insert(Key::new(key.clone()), Some(encode(value)))
             .is_none()
         {
             self.new_keys.insert(key);
@@ -80,9 +98,9 @@ impl Overlay {
 
     pub fn delete_key(&mut self, key: Vec<u8>) {
         if self.new_keys.remove(&key) {
-            self.changes.remove(&key);
+            self.changes.remove(&Key::new(key));
         } else {
-            self.changes.insert(key, None);
+            self.changes.insert(Key::new(key), None);
         }
     }
 
@@ -93,19 +111,18 @@ impl Overlay {
         while let Some(start) = next.filter(|start| start[..] < *end && entries.len() < limit) {
             let page_length = (limit - entries.len()).clamp(16, PAGE_LENGTH);
             let base = self.base.scan_range(&start, end, page_length)?;
-            let scan_layer = |layer: &Changes| -> Vec<_> {
-                let range = layer.range::<[u8], _>((Included(&start[..]), Excluded(end)));
-                range
-                    .take(page_length)
-                    .map(|(key, value)| (key.clone(), value.clone()))
-                    .collect()
-            };
-            let pages = [
+            let changes = (self.changes).range(Key::new(start.clone())..Key::new(end.into()));
+            let frozen = (self.frozen).range::<[u8], _>((Included(&start[..]), Excluded(end)));
+            let pages: [Vec<_>; 3] = [
                 base.into_iter()
                     .map(|(key, value)| (key, Some(value)))
                     .collect(),
-                scan_layer(&self.changes),
-                scan_layer(&self.frozen),
+                (changes.take(page_length))
+                    .map(|(key, value)| (key.bytes.clone(), value.clone()))
+                    .collect(),
+                (frozen.take(page_length))
+                    .map(|(key, value)| (key.clone(), value.clone()))
+                    .collect(),
             ];
             // Beyond the end of a full page, that layer's content is unknown.
             let last_keys = pages.iter().filter_map(|page| page.get(page_length - 1));
@@ -144,7 +161,8 @@ impl Overlay {
     /// Starts a checkpoint. The returned batch stays readable until [`Self::unfreeze_changes`].
     pub fn freeze_changes(&mut self) -> Arc<Changes> {
         self.new_keys.clear();
-        self.frozen = Arc::new(mem::take(&mut self.changes));
+        let changes = mem::take(&mut self.changes).into_iter();
+        self.frozen = Arc::new(changes.map(|(key, value)| (key.bytes, value)).collect());
         self.frozen.clone()
     }
 
@@ -152,8 +170,9 @@ impl Overlay {
     pub fn unfreeze_changes(&mut self, is_written: bool) {
         let frozen = mem::take(&mut self.frozen);
         if !is_written {
-            let newer = mem::replace(&mut self.changes, Arc::unwrap_or_clone(frozen));
-            self.changes.extend(newer);
+            for (key, value) in Arc::unwrap_or_clone(frozen) {
+                self.changes.entry(Key::new(key)).or_insert(value);
+            }
             self.new_keys.clear();
         }
     }

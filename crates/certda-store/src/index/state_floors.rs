@@ -8,6 +8,8 @@ use std::io;
 
 /// The first entry is usually intact.
 const FIRST_PAGE_LENGTH: usize = 16;
+/// A search may cross this many dead entries, which saves a scan for each app in most segments.
+const MAX_FLOOR_LAG: u64 = 64;
 
 impl Index {
     /// The lowest sequence from `from` at which `app_id` has an intact certificate.
@@ -32,8 +34,15 @@ impl Index {
         }
     }
 
-    pub(super) fn raise_state_floor(&mut self, app_id: AppId) -> io::Result<()> {
-        if let Some(sequence) = self.find_next_state(app_id, 0)? {
+    /// `dropped` is its app's highest state in a segment that is being dropped.
+    pub(super) fn raise_state_floor(&mut self, dropped: &StateHeader) -> io::Result<()> {
+        let app_id = dropped.app_id;
+        if dropped
+            .sequence
+            .saturating_sub(self.get_state_floor(app_id)?)
+            >= MAX_FLOOR_LAG
+            && let Some(sequence) = self.find_next_state(app_id, 0)?
+        {
             self.tables
                 .put_value(keys::encode_state_floor_key(app_id), &sequence);
         }

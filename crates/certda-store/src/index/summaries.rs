@@ -1,14 +1,56 @@
 //! The tree of time buckets over the certificate keys.
 
-use super::{Index, keys, overlay::decode_value};
+use super::{Index, keys, overlay::decode_value, unseal_entry};
+use crate::envelope::seal_value;
 use certda_core::{Bucket, BucketHash, BucketSummary, Timestamp, hash_with_domain};
 use std::io;
 
+/// Bounds the work that a reader of the summaries finds, to about as many seconds of certificates.
+const MAX_DEFERRED_LEAF_COUNT: usize = 8;
+/// Several times the ancestors of the newest leaf and of the one at the horizon.
+const MAX_CACHED_PARENT_COUNT: usize = 64;
+
 impl Index {
+    /// Leaves the update to the next reader, unless many leaves have changed. The newest leaf and the
+    /// one at the horizon change all the time, and an update reads all of their keys.
+    pub fn defer_summaries(&mut self) -> io::Result<()> {
+        self.is_summary_update_due = !self.changed_leaves.is_empty();
+        match self.changed_leaves.len() > MAX_DEFERRED_LEAF_COUNT {
+            true => self.update_summaries(),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn save_changed_leaves(&mut self) {
+        let (key, has_leaves) = (
+            keys::CHANGED_LEAVES_KEY.into(),
+            !self.changed_leaves.is_empty(),
+        );
+        if has_leaves {
+            let leaves = Vec::from_iter(self.changed_leaves.iter().copied());
+            self.tables.put_bytes(key, seal_value(&leaves));
+        } else if self.has_saved_leaves {
+            self.tables.delete_key(key);
+        }
+        self.has_saved_leaves = has_leaves;
+    }
+
+    pub(super) fn load_changed_leaves(&mut self) -> io::Result<()> {
+        if let Some(bytes) = self.tables.base.get_value(keys::CHANGED_LEAVES_KEY)? {
+            let leaves: Vec<Bucket> = unseal_entry(&bytes, "the list of changed leaves")?;
+            self.changed_leaves.extend(leaves);
+            self.has_saved_leaves = true;
+        }
+        Ok(())
+    }
+
     /// The non-empty children of `parent`, in time order.
     pub fn read_summaries(&self, parent: Bucket) -> io::Result<Vec<BucketSummary>> {
         if !(1..=Bucket::ROOT.level).contains(&parent.level) {
             return Ok(Vec::new());
+        }
+        if let Some(children) = self.cached_children.get(&parent) {
+            return Ok(children.clone());
         }
         let encode_bound = |timestamp| {
             keys::encode_summary_key(Bucket::from_timestamp(timestamp, parent.level - 1))
@@ -53,23 +95,42 @@ impl Index {
                 0 => self.hash_leaf(bucket)?,
                 _ => self.hash_children(bucket)?,
             };
-            let key = keys::encode_summary_key(bucket);
-            if certificate_count == 0 {
-                self.tables.delete_key(key);
-            } else {
-                let hash = BucketHash(std::array::from_fn(|index| hash[index]));
-                self.tables.put_value(
-                    key,
-                    &BucketSummary {
-                        bucket,
-                        certificate_count,
-                        hash,
-                    },
-                );
-            }
+            let summary = (certificate_count > 0).then(|| BucketSummary {
+                bucket,
+                certificate_count,
+                hash: BucketHash(std::array::from_fn(|index| hash[index])),
+            });
+            self.store_summary(parent, bucket, summary)?;
             buckets.insert(parent);
         }
         self.changed_leaves.clear();
+        self.is_summary_update_due = false;
+        Ok(())
+    }
+
+    /// Writes the table and `cached_children` alike. `None` is for an empty bucket.
+    fn store_summary(
+        &mut self,
+        parent: Bucket,
+        bucket: Bucket,
+        summary: Option<BucketSummary>,
+    ) -> io::Result<()> {
+        let mut children = match self.cached_children.remove(&parent) {
+            Some(children) => children,
+            None => self.read_summaries(parent)?,
+        };
+        let start = children.partition_point(|child| child.bucket < bucket);
+        let end = children.partition_point(|child| child.bucket <= bucket);
+        children.splice(start..end, summary);
+        if self.cached_children.len() >= MAX_CACHED_PARENT_COUNT {
+            self.cached_children.clear();
+        }
+        self.cached_children.insert(parent, children);
+        let key = keys::encode_summary_key(bucket);
+        match summary {
+            Some(summary) => self.tables.put_value(key, &summary),
+            None => self.tables.delete_key(key),
+        }
         Ok(())
     }
 

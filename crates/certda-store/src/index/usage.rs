@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, io};
 /// The only slot of a network without a retention.
 const UNLIMITED_SLOT: Timestamp = Timestamp(u64::MAX);
 
-/// A copy of the usage table. No counter is zero.
+/// A copy of the usage table from the horizon on. No counter is zero.
 #[derive(Default)]
 pub(crate) struct UsageCounters {
     by_slot: BTreeMap<(Timestamp, AppId), AppUsage>,
@@ -39,9 +39,10 @@ fn update_counter<K: Ord + Copy>(
 }
 
 impl UsageCounters {
-    pub fn load(tables: &Overlay) -> io::Result<Self> {
+    pub fn load(tables: &Overlay, horizon: Timestamp) -> io::Result<Self> {
         let mut counters = Self::default();
-        tables.visit_range(&[keys::USAGE], &[keys::USAGE + 1], |key, value| {
+        let start = keys::encode_usage_key(horizon, AppId::ZERO);
+        tables.visit_range(&start, &[keys::USAGE + 1], |key, value| {
             let key = keys::decode_usage_key(key)?;
             counters.update_slot(key, u64::saturating_add, decode_value(value)?);
             Ok(())
@@ -103,13 +104,22 @@ impl Index {
         }
     }
 
-    /// Removes the slots that start below the horizon.
+    /// Removes the slots that start below the horizon. Their entries are left to the expiry filter.
     pub(super) fn expire_usage(&mut self) {
         while let Some((&(slot, app_id), &usage)) = self.usage.by_slot.first_key_value()
             && slot < self.progress.horizon
         {
-            self.update_usage((slot, app_id), u64::saturating_sub, usage);
+            (self.usage).update_slot((slot, app_id), u64::saturating_sub, usage);
         }
+    }
+
+    /// Deletes the remaining entries of expired slots, which a lower horizon would count again.
+    pub(super) fn delete_expired_usage(&mut self) -> io::Result<()> {
+        let end = keys::encode_usage_key(self.progress.horizon, AppId::ZERO);
+        for (key, _) in self.tables.scan_range(&[keys::USAGE], &end, usize::MAX)? {
+            self.tables.delete_key(key);
+        }
+        Ok(())
     }
 
     fn update_usage(&mut self, key: (Timestamp, AppId), operation: Operation, operand: AppUsage) {

@@ -34,6 +34,15 @@ pub(crate) struct FrameCounts {
 }
 
 impl FrameCounts {
+    /// Whether a state record may lie between this point and `later`. Their count wraps in a long gap.
+    pub fn may_precede_state_record(self, later: Self) -> bool {
+        let record_count = later
+            .record_count
+            .wrapping_sub(self.record_count)
+            .cast_signed();
+        later.state_record_count != self.state_record_count || record_count > u16::MAX.into()
+    }
+
     pub fn add_frame(self, is_state_record: bool) -> Self {
         Self {
             record_count: self.record_count.wrapping_add(1),
@@ -93,4 +102,20 @@ pub(crate) struct CommittedRecord {
     pub location: Location,
     /// Includes this record.
     pub counts: FrameCounts,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_in_which_the_count_of_state_records_wraps_may_hold_one() {
+        let start = FrameCounts::default();
+        let add_frames = |frame_count, is_state_record| {
+            (0..frame_count).fold(start, |counts, _| counts.add_frame(is_state_record))
+        };
+        assert!(start.may_precede_state_record(add_frames(1, true)));
+        assert!(start.may_precede_state_record(add_frames(65_536, true)));
+        assert!(!start.may_precede_state_record(add_frames(65_535, false)));
+    }
 }

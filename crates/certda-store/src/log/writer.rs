@@ -15,7 +15,9 @@ use std::mem;
 /// the large frames that a validator admits at once, so that no finished upload is refused.
 const MAX_BUFFERED_BYTES: u64 = 160 << 20;
 /// Bounds the records that wait for a checkpoint, and so the overlay and the replay at a restart.
-pub(crate) const MAX_BACKLOG_RECORD_COUNT: u64 = 60_000;
+pub(crate) const MAX_BACKLOG_RECORD_COUNT: u64 = 240_000;
+/// Bounds the records that wait for a commit. A frame's index in its group has 16 bits.
+pub(crate) const MAX_GROUP_RECORD_COUNT: u64 = 60_000;
 const MAX_BACKLOG_BYTES: u64 = 1 << 30;
 /// Each of two generations; 27 s at 300 blocks a second.
 const RECENT_FRAGMENT_COUNT: usize = 8192;
@@ -202,9 +204,9 @@ impl Buffer {
         added: LogAmount,
         may_use_headroom: bool,
     ) -> Result<(), StoreError> {
-        if added.bytes > MAX_APPEND_BYTES.into() || added.record_count > MAX_BACKLOG_RECORD_COUNT {
+        if added.bytes > MAX_APPEND_BYTES.into() || added.record_count > MAX_GROUP_RECORD_COUNT {
             return Err(StoreError::Failed(format!(
-                "an append of {} records and {} bytes exceeds the limit of {MAX_BACKLOG_RECORD_COUNT} records and {MAX_APPEND_BYTES} bytes",
+                "an append of {} records and {} bytes exceeds the limit of {MAX_GROUP_RECORD_COUNT} records and {MAX_APPEND_BYTES} bytes",
                 added.record_count, added.bytes
             )));
         }
@@ -222,6 +224,7 @@ impl Buffer {
             return Err(error.clone());
         }
         if self.appended.bytes - self.committed.bytes >= MAX_BUFFERED_BYTES
+            || total.record_count - self.committed.record_count > MAX_GROUP_RECORD_COUNT
             || total.record_count - self.checkpointed.record_count > MAX_BACKLOG_RECORD_COUNT
             || total.bytes - self.checkpointed.bytes > MAX_BACKLOG_BYTES
         {

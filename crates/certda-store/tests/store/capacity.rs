@@ -158,7 +158,12 @@ fn the_backlog_is_bounded_until_a_commit_and_a_checkpoint() {
     };
     assert_eq!(count_appends(block.to_fragment_record()), 160);
     store.commit().unwrap();
-    assert_eq!(count_appends(block.to_lock_record()), 60_000 - 160);
+    assert_eq!(count_appends(block.to_lock_record()), 60_000);
+    // One commit takes at most 60,000 records, and 240,000 may wait for a checkpoint.
+    for expected_count in [60_000, 60_000, 60_000 - 160] {
+        store.commit().unwrap();
+        assert_eq!(count_appends(block.to_lock_record()), expected_count);
+    }
     store.commit().unwrap();
     assert_eq!(count_appends(block.to_lock_record()), 0);
     store.maintain_storage(START, Duration::ZERO).unwrap();

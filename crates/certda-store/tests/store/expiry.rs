@@ -87,8 +87,8 @@ fn expiry_empties_the_lists_and_the_index() {
         (0, None)
     );
     assert!(store.get_recent_fragment(chain[1].header.blob_id).is_none());
-    // The app, its last expired certificate, its state floor, the active segment and the checkpoint.
-    assert_eq!(disk.list_index_entries().len(), 5);
+    // The app, its last expired certificate, the active segment and the checkpoint.
+    assert_eq!(disk.list_index_entries().len(), 4);
     assert_eq!(disk.list_files().unwrap().len(), 4);
 }
 

@@ -7,6 +7,7 @@ mod clock_steps;
 mod concurrency;
 mod crash;
 mod damage;
+mod deferred_cleanup;
 mod expiry;
 mod fixture;
 mod index;

@@ -315,7 +315,9 @@ fn a_relocation_leaves_half_of_the_backlog_to_votes() {
         blob_id: live[0].header.blob_id,
         timestamp: live[0].timestamp,
     };
-    commit_records(&store, &vec![promise; 30_000]);
+    for _ in 0..2 {
+        commit_records(&store, &vec![promise.clone(); 60_000]);
+    }
     assert_eq!(store.prepare_relocation(), Ok(None));
     store.flush().unwrap();
     assert_eq!(store.prepare_relocation(), Ok(Some(records)));

@@ -393,6 +393,8 @@ impl AppAccount {
         if messages.len() as u64 == CACHED_MESSAGE_COUNT {
             messages.pop_front();
         }
+        // Most apps have one vote at a time, and the first push would allocate space for four.
+        messages.reserve_exact(usize::from(messages.is_empty()));
         messages.push_back(RecentVote {
             subject,
             timestamp,
@@ -417,6 +419,9 @@ impl AppAccount {
             (vote.timestamp, &vote.subject) == (certificate.timestamp, &certificate.subject)
         });
         let vote = index.and_then(|index| messages.drain(..=index).next_back());
+        if messages.is_empty() {
+            messages.shrink_to_fit();
+        }
         BatchItem {
             message: vote.map(|vote| vote.message),
             signature_hint,
