@@ -74,6 +74,7 @@ at its own time. [docs/](../docs) describes the present.
 | [relocation.md](relocation.md) | Disk space after a refill |
 | [repair.md](repair.md) | Repair: what is compared, and who decodes |
 | [background-work.md](background-work.md) | Background work beside nominal load |
+| [store-maintenance.md](store-maintenance.md) | The store's maintenance for each block, memory for each app, and bytes stored |
 
 ## Transport and overload
 
