@@ -223,7 +223,7 @@ The threshold is f + 1 and not k, although a hidden certificate has k correct si
 The summaries of a background pass have only the grant's serial number, so it does not settle a tie. Forwarding and the first round of a start do.
 
 Revocations were first drawn in a quarter of all seeds. That changed the runs of the seeds that once failed, and 49452 then met an older defect in an app that was never revoked
-(`known_issue_a_round_and_a_wipe_*`). They now have a range of seeds of their own, like long outages. Of its first 1,000, two fail (500353 and 500903),
+([since fixed](bugs/unseen-lock-after-upgrade.md#only-for-headers-from-before-the-upgrade)). They now have a range of seeds of their own, like long outages. Of its first 1,000, two fail (500353 and 500903),
 both on a dishonest app that is never revoked, whose hidden header gets `Fenced` in the same way. The tests in `revocations.rs` catch each of the 15 mutations of these rules.
 
 One case waits until the next grant. A revocation interrupts a header at exactly f validators (one, with n = 4), and another validator later loses its disk and adopts the lock.

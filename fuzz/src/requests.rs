@@ -104,7 +104,7 @@ fn check_proposal(timestamp: Timestamp, Proposal { body, fragment, .. }: Proposa
     FIXTURE.check_state_proposal(&proposal);
     // An app can sign any header, so the voting rule also sees those that do not verify here.
     let (mut state, proposal) = (create_app_state(), Verified::new_unchecked(proposal));
-    let result = state.handle_proposal(&proposal, timestamp, FIXTURE.network.parameters(), START);
+    let result = state.handle_proposal(&proposal, timestamp, START, FIXTURE.network.parameters(), START);
     if let Ok(accepted) = result {
         (accepted.record.iter()).for_each(|record| state.apply_record(record));
         assert!(state.may_have_voted(proposal.header()));

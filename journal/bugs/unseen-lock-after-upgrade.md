@@ -29,3 +29,22 @@ older by a vote window. The upgrade's wait for `ready` takes that long, and the 
 - The first takeover stops after its promises, while an earlier release's certificate is hidden and one of its signers is silent. That state stays pending until the next takeover.
 
 **Tests.** `an_unseen_lock_of_an_earlier_release_takes_no_free_sequence`, and `after_a_promise_an_older_header_without_an_intent_gets_no_first_vote`. Every upgrade scenario of the model now checks the free sequence.
+
+## Only for headers from before the upgrade
+
+Rule 1 first held on every network and at all times. A dishonest app could then sign without an intent, hide the certificate, and take a round. No further validator voted for that header,
+so after one signer's wipe, or beside a silent liar among the signers, the state stayed pending for good. The simulation met that in about one seed of 500.
+
+The rule now covers only headers whose timestamp precedes the validator's *upgrade time*, which its format mark keeps. `--init` sets it to zero. A directory without one takes its start plus the clock allowance,
+which is right because all processes upgrade at once. Until its first full pass ends, it lowers that to the value that f + 1 peers do not exceed. So liars can move it neither way, and it outlasts the replacement of all disks.
+
+| Option | Why not |
+|---|---|
+| An adopted lock, or the claims of f + 1 validators, lift the rule | One holder of a dropped header and f liars produce both |
+| A new signature domain for present writers | A dishonest app signs in the old one |
+| A field in the network file | The operator would have to set it, and a wrong value would give the wrong answer again |
+| The first start alone, without the peers | Every replaced disk would apply the rule to all earlier headers |
+
+After a forced recovery with fewer than f + 1 intact marks, the recovery counts as the upgrade.
+
+**Tests.** `upgrade_times.rs` in the simulation. The model runs new networks with a zero time, and `an_upgraded_network_needs_its_upgrade_time` refutes a zero time after an upgrade.

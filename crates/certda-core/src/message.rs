@@ -225,6 +225,8 @@ pub enum Response {
     AppsWithIntents {
         page: AppsPage,
         intents: List<Intents>,
+        /// Every header of an earlier release was signed before this. Zero if the network never ran one.
+        upgraded_at: Timestamp,
     },
     AppSummaries(AppSummariesPage),
     Amendments(List<CertifiedAmendment>),

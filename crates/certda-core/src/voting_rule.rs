@@ -46,10 +46,12 @@ fn refuse_locked(lock: &Lock) -> Refusal {
 impl AppState {
     /// Decides on a vote at `timestamp` for `proposal`, of whose blob the caller holds a fragment.
     /// `timestamp` is the proposal's own, or a later one in a completion.
+    /// Every header of an earlier release was signed before `upgraded_at`.
     pub fn handle_proposal(
         &self,
         proposal: &Verified<StateProposal>,
         timestamp: Timestamp,
+        upgraded_at: Timestamp,
         parameters: &Parameters,
         now: Timestamp,
     ) -> Result<Accepted, Refusal> {
@@ -67,7 +69,7 @@ impl AppState {
         if let Some(fence) = fence.filter(|fence| proposal.timestamp() <= *fence) {
             return Err(Refusal::Fenced { fence });
         }
-        self.check_earlier_release(proposal, parameters, now)?;
+        self.check_earlier_release(proposal, upgraded_at, parameters, now)?;
         self.check_ancestors(header, parameters, now)?;
         // A takeover has shown that the headers which others had locked have no certificate.
         let is_blocking = |rival: &&Lock| rival.is_binding() || !proposal.is_replacement();
@@ -151,10 +153,12 @@ impl AppState {
 
     /// Earlier releases signed headers without intents. After a promise such a header gets no first
     /// vote, so a mark proves that those which its takeover has dropped will never be certified.
+    /// Headers from `upgraded_at` on are exempt, or an app could keep a hidden certificate from completion.
     /// See journal/bugs/unseen-lock-after-upgrade.md.
     fn check_earlier_release(
         &self,
         proposal: &StateProposal,
+        upgraded_at: Timestamp,
         parameters: &Parameters,
         now: Timestamp,
     ) -> Result<(), Refusal> {
@@ -168,7 +172,7 @@ impl AppState {
         };
         // A round's number is its writer's time. That writer signs replacements, and its clock may lag.
         let clock_margin = parameters.vote_window * u32::from(proposal.is_replacement());
-        let fence = Timestamp(round.number).min(now) - clock_margin;
+        let fence = upgraded_at.min(Timestamp(round.number).min(now) - clock_margin);
         // A prepared replacement can equal the dropped header, and can be dropped itself.
         let is_intended =
             |own: &Intent| own.header == *header && (own.is_confirmed() || !own.is_replacement());

@@ -48,6 +48,9 @@ pub(crate) struct Mark {
     /// The last recovery accounts for every lost vote with an earlier timestamp.
     #[borsh(skip)]
     pub recovered_until: Timestamp,
+    /// See [`crate::Store::get_upgrade_time`].
+    #[borsh(skip)]
+    pub upgraded_at: Option<Timestamp>,
     #[borsh(skip)]
     pub is_saved: bool,
     /// The previous process could read birth times, and this one cannot.
@@ -67,6 +70,7 @@ impl Mark {
             lock_loss: None,
             is_index_corrupt: false,
             recovered_until: Timestamp(0),
+            upgraded_at: None,
             is_saved: false,
             has_lost_birth_times: false,
             has_new_change_time: false,
@@ -74,16 +78,21 @@ impl Mark {
     }
 
     /// The payload ends with the anchor's `has_reserved_blocks`, which release 0.1.0 did not write,
-    /// and after a recovery with `recovered_until`.
+    /// then with `recovered_until`, which format version 3 wrote only after a recovery, and `upgraded_at`.
     fn decode_payload(bytes: &[u8]) -> io::Result<Option<Self>> {
-        let payload = match unseal_value::<(Self, bool)>(bytes, MARK_FILE)? {
+        let earlier_payload = match unseal_value::<(Self, bool)>(bytes, MARK_FILE)? {
             Some(earlier_payload) => Some((earlier_payload, Timestamp(0))),
             None => unseal_value(bytes, MARK_FILE)?,
         };
-        let Some(((mut mark, has_reserved_blocks), recovered_until)) = payload else {
+        let payload = match earlier_payload {
+            Some(earlier_payload) => Some((earlier_payload, None)),
+            None => unseal_value(bytes, MARK_FILE)?,
+        };
+        let Some((((mut mark, has_reserved_blocks), recovered_until), upgraded_at)) = payload
+        else {
             return unseal_value(bytes, MARK_FILE);
         };
-        mark.recovered_until = recovered_until;
+        (mark.recovered_until, mark.upgraded_at) = (recovered_until, upgraded_at);
         mark.anchor_identity.has_reserved_blocks = has_reserved_blocks;
         Ok(Some(mark))
     }
@@ -148,10 +157,7 @@ impl Mark {
         anchor.sync_all()?;
         self.anchor_identity = anchor.get_identity()?;
         let payload = (&*self, self.anchor_identity.has_reserved_blocks);
-        let bytes = match self.recovered_until {
-            Timestamp(0) => seal_value(&payload),
-            recovered_until => seal_value(&(payload, recovered_until)),
-        };
+        let bytes = seal_value(&(payload, self.recovered_until, self.upgraded_at));
         file.write_blocks(0, &[&bytes])?;
         file.sync_all()?;
         disk.sync_directory()?;

@@ -44,7 +44,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Marks an empty `disk` as that of a validator that has never voted.
+    /// Marks an empty `disk` as that of a validator of a new network.
     pub fn initialize(
         disk: &dyn Disk,
         network: &Network,
@@ -62,6 +62,7 @@ impl Store {
             network_id,
             validator,
         });
+        mark.upgraded_at = Some(Timestamp(0));
         mark.save(disk)?;
         Ok(create_initial_marker(disk, &mark)?)
     }
@@ -158,6 +159,22 @@ impl Store {
     /// The argument of the last `clear_lock_loss` on this disk, or zero.
     pub fn get_recovered_until(&self) -> Timestamp {
         self.mark.lock().recovered_until
+    }
+
+    /// Every header of an earlier release was signed before this. It is zero after [`Self::initialize`],
+    /// and `None` for a new or migrated directory until [`Self::set_upgrade_time`].
+    pub fn get_upgrade_time(&self) -> Option<Timestamp> {
+        self.mark.lock().upgraded_at
+    }
+
+    /// Keeps an earlier value.
+    pub fn set_upgrade_time(&self, upgraded_at: Timestamp) -> Result<(), StoreError> {
+        let mut mark = self.mark.lock();
+        if mark.upgraded_at.is_none() {
+            (mark.upgraded_at, mark.is_saved) = (Some(upgraded_at), false);
+            mark.save(&*self.disk)?;
+        }
+        Ok(())
     }
 
     /// Records whether every loss so far has been repaired. `is_restored` runs with the index locked,

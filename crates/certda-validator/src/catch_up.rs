@@ -204,6 +204,7 @@ impl Validator {
             }
         }
         drop(queries);
+        self.store_upgrade_time().await;
         if initial.has_lost_locks {
             let peer_count = self.network.thresholds().full_pass_peer_count();
             let mut sequences = self.list_bound_sequences();

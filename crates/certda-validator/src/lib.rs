@@ -44,6 +44,7 @@ mod status;
 mod submission_queue;
 mod survivor_inventory;
 mod tuning;
+mod upgrade_time;
 mod uploads;
 mod validator;
 mod voting;

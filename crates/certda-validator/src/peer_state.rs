@@ -86,7 +86,12 @@ impl Validator {
         request: &Request,
     ) -> Result<AppsPage, PeerError> {
         match self.call_peer(peer, request).await? {
-            Response::AppsWithIntents { mut page, intents } => {
+            Response::AppsWithIntents {
+                mut page,
+                intents,
+                upgraded_at,
+            } => {
+                self.upgrade_time.record_report(peer, upgraded_at);
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;
                 }

@@ -168,6 +168,7 @@ impl Validator {
             true => Response::AppsWithIntents {
                 page,
                 intents: List(intents),
+                upgraded_at: self.upgrade_time.get_timestamp(),
             },
             false => Response::Apps(page),
         }

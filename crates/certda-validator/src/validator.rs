@@ -13,6 +13,7 @@ use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::repair::Repair;
 use crate::status::Health;
+use crate::upgrade_time::UpgradeTime;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
     BlsSecretKey, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal,
@@ -78,6 +79,7 @@ pub struct Validator {
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
+    pub(crate) upgrade_time: UpgradeTime,
     pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
     pub(crate) expiry: Expiry,
@@ -164,6 +166,11 @@ impl Validator {
             admission: Admission::new(&network, &limits),
             certificates: CertificateQueue::default(),
             catch_up: watch::Sender::new(CatchUpStatus::new(lock_loss.is_some())),
+            upgrade_time: UpgradeTime::new(
+                network.thresholds(),
+                store.get_upgrade_time(),
+                environment.now() + network.parameters().clock_allowance,
+            ),
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::default(),

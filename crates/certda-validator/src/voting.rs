@@ -184,7 +184,8 @@ impl Validator {
             VerifiedBody::State(proposal) => {
                 // Read under the guard, so that no catch-up answer falls between the check and the lock.
                 let (parameters, now) = (self.network.parameters(), self.environment.now());
-                (state.handle_proposal(proposal, timestamp, parameters, now)?).record
+                let upgraded_at = self.upgrade_time.get_timestamp();
+                (state.handle_proposal(proposal, timestamp, upgraded_at, parameters, now)?).record
             }
         });
         if let (VerifiedBody::State(proposal), Some(head)) = (body, &state.head) {

@@ -243,6 +243,7 @@ impl Validator {
         self.apply_decision((self.app_state).handle_proposal(
             &state,
             state.timestamp(),
+            now,
             parameters,
             now,
         ))

@@ -21,7 +21,7 @@ fn cast_vote_at(
     now: Timestamp,
 ) -> Result<(), Refusal> {
     let proposal = create_proposal(path, signed_at, is_replacement);
-    let accepted = state.handle_proposal(&proposal, now, &Parameters::default(), now)?;
+    let accepted = state.handle_proposal(&proposal, now, now, &Parameters::default(), now)?;
     (accepted.record.iter()).for_each(|record| state.apply_record(record));
     Ok(())
 }
@@ -137,6 +137,23 @@ fn a_dropped_header_whose_locks_block_its_replacement_waits_for_its_block() {
         matches!(successor, Successor::Dropped(own) if own.header == create_header("a")),
         "{successor:?}"
     );
+}
+
+#[test]
+fn a_promise_refuses_no_header_that_was_signed_since_the_upgrade() {
+    let (now, signed_at) = (Timestamp(100_000), Timestamp(80_000));
+    let mut round = create_round(0);
+    round.number = 90_000;
+    let mut state = AppState::default();
+    state.apply_record(&Record::Round(round));
+    let (proposal, parameters) = (
+        create_proposal("a", signed_at, false),
+        Parameters::default(),
+    );
+    let vote = |upgraded_at| state.handle_proposal(&proposal, now, upgraded_at, &parameters, now);
+    assert!(vote(START).is_ok() && vote(signed_at).is_ok());
+    let fence = Timestamp(80_001);
+    assert_eq!(vote(fence), Err(Refusal::Fenced { fence }));
 }
 
 #[test]

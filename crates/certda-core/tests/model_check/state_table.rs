@@ -49,9 +49,14 @@ pub struct StateTable {
     results: FxHashMap<(StateId, Input), Option<StateId>>,
     /// Drops what the model's rules and invariants do not read, so that equivalent states are one.
     normalize_state: fn(&mut AppState),
+    upgraded_at: Timestamp,
 }
 
-fn decide_on_record(state: &AppState, record: Record) -> Result<Accepted, Refusal> {
+fn decide_on_record(
+    state: &AppState,
+    record: Record,
+    upgraded_at: Timestamp,
+) -> Result<Accepted, Refusal> {
     match record {
         Record::Lock(lock) => {
             let proposal = Verified::new_unchecked(lock.proposal);
@@ -60,7 +65,7 @@ fn decide_on_record(state: &AppState, record: Record) -> Result<Accepted, Refusa
             if proposal.timestamp().0 < FIRST_ROUND.into() && proposal.header().sequence == 0 {
                 parameters.vote_window = Duration::ZERO;
             }
-            state.handle_proposal(&proposal, NOW, &parameters, NOW)
+            state.handle_proposal(&proposal, NOW, upgraded_at, &parameters, NOW)
         }
         Record::Intent(intent) => state.handle_intent(&intent),
         Record::Mark(mark) => state.handle_mark(mark),
@@ -71,11 +76,12 @@ fn decide_on_record(state: &AppState, record: Record) -> Result<Accepted, Refusa
 }
 
 impl StateTable {
-    pub fn new(normalize_state: fn(&mut AppState)) -> Self {
+    pub fn new(upgraded_at: Timestamp, normalize_state: fn(&mut AppState)) -> Self {
         Self {
             states: IndexSet::from_iter([AppState::default()]),
             results: FxHashMap::default(),
             normalize_state,
+            upgraded_at,
         }
     }
 
@@ -106,7 +112,9 @@ impl StateTable {
             Input::Round(number) => state.handle_round(create_round(number)).ok()?.record,
             Input::Request(message) => {
                 for record in message.list_records() {
-                    let record = decide_on_record(&state, record).ok()?.record;
+                    let record = decide_on_record(&state, record, self.upgraded_at)
+                        .ok()?
+                        .record;
                     record.iter().for_each(|record| state.apply_record(record));
                 }
                 None

@@ -236,6 +236,7 @@ pub fn list_responses() -> Vec<Response> {
                 is_current: true,
             },
             intents: List(vec![create_intents()]),
+            upgraded_at: TIMESTAMP,
         },
         Response::AppSummaries(AppSummariesPage {
             boot_id: BOOT_ID,

@@ -34,7 +34,8 @@ fn request_vote(state: &mut AppState, proposal: &StateProposal) -> Result<(), Re
         proposal.timestamp(),
         Verified::new_unchecked(proposal.clone()),
     );
-    let accepted = state.handle_proposal(&proposal, timestamp, &Parameters::default(), START)?;
+    let accepted =
+        state.handle_proposal(&proposal, timestamp, START, &Parameters::default(), START)?;
     (accepted.record.iter()).for_each(|record| state.apply_record(record));
     Ok(())
 }

@@ -285,6 +285,8 @@ fn marks_with_a_lock_loss_are_written_and_read_as_stored() {
             create_portable_identity(&format!("anchor-{anchor_number}"), Default::default());
         expected[34..50].copy_from_slice(&encode(&(anchor_number, anchor.inode)));
         expected.push(anchor.has_reserved_blocks.into());
+        // No recovery, and a migrated directory has no upgrade time yet.
+        expected.extend(encode(&(Timestamp(0), None::<Timestamp>)));
         assert_eq!(written, expected, "{name}");
 
         let directory = copy_data_directory();

@@ -226,7 +226,12 @@ fn convert_apps_page(request: &Request, mut page: AppsPage) -> Response {
 /// The answer to a catch-up query that reports no round, mark or intent.
 pub(crate) fn omit_intents(page: AppsPage) -> Response {
     let intents = List(vec![Intents::EMPTY; page.apps.0.len()]);
-    Response::AppsWithIntents { page, intents }
+    let upgraded_at = certda_core::Timestamp(u64::MAX);
+    Response::AppsWithIntents {
+        page,
+        intents,
+        upgraded_at,
+    }
 }
 
 struct ByzantineSession {

@@ -46,7 +46,15 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
         (Request::GetIntents { app_id }, Response::RoundPromise(report)) => {
             **report = falsify_promise(adversary, app_id, RoundPromise::clone(report));
         }
-        (_, Response::AppsWithIntents { page, intents }) => {
+        (
+            _,
+            Response::AppsWithIntents {
+                page,
+                intents,
+                upgraded_at,
+            },
+        ) => {
+            *upgraded_at = certda_core::Timestamp(u64::MAX);
             for ((app_id, state), intents) in page.apps.0.iter_mut().zip(&mut intents.0) {
                 let promise = RoundPromise {
                     intents: intents.clone(),

@@ -206,7 +206,13 @@ impl Transport for Host {
             has_more: false,
             is_current: true,
         };
-        ready(Ok(Response::AppsWithIntents { page, intents })).boxed()
+        let upgraded_at = Timestamp(0);
+        ready(Ok(Response::AppsWithIntents {
+            page,
+            intents,
+            upgraded_at,
+        }))
+        .boxed()
     }
 
     fn notify(&self, _: ValidatorIndex, _: &Request) {}

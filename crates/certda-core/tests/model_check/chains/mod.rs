@@ -111,7 +111,7 @@ impl State {
 
 impl Chains {
     fn new(scenario: Scenario) -> Self {
-        let mut table = StateTable::new(normalize_state);
+        let mut table = StateTable::new(certda_core::Timestamp(0), normalize_state);
         let mut subsets = vec![Vec::new()];
         for path in scenario.reported_paths {
             let larger_subsets = subsets

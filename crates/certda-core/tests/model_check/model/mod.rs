@@ -229,6 +229,7 @@ impl Scenario {
             .handle_proposal(
                 &proposal,
                 Timestamp(0),
+                Timestamp(0),
                 &self.get_parameters(),
                 Timestamp(0),
             )
@@ -298,6 +299,7 @@ impl Scenario {
                     .handle_proposal(
                         &proposal,
                         proposal.timestamp(),
+                        Timestamp(0),
                         &self.get_parameters(),
                         self.get_clock(now, index),
                     )

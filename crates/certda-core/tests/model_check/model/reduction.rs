@@ -25,6 +25,7 @@ impl ReducedScenario {
                     .handle_proposal(
                         &proposal,
                         proposal.timestamp(),
+                        Timestamp(0),
                         &scenario.get_parameters(),
                         clock,
                     )

@@ -42,7 +42,7 @@ mod announcement {
 use crate::messages::{IntendedPath, IntentStage, Message, Path, SignedPath};
 use crate::search::System;
 use crate::state_table::{Input, StateId, StateTable};
-use certda_core::{Thresholds, UnresolvedVotes};
+use certda_core::{Thresholds, Timestamp, UnresolvedVotes};
 use progress::Continuation;
 use promises::PromiseTable;
 use properties::Property;
@@ -86,6 +86,8 @@ enum Mutation {
     Ancestor,
     /// No header is signed as a replacement.
     ReplacementRange,
+    /// An upgraded network counts as a new one.
+    UpgradeTime,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +124,14 @@ struct Scenario {
 impl Scenario {
     fn get_thresholds(&self) -> Thresholds {
         Thresholds::new(self.validator_count).expect("a valid committee size")
+    }
+
+    fn get_upgrade_time(&self) -> Timestamp {
+        let is_upgrade = matches!(self.start, Start::Upgrade(_));
+        match is_upgrade && self.mutation != Some(Mutation::UpgradeTime) {
+            true => Timestamp(FIRST_ROUND.into()),
+            false => Timestamp(0),
+        }
     }
 
     /// Whether a signed header can outlast its blob, or lack an intent.
@@ -169,7 +179,7 @@ impl Takeovers {
         Self {
             scenario,
             thresholds: scenario.get_thresholds(),
-            table: StateTable::new(|state| {
+            table: StateTable::new(scenario.get_upgrade_time(), |state| {
                 (state.unresolved, state.equivocation) = (UnresolvedVotes::EMPTY, None);
             }),
             writers: WriterTable::new(scenario),

@@ -1,7 +1,8 @@
 //! Each [`Mutation`] violates a property, so the searches can fail.
 
 use super::random_runs::check_random_runs;
-use super::scenarios::{FOUR, FOUR_WITH_A_LIAR, check_scenario};
+use super::scenarios::{FOUR, FOUR_WITH_A_LIAR, check_scenario, create_upgrade};
+use super::upgrade::LOCK_OF_CERTIFIED_BLOB;
 use super::*;
 
 /// These fail first if a writer can drop a signed header.
@@ -102,4 +103,14 @@ fn a_lost_header_needs_the_replacement_domain() {
             ..FOUR
         },
     ));
+}
+
+#[test]
+#[should_panic(expected = "violated: no earlier block takes a sequence")]
+fn an_upgraded_network_needs_its_upgrade_time() {
+    check_scenario(Scenario {
+        mutation: Some(Mutation::UpgradeTime),
+        unchecked_properties: &[Property::NoWait],
+        ..create_upgrade(LOCK_OF_CERTIFIED_BLOB, FOUR)
+    });
 }

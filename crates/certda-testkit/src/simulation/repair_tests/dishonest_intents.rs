@@ -67,25 +67,3 @@ async fn prepares_with_invalid_encodings_delay_no_recovery() {
 async fn confirmed_intents_without_blobs_delay_no_recovery() {
     check_attack(AppBehavior::ConfirmWithoutBlob).await;
 }
-
-/// `n = 4`. After the round, a header without an intent gets no first vote. That excludes validator 3,
-/// and `TARGET` once it has lost its disk.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the hidden state is not completed")]
-async fn known_issue_a_round_and_a_wipe_keep_a_hidden_state_without_an_intent_pending() {
-    let world = start_custom_network(4, &[], None).await;
-    let (app, validators) = (create_app(&world), to_indexes(&[0, 1, 2, 3]));
-    let chain = app.create_chain(None, 1, 1.0);
-    assert!(app.propose_chain(&chain, &validators[..3]).await[0].is_some());
-    sleep(Duration::from_millis(100)).await;
-    app.collect_promises(world.read_true_time().0, &validators)
-        .await;
-    replace_disk(&world, TARGET).await;
-    sleep(Duration::from_secs(120)).await;
-    let head = create_reader(&world).get_head(app.grant.app_id).await;
-    assert!(matches!(head, Ok(_) | Err(ReadError::Pending)), "{head:?}");
-    assert!(
-        head.is_ok(),
-        "known issue: the hidden state is not completed"
-    );
-}

@@ -44,6 +44,7 @@ mod storage_faults;
 mod undecided_states;
 mod undecided_votes;
 mod unresolved_votes;
+mod upgrade_times;
 
 use super::cluster::supervise_validator;
 use super::faults::{Fault, inject_fault};

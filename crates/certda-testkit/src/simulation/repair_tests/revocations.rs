@@ -67,6 +67,7 @@ async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalBody]) {
         Request::CatchUp { .. } => Some(Response::AppsWithIntents {
             page: page.clone(),
             intents: List(vec![Intents::EMPTY]),
+            upgraded_at: Timestamp(0),
         }),
         _ => None,
     });

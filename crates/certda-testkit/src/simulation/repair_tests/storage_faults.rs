@@ -19,7 +19,7 @@ fn list_states(world: &World) -> Vec<Option<ValidatorState>> {
         .collect()
 }
 
-async fn wait_until_all_ready(world: &World) {
+pub(super) async fn wait_until_all_ready(world: &World) {
     let are_ready = || {
         list_states(world)
             .iter()
