@@ -113,3 +113,12 @@ One app with 100 blocks of 16 KiB a second, and 7 validator processes behind `de
 | One down | 490, 869 ms | 478, 620 ms |
 
 The p99 misses two round trips plus 50 ms. The slow seconds are scattered, and in virtual time every block takes exactly its round trips, so we suspect the machine. An idle one was not available.
+
+## The backlog of a pause
+
+Four process tests, each with its own network, failed together: no write got a quorum for the same 28 s, while reads were answered and the load generators kept their schedule. The disk was shared with large builds,
+so we take it for a stall of its syncs. The calls of the first 13 s were refused at half of their timeout, as designed. Those of the next 12 s were refused *after* the pause: its one sample gave a bound of over 30 s for a round trip,
+and only a call that had hardly waited could measure again. A pause of a fifth of the timeout was enough for that.
+
+After a latency of eight times the one before, an app's only write now starts although it has waited. The window holds only that write then, so its sample replaces the estimate before the next call is judged.
+A queue that grows suddenly costs one such write for each app.

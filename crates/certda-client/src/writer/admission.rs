@@ -250,7 +250,8 @@ impl Reservation {
     }
 
     /// Under overload every call has waited, and without a margin each would barely fit.
-    /// An app's only write passes if it has hardly waited, or an outdated latency would never be measured again.
+    /// An app's only write passes if it has hardly waited or follows a spike, or an outdated latency
+    /// would never be measured again, and would refuse the whole backlog of a pause.
     fn check_remaining_time(&self) -> Result<(), WriteError> {
         let remaining_time = self.deadline.saturating_duration_since(Instant::now());
         let running_count = self.admission.state.lock().start_times.len();
@@ -260,7 +261,7 @@ impl Reservation {
         let latency = self.admission.window.get_latency();
         let block_duration = round_trip_count
             * match remaining_time >= self.timeout / 10 * 9 {
-                true if running_count == 1 => Duration::ZERO,
+                is_new if running_count == 1 && (is_new || latency.is_spike) => Duration::ZERO,
                 true => latency.mean,
                 false => latency.compute_upper_bound(),
             };

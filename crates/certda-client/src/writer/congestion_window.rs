@@ -24,6 +24,8 @@ const QUEUEING_TARGET: Duration = Duration::from_millis(500);
 const TIMEOUT_DIVISOR: u32 = 5;
 /// A latency within this fraction of the last one before its write is no such queue, and doubles that cap.
 const STEADY_LATENCY_DIVISOR: u32 = 64;
+/// A latency above this multiple of the last one before its write may be a pause that has ended.
+const SPIKE_FACTOR: u32 = 8;
 /// One round trip raises the window to at most this multiple of the bytes in flight.
 const MAX_GAIN: f64 = 4.0;
 /// Replaces `MAX_GAIN` for `OVERLOAD_MEMORY` after the validators have refused a write.
@@ -55,6 +57,8 @@ pub(super) struct LatencyEstimate {
     /// Only upward.
     deviation: Duration,
     last: Duration,
+    /// Only a further write can show whether the last latency lasts.
+    pub is_spike: bool,
 }
 
 impl LatencyEstimate {
@@ -163,6 +167,8 @@ impl WindowState {
             }
             self.latency
                 .record_sample(latency, base_latency.is_none(), is_steady);
+            self.latency.is_spike = !write.previous_latency.is_zero()
+                && latency > SPIKE_FACTOR * write.previous_latency;
             self.base_latency = Some(base_latency.map_or(latency, |base| base.min(latency)));
         }
         let base_latency = self.base_latency.unwrap_or_default();

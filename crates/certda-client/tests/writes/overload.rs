@@ -240,6 +240,20 @@ async fn one_pause_of_the_quorum_causes_no_refusal() {
     assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
 
+/// As when the disks of all validators stall together.
+#[tokio::test(start_paused = true)]
+async fn the_calls_that_wait_through_a_pause_of_the_quorum_are_certified() {
+    for (is_two_call, tenths) in [(false, 2), (false, 4), (true, 2), (true, 4)] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        let resumes_at = tokio::time::Instant::now() + TIMEOUT * tenths / 10;
+        cluster.map_validators(ALL, |validator| validator.busy_until = resumes_at);
+        for (result, _) in offer_blocks(&writer, is_two_call, 50, TIMEOUT / 100).await {
+            result.unwrap();
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_backlog_starts_gradually_after_a_single_slow_write() {
     let cluster = Cluster::new();
