@@ -23,3 +23,9 @@ Three assertions changed:
   a quarter more than the usual bytes besides them. The old limit left 27% at the same poll rate.
 - `an_app_with_accomplices_gets_no_more_than_its_quota_completed` gave the accomplices a second grant with the same serial number, and relied on each validator keeping its first. Ties now go by hash.
   The limited grant has the higher number, and the accomplices replace it in the completions that they receive. The attack and the limits are unchanged.
+
+## The simulated app's repeated posts
+
+Seeds 485 and 1296 failed `P4_no_progress` in a [stated wait](../../docs/fault-model.md#what-still-waits): a lowered `fast_quorum` beside a liar that discards its fragments. The simulated app then posts the block that
+`PendingUnrecoverable` names, and its successors. It stopped at the first successor that needs no bytes, in both seeds one that it had posted in two calls, so it never supplied a later one that did.
+It now skips such a successor. The condition for each block (`may_need_bytes`), the 15 s and the seeds are unchanged, and the app still posts nothing unless the named block meets that condition.

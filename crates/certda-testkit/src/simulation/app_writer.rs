@@ -248,14 +248,17 @@ impl<'app> AppWriter<'app> {
         let (app, world) = (self.app, &self.app.world);
         match error {
             WriteError::PendingUnrecoverable { header, .. } => {
+                if !app.may_need_bytes(header).await {
+                    return;
+                }
                 // The error names one block, and the app keeps those that it sent after it too.
-                let mut headers = Vec::new();
-                let mut next_header = Some(**header);
-                while let Some(header) = next_header
-                    && app.may_need_bytes(&header).await
-                {
-                    headers.push(header);
-                    next_header = world.proposals.lock().find_latest_successor(&header);
+                let find_successor =
+                    |header: &StateHeader| world.proposals.lock().find_latest_successor(header);
+                let mut headers = vec![**header];
+                for successor in std::iter::successors(find_successor(header), find_successor) {
+                    if app.may_need_bytes(&successor).await {
+                        headers.push(successor);
+                    }
                 }
                 join_all(headers.iter().map(|header| self.repeat_block(header))).await;
             }
