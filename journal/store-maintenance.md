@@ -21,8 +21,15 @@ The benchmark at nominal load on tmpfs, for 140 s. Each row includes the earlier
 | The expiry filter, deferred summaries, the lagging state floor, and `fallocate` from the file's end | 44, 36 | 9.9, 7.1 |
 | No reservation on tmpfs | -, 26.5 | -, 11.8 |
 
-The four changes of the second row were not built one by one. The profile of real validators below separates most of them. On ext4, where preallocation
-and deletion are cheap, `maintain` fell from 45 to 31.5, in one run each.
+The four changes of the second row were not built one by one. The profile of real validators below separates most of them.
+All changes together, in three alternating pairs on each file system:
+
+| | `maintain`, before | After | Append and commit, before | After |
+|---|---|---|---|---|
+| tmpfs, 240 s | 67, 71, 65 | 33, 33, 30 | 9.7, 10.4, 9.5 | 16.4, 17.1, 15.3 |
+| ext4, 120 s | 45, 43, 47 | 22, 23, 27 | 8.7, 8.1, 9.6 | 8.1, 8.1, 9.6 |
+
+The scrub took 6 to 8 in all of them.
 
 - **The expiry filter.** The tree's merges read every entry anyway, so they drop the blob and state entries of dropped segments, and expired usage slots.
   The filter is that of the last durable checkpoint. It never matches an entry that was written after its segment was dropped, since that has no location.
@@ -34,6 +41,7 @@ and deletion are cheap, `maintain` fell from 45 to 31.5, in one run each.
 - **Rarer checkpoints under load.** One for 12,000 records covered 2,400 blocks, so with 3,000 apps each block rewrote its app's whole state. It now covers 80,000 records, and the
   backlog is 240,000. A restart replays up to four times as many records, which only a rate above 6,000 a second can leave. A gap that long can wrap the 16-bit count of state records, so it counts as a lock loss.
   A checkpoint also no longer waits for a merge into a level above 12 MiB.
+- **The log wakes the maintenance** after 12,000 records. Its pause used to follow the previous interval's rate, so a step from idle waited a whole second while the backlog filled. Not timed.
 - **Inline key prefixes** in the overlay and in the order of ids: 22.6 to 20.7 with small blocks, and **nothing** at nominal load (30.0, 29.2 against 30.9, 31.7).
 
 ## In real validators
@@ -53,7 +61,7 @@ its unrelated work was 10% slower. The window holds one merge, which comes every
 | **Sum** | **81** | **47** | **48** |
 | Commits | 8.9 | 16.5 | 18.7 |
 
-With the cost that moved to the commits, the saving is about 30%, so **the aim of a half is missed** here, although `maintain` alone meets it in the benchmark.
+With the cost that moved to the commits, the saving is about 30%, so **the aim of a half is missed** here, although `maintain` alone about meets it in the benchmark.
 What remains is mostly the tree's cost for each entry, and the second copy of each app's state that folding keeps.
 
 ## 30,000 small blocks a second

@@ -2,12 +2,14 @@
 
 use crate::app_states::{AllAppsGuard, AppGuard, AppStates, StatesGuard};
 use crate::group_commit::GroupCommit;
+use crate::tuning::RECORDS_PER_MAINTENANCE;
 use crate::validator::to_refusal;
 use certda_core::{AppId, AppState, Record, Refusal};
 use certda_store::{EncodedRecord, LogPosition, Store};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::Notify;
 
 /// A decision and the append of its records happen under one guard.
 pub(crate) struct Log {
@@ -16,6 +18,9 @@ pub(crate) struct Log {
     apps: AppStates,
     /// The end of the log. It covers a record before the guard of its append is released.
     record_count: AtomicU64,
+    /// The append that takes `record_count` to this signals `needs_maintenance`.
+    maintenance_record_count: AtomicU64,
+    pub needs_maintenance: Notify,
     pub group_commit: GroupCommit,
 }
 
@@ -25,6 +30,8 @@ impl Log {
             store,
             apps: AppStates::new(states),
             record_count: AtomicU64::new(0),
+            maintenance_record_count: AtomicU64::new(RECORDS_PER_MAINTENANCE),
+            needs_maintenance: Notify::new(),
             group_commit: GroupCommit::default(),
         }
     }
@@ -40,6 +47,12 @@ impl Log {
 
     pub fn get_record_count(&self) -> u64 {
         self.record_count.load(Ordering::SeqCst)
+    }
+
+    /// `needs_maintenance` is signalled again after `RECORDS_PER_MAINTENANCE` more records.
+    pub fn record_maintenance_start(&self) {
+        let due_count = self.get_record_count() + RECORDS_PER_MAINTENANCE;
+        (self.maintenance_record_count).store(due_count, Ordering::Relaxed);
     }
 
     /// Appends and applies all of `records`, or none. Returns a position that covers them, and all
@@ -66,7 +79,11 @@ impl Log {
         }
         if !encoded.is_empty() {
             let position = self.store.append_encoded(encoded).map_err(to_refusal)?;
-            self.record_count.fetch_max(position.0, Ordering::SeqCst);
+            let previous_count = self.record_count.fetch_max(position.0, Ordering::SeqCst);
+            let due_count = self.maintenance_record_count.load(Ordering::Relaxed);
+            if previous_count < due_count && due_count <= position.0 {
+                self.needs_maintenance.notify_one();
+            }
         }
         records.iter().for_each(|record| guard.apply_record(record));
         Ok(LogPosition(self.get_record_count()))
@@ -93,5 +110,35 @@ impl Log {
     /// Completes when `position` is durable. The commit is scheduled before this returns.
     pub fn sync(&self, position: LogPosition) -> impl Future<Output = Result<(), Refusal>> + use<> {
         self.group_commit.sync(position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use certda_core::testing::create_network_with_retention;
+    use certda_core::{BlobId, Timestamp, ValidatorIndex};
+    use certda_store::MemoryDisk;
+    use futures::FutureExt;
+
+    #[test]
+    fn a_burst_of_records_signals_maintenance_without_a_timer() {
+        let (network, disk) = (create_network_with_retention(4, None), MemoryDisk::new());
+        Store::initialize(&disk, &network, ValidatorIndex(0)).unwrap();
+        let opened = Store::open(Arc::new(disk), network, ValidatorIndex(0)).unwrap();
+        let log = Log::new(Arc::new(opened.store), opened.apps);
+        let records = [Record::Promise {
+            blob_id: BlobId::ZERO,
+            timestamp: Timestamp(1),
+        }];
+        let is_signalled = |_: &u64| {
+            log.append(&mut log.lock_apps(), &records).unwrap();
+            log.needs_maintenance.notified().now_or_never().is_some()
+        };
+        for _ in 0..2 {
+            let counts = (1..RECORDS_PER_MAINTENANCE + 10).filter(is_signalled);
+            assert_eq!(Vec::from_iter(counts), [RECORDS_PER_MAINTENANCE]);
+            log.record_maintenance_start();
+        }
     }
 }

@@ -1,6 +1,5 @@
 //! Periodic tasks: checkpoints and expiry, relocation, and the scrubber.
 
-use crate::tuning::{MIN_MAINTENANCE_INTERVAL, RECORDS_PER_MAINTENANCE};
 use crate::validator::Validator;
 use certda_core::Refusal;
 use certda_net::JobClass;
@@ -13,12 +12,6 @@ pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// With the store's step of 1 MiB, relocation reads at most 40 MiB a second: 8 times the nominal ingest.
 const RELOCATION_STEP_INTERVAL: Duration = Duration::from_millis(25);
 
-/// The pause before the next maintenance, after `record_count` records in `elapsed`.
-fn compute_maintenance_pause(elapsed: Duration, record_count: u64) -> Duration {
-    let pause = elapsed.mul_f64(RECORDS_PER_MAINTENANCE as f64 / record_count.max(1) as f64);
-    pause.clamp(MIN_MAINTENANCE_INTERVAL, CHECKPOINT_INTERVAL)
-}
-
 impl Validator {
     pub(crate) fn compute_phase_offset(&self, period: Duration) -> Duration {
         Phase::new(self.network.thresholds(), self.index).compute_offset(period)
@@ -27,18 +20,16 @@ impl Validator {
     pub(crate) async fn run_maintenance(self: Arc<Self>) {
         let started_at = Instant::now();
         let mut last_error: Option<Refusal> = None;
-        let mut pause = self.compute_phase_offset(CHECKPOINT_INTERVAL);
-        let mut previous = (started_at, 0);
+        let mut due_at = started_at + self.compute_phase_offset(CHECKPOINT_INTERVAL);
         loop {
-            sleep_until(previous.0 + pause).await;
-            let current = (Instant::now(), self.log.get_record_count());
-            let (previous_at, previous_count) = std::mem::replace(&mut previous, current);
-            pause = compute_maintenance_pause(current.0 - previous_at, current.1 - previous_count);
-            // At such a rate, appends are refused as soon as the checkpoints fall behind.
-            let class = match pause < CHECKPOINT_INTERVAL {
-                true => JobClass::Compute,
-                false => JobClass::Background,
+            let class = tokio::select! {
+                biased;
+                // At such a rate, appends are refused as soon as the checkpoints fall behind.
+                () = self.log.needs_maintenance.notified() => JobClass::Compute,
+                () = sleep_until(due_at) => JobClass::Background,
             };
+            due_at = Instant::now() + CHECKPOINT_INTERVAL;
+            self.log.record_maintenance_start();
             self.metrics.update_repair_rate();
             let (now, agreed_time) = (self.advance_deletion_time(), self.get_agreed_time());
             let elapsed = started_at.elapsed();

@@ -40,9 +40,8 @@ pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
 pub const PAUSE_FACTOR: u32 = 50;
 pub const MAX_BACKGROUND_PAUSE: Duration = Duration::from_secs(1);
 pub const MAX_REPAIR_PAUSE: Duration = Duration::from_millis(100);
-/// Maintenance runs often enough that a checkpoint covers about this many records, but no more often than the interval.
+/// Maintenance runs each second, or as soon as this many records have been appended since its last start.
 pub const RECORDS_PER_MAINTENANCE: u64 = 12_000;
-pub const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 /// The apps or certificates that a background task handles while no vote can be decided.
 pub const ITEMS_PER_APPS_LOCK: usize = 32;
 
