@@ -14,7 +14,7 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
 from .network import Network
 
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-CERTIFICATE_FILE, INVALID_ENCODING_FILE, EQUIVOCATION_FILE = range(3)
+CERTIFICATE_FILE, INVALID_ENCODING_FILE, EQUIVOCATION_FILE, RANGE_PROOF_FILE = range(4)
 BLOB_SUBJECT, STATE_SUBJECT, INVALID_ENCODING_SUBJECT = range(3)
 SUBJECT_LENGTHS = {BLOB_SUBJECT: 65, STATE_SUBJECT: 137, INVALID_ENCODING_SUBJECT: 97}
 
@@ -101,13 +101,26 @@ class Verifier:
             raise ValueError(f"file kind {file_kind} is not a certificate")
         return self.parse_certificate_body(body)
 
-    def parse_certificate_body(self, body: bytes) -> Certificate:
+    def split_range_proof(self, artifact: str) -> tuple[Certificate, bytes]:
+        """Returns the certificate, whose signature is not checked, and the opening."""
+        file_kind, body = self.split_file(artifact)
+        if file_kind != RANGE_PROOF_FILE:
+            raise ValueError(f"file kind {file_kind} is not a range proof")
+        if body[0] == INVALID_ENCODING_SUBJECT:
+            raise ValueError("the subject of a range proof is an invalid encoding")
+        length = self._get_certificate_length(body)
+        return self.parse_certificate_body(body[:length]), body[length:]
+
+    def _get_certificate_length(self, body: bytes) -> int:
         if not body or body[0] not in SUBJECT_LENGTHS:
             raise ValueError(f"subject kind {body[:1].hex()!r} is unknown")
+        return SUBJECT_LENGTHS[body[0]] + 12 + (self.network.validator_count + 7) // 8 + 48
+
+    def parse_certificate_body(self, body: bytes) -> Certificate:
+        if len(body) != self._get_certificate_length(body):
+            raise ValueError(f"certificate length {len(body)} is wrong")
         count = self.network.validator_count
         subject_length, bitmap_length = SUBJECT_LENGTHS[body[0]], (count + 7) // 8
-        if len(body) != subject_length + 12 + bitmap_length + 48:
-            raise ValueError(f"certificate length {len(body)} is wrong")
         timestamp_ms, stated_length = struct.unpack_from("<QI", body, subject_length)
         signers = int.from_bytes(body[subject_length + 12 : -48], "little")
         if stated_length != bitmap_length or signers >> count:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from . import app_faults, coverage, holders, liveness, safety
+from . import app_faults, coverage, holders, liveness, range_proofs, safety, writer_changes
 from .faults import read_faults
 from .history import CLOCK_ERROR_MS, History, Violation
 from .network import Network
@@ -22,6 +22,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     safety.check_blob_ids,
     safety.check_one_result,
     safety.check_proofs,
+    range_proofs.check_range_proofs,
     safety.check_one_state,
     safety.check_retries,
     safety.check_denials,
@@ -43,6 +44,10 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     app_faults.check_sequence_gaps,
     app_faults.check_takeovers,
     app_faults.check_overload,
+    writer_changes.check_post_outcomes,
+    writer_changes.check_preconditions,
+    writer_changes.check_synchronization,
+    writer_changes.check_revocations,
     coverage.check_coverage,
 ]
 

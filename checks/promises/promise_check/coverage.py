@@ -24,6 +24,23 @@ def count_failovers(history: History) -> dict[str, int]:
     }
 
 
+def count_outcomes(history: History) -> dict[str, int]:
+    expected_outcomes = {
+        "writes after a switchover": ("switchover_post", "ok"),
+        "writes that the other gateway preempted": ("contested_post", "preempted"),
+        "writes refused by their precondition": ("stale_post", "wrong_predecessor"),
+        "synchronizations": ("synchronize", "ok"),
+        "blocks refused by a revocation": ("revoked_post", "revoked"),
+        "blobs refused by a revocation": ("revoked_blob", "revoked"),
+        "grants after a revocation": ("grant", "ok"),
+        "range proofs": ("get_range_proof", "ok"),
+    }
+    return {
+        name: sum(call.outcome == outcome for call in history.get_calls(operation))
+        for name, (operation, outcome) in expected_outcomes.items()
+    }
+
+
 def count_workloads(history: History) -> dict[str, int]:
     window_sizes = Counter((write.app_id, write.scheduled_ms) for write in history.writes)
     posts, kills = history.get_calls("dishonest_post"), history.get_calls("writer_kill")
@@ -42,6 +59,7 @@ def count_workloads(history: History) -> dict[str, int]:
         "restarts of a killed writer": sum(call.detail == "restart" for call in kills),
         "failovers to a standby": sum(call.detail == "failover" for call in kills),
         **count_failovers(history),
+        **count_outcomes(history),
         "heads": sum(bool(call.artifact) for call in history.get_calls("get_head")),
         "availability audits that exit with 0": sum(
             call.outcome == "ok" for call in history.get_calls("availability")

@@ -115,5 +115,4 @@ class FailoverApp:
 
     def _send_block(self, operation: str, sequence: int, extra_size: int) -> Call:
         writer = replace(self.writer, block_size=self.writer.block_size + extra_size)
-        call, block = writer.create_block(operation, sequence, get_time_ms())
-        return writer.gateway.send_request(call, "PUT", writer.get_block_route(call), block)
+        return writer.send_block(*writer.create_block(operation, sequence, get_time_ms()))

@@ -30,11 +30,14 @@ class Gateway:
         with self._path.with_suffix(".log").open("a") as output:
             self._process = subprocess.Popen(self._command, stdout=output, stderr=output)
         self._path.with_suffix(".pid").write_text(f"{self._process.pid}\n")
-        while self._exchange("GET", "/health")[0] != 200:
+        while not self.is_healthy():
             if self._process.poll() is not None:
                 raise RuntimeError(f"{self._command} exited with {self._process.returncode}")
             time.sleep(0.05)
         threading.Thread(target=self._supervise_process, args=(self._process,), daemon=True).start()
+
+    def is_healthy(self) -> bool:
+        return self._exchange("GET", "/health")[0] == 200
 
     def _supervise_process(self, process: subprocess.Popen[bytes]) -> None:
         exit_code = process.wait()
@@ -77,8 +80,10 @@ class Gateway:
                 call.detail = error["message"][:600]
         elif call.operation in ("get_block", "get_blob"):
             call.content_hash, call.artifact = hash_content(content), certificate
-        elif call.operation == "get_proof":
+        elif call.operation in ("get_proof", "get_range_proof"):
             call.artifact = content.hex()
+        elif call.operation in ("synchronize", "contested_synchronize"):
+            call.sequence = json.loads(content)["next_sequence"]
         else:
             call.artifact = json.loads(content)["certificate"]
         self._log.append_call(call)

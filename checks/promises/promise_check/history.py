@@ -20,6 +20,11 @@ POSTS = (*STATE_POSTS, "post_blob")
 OVERLOAD_POSTS = ("overload_blob", "overload_state")
 # Around a killed writer. A `replacement_post` has other bytes than the two others.
 RESTORE_POSTS = ("lost_post", "replacement_post", "restored_post")
+# Of an app with two running gateways. A `contested_post` runs beside a call on the other one.
+SWITCHOVER_POSTS = ("switchover_post", "contested_post", "stale_post")
+# Of an app with a grant, during its revocation, and after it.
+REVOCATION_POSTS = ("granted_post", "interrupted_post", "revoked_post", "revoked_blob")
+UNIQUE_POSTS = (*SWITCHOVER_POSTS, *REVOCATION_POSTS)
 BLOB_READS = ("get_block", "get_blob", "get_by_certificate", "replay_block")
 StateKey = tuple[str, int]
 # How far the clocks of the recording hosts and of the fault log may differ.
@@ -66,7 +71,9 @@ class History:
             if call.artifact and call.artifact not in self.certificates:
                 self._index_artifact(call)
         self.writes = [call for call in self.get_calls(*STATE_POSTS) if self.get_certificate(call)]
-        self.honest_apps = {call.app_id for call in self.get_calls(*POSTS, *OVERLOAD_POSTS)}
+        self.honest_apps = {
+            call.app_id for call in self.get_calls(*POSTS, *OVERLOAD_POSTS, *UNIQUE_POSTS)
+        }
         self._replayed_sequences: dict[tuple[str, int], set[int]] = defaultdict(set)
         for call in self.get_calls("replay_block"):
             self._replayed_sequences[call.app_id, call.start_ms].add(call.sequence)
@@ -82,7 +89,10 @@ class History:
             if is_proof and call.operation in ("get_proof", "replay_proof"):
                 self.proofs.setdefault(call.artifact, call)
                 return
-            certificate = self.verifier.parse_certificate(call.artifact)
+            if call.operation == "get_range_proof":
+                certificate = self.verifier.split_range_proof(call.artifact)[0]
+            else:
+                certificate = self.verifier.parse_certificate(call.artifact)
         except ValueError as error:
             self.malformed.append(Violation(str(error), call))
             return
@@ -132,6 +142,11 @@ class History:
 
     def get_certificate(self, call: Call) -> Certificate | None:
         return self.certificates.get(call.artifact)
+
+    def find_state_root(self, app_id: str, sequence: int) -> str:
+        """Returns an empty string if the record has no such state."""
+        call = self.state_calls.get((app_id, sequence))
+        return self.certificates[call.artifact].state_root if call else ""
 
     def find_target_call(self, read: Call) -> Call | None:
         """Returns the first call that showed a certificate for the state or blob of `read`."""

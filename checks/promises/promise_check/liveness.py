@@ -135,8 +135,8 @@ def check_retrieval(history: History) -> Iterator[Violation]:
     injected_faults = [fault for fault in history.faults if fault.kind != LOST_MACHINE_KIND]
     faults_end_ms = max((fault.end_ms for fault in injected_faults), default=0)
     run_end_ms = max([faults_end_ms, *(write.end_ms for write in history.writes)])
-    overload_writes = filter(history.get_certificate, history.get_calls("overload_state"))
-    for write in *history.writes, *overload_writes:
+    other_posts = history.get_calls("overload_state", "switchover_post", "granted_post")
+    for write in *history.writes, *filter(history.get_certificate, other_posts):
         blob_id = history.certificates[write.artifact].blob_id
         if last_read_ms[blob_id] < write.end_ms:
             yield Violation("never read back", write)
@@ -148,7 +148,8 @@ def check_retrieval(history: History) -> Iterator[Violation]:
 
 def check_read_availability(history: History) -> Iterator[Violation]:
     """While at most f validators are faulty, no read is unavailable, except of an expired id."""
-    for read in history.get_calls(*BLOB_READS, "get_head", "get_state", "replay", "availability"):
+    lookups = "get_head", "get_state", "get_range_proof", "replay", "availability"
+    for read in history.get_calls(*BLOB_READS, *lookups):
         if any(
             outage.overlaps_range(read.start_ms, read.end_ms) for outage in history.read_outages
         ):

@@ -8,11 +8,14 @@ from pathlib import Path
 
 from .failover import FailoverApp
 from .gateway import Gateway
+from .observer import Observer
 from .overload import OverloadApp
 from .reader import Reader
 from .records import CallLog, sleep_until
 from .relay import Relay
+from .revocation import RevokedApp
 from .settings import MAX_THREAD_COUNT, SMALL_BLOCK_SIZE, Settings, wait_for_tasks
+from .switchover import SwitchoverApp
 from .writer import PERIOD_MS, Writer
 
 TWO_STEP_APP_INTERVAL = 10
@@ -70,8 +73,9 @@ class LoadHost:
         wait_for_tasks(samples)
 
     def record_app_faults(self) -> None:
-        """Runs the app whose gateways are killed, and those that exceed their quotas."""
+        """Runs the apps that lose or change their gateway, exceed their quota or are revoked."""
         apps = [self._create_failover_app(), *self._create_overload_apps()]
+        apps += [self._create_switchover_app(), self._create_revoked_app()]
         wait_for_tasks([self._pool.submit(app) for app in apps])
         sleep_until(self._settings.end_ms)
         self._reader.read_all_unexpired()
@@ -82,6 +86,21 @@ class LoadHost:
         writer = self._create_writer(next(iter(relays)), index, SMALL_BLOCK_SIZE)
         writer.reads_own_head = True
         return FailoverApp(writer, relays, self._settings.network, self._log).post_blocks
+
+    def _create_switchover_app(self) -> Callable[[], None]:
+        indexes = self._settings.apps.switchover
+        gateways = [self._start_write_gateway(f"switchover-{item}", indexes) for item in range(2)]
+        writers = [self._create_writer(item, indexes[0], SMALL_BLOCK_SIZE) for item in gateways]
+        return SwitchoverApp(writers[0], writers[1]).post_blocks
+
+    def _create_revoked_app(self) -> Callable[[], None]:
+        settings, indexes = self._settings, self._settings.apps.revoked
+        gateway = self._start_write_gateway("revoked", indexes)
+        writer = self._create_writer(gateway, indexes[0], SMALL_BLOCK_SIZE)
+        admin = Observer([settings.certda, *settings.options], self._log)
+        key_file = settings.network_directory / "admin.key"
+        grant_file = settings.work_directory / "grant.toml"
+        return RevokedApp(writer, admin, key_file, grant_file).post_blocks
 
     def _start_relayed_gateway(self, name: str, app_index: int) -> tuple[Gateway, Relay]:
         settings = self._settings

@@ -47,9 +47,9 @@ class OverloadApp:
     def _keep_block_in_flight(self) -> None:
         writer = self.writer
         while (now_ms := get_time_ms()) < writer.end_ms:
-            call, block = writer.create_block("overload_state", next(self._sequences), now_ms)
-            certificate = writer.put_until_certified(call, writer.get_block_route(call), block)
-            writer.schedule_reads(call, certificate)
+            writer.retry_block(
+                *writer.create_block("overload_state", next(self._sequences), now_ms)
+            )
 
     def _offer_blobs(self, rate: int, state_pool: ThreadPoolExecutor) -> list[Future[None]]:
         """Open loop. A refused blob is not retried, and a certified one gets the next sequence."""

@@ -7,12 +7,16 @@ import time
 from dataclasses import dataclass, field, replace
 
 from .gateway import Gateway
-from .records import RETRYABLE_OUTCOMES, Call, get_time_ms
+from .records import RETRYABLE_OUTCOMES, Call, get_time_ms, hash_content
 
 THREAD_COUNT = 32
 RETRY_DELAY_MS = 500
 # The probability of each read of a block, and the range of its age in units of the retention.
 READ_AGES = [(1.0, 0.5, 0.75), (0.1, 0.0, 0.0), (0.02, 0.95, 1.02), (0.02, 1.02, 1.6)]
+RANGE_PROOF_PROBABILITY = 0.01
+MAX_RANGE_PROOF_AGE = 1.1
+# A range's length is log-uniform, up to two fragments of a nominal block.
+MAX_RANGE_LENGTH = 32 * 1024
 
 
 @dataclass(order=True)
@@ -23,8 +27,10 @@ class ScheduledRead:
 
 
 def get_route(call: Call) -> str:
+    block_route = f"/v1/apps/{call.app_id}/blocks/{call.sequence}"
     return {
-        "get_block": f"/v1/apps/{call.app_id}/blocks/{call.sequence}",
+        "get_block": block_route,
+        "get_range_proof": f"{block_route}/range-proof?offset={call.offset}&length={call.size}",
         "get_state": f"/v1/apps/{call.app_id}/states/{call.sequence}",
         "get_head": f"/v1/apps/{call.app_id}/head",
         "get_blob": f"/v1/blobs/{call.blob_id}",
@@ -56,6 +62,19 @@ class Reader:
                     call = by_blob_id if random.random() < 0.3 else by_sequence
                     read = ScheduledRead(timestamp_ms + age_ms, expiry_ms, call)
                     heapq.heappush(self._queue, read)
+
+    def sample_range_proof(self, app_id: str, sequence: int, block: bytes) -> None:
+        """Schedules a proof of a few blocks. Its `content_hash` is that of the posted range."""
+        if random.random() >= RANGE_PROOF_PROBABILITY:
+            return
+        length = int(min(len(block), MAX_RANGE_LENGTH) ** random.random())
+        offset = random.randint(0, len(block) - length)
+        call = Call("get_range_proof", app_id=app_id, sequence=sequence, offset=offset, size=length)
+        call.content_hash = hash_content(block[offset : offset + length])
+        now_ms = get_time_ms()
+        due_ms = now_ms + int(random.uniform(0, MAX_RANGE_PROOF_AGE) * self._retention_ms)
+        with self._lock:
+            heapq.heappush(self._queue, ScheduledRead(due_ms, now_ms + self._retention_ms, call))
 
     def read_all_unexpired(self) -> None:
         """Replaces the scheduled reads by one of every unexpired block, the oldest first."""
@@ -90,7 +109,14 @@ class Reader:
             proof_call = Call("get_proof", blob_id=call.blob_id)
             if self._gateway.send_request(proof_call, "GET", get_route(proof_call)).artifact:
                 self._proven_blob_ids.add(call.blob_id)
+            if call.operation == "get_block":
+                range_call = Call("get_range_proof", app_id=call.app_id, sequence=call.sequence)
+                range_call.size = 1
+                self._gateway.send_request(range_call, "GET", get_route(range_call))
         return call
+
+    def read_block(self, app_id: str, sequence: int) -> Call:
+        return self._send_read(Call("get_block", app_id=app_id, sequence=sequence))
 
     def read_head(self, app_id: str) -> None:
         """Starts in a later millisecond than the caller's last call, so their order is recorded."""

@@ -20,7 +20,7 @@ def main() -> None:
     role.add_argument("--host-index", type=int, help="post and read as this load host")
     role.add_argument("--auditor", action="store_true", help="audit, and run the dishonest apps")
     role.add_argument(
-        "--app-faults", action="store_true", help="lose an app directory, and exceed quotas"
+        "--app-faults", action="store_true", help="change gateways, revoke, and exceed quotas"
     )
     parser.add_argument("--network-directory", type=Path, required=True)
     parser.add_argument("--work-directory", type=Path, required=True, help="must not exist")
@@ -47,7 +47,7 @@ def main() -> None:
     parser.add_argument("--overload-duration-seconds", type=int, default=60)
     parser.add_argument("--host-count", type=int, default=1, help="load hosts")
     parser.add_argument("--block-size", type=int, default=512 * 1024)
-    parser.add_argument("--port", type=int, default=3100, help="the first of four loopback ports")
+    parser.add_argument("--port", type=int, default=3100, help="the first of seven loopback ports")
     parser.add_argument("--start-ms", type=int, required=True, help="Unix time of the first write")
     parser.add_argument("--duration-seconds", type=int, required=True)
     parser.add_argument(

@@ -21,6 +21,8 @@ ABANDONING_BEHAVIORS = ("abandon-on-one", "abandon-below-k", "abandon-on-k")
 RIVAL_BEHAVIORS = frozenset({"equivocation", "forked-chains"})
 PUBLICATION_LIMIT_MS = 60_000
 RECOVERY_LIMIT_MS = 240_000
+# A request over loopback has reached its gateway this long after its start.
+ARRIVAL_MARGIN_MS = 500
 
 
 def get_publication_limit_ms(retention_ms: int) -> int:
@@ -38,7 +40,9 @@ class Call:
     sequence: int = -1
     blob_id: str = ""
     state_root: str = ""
+    previous_state_root: str = ""
     content_hash: str = ""
+    offset: int = 0
     size: int = 0
     validator_index: int = -1
     scheduled_ms: int = 0

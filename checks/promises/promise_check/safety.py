@@ -18,6 +18,7 @@ from .history import (
     POSTS,
     RESTORE_POSTS,
     STATE_POSTS,
+    UNIQUE_POSTS,
     History,
     Violation,
 )
@@ -82,7 +83,7 @@ def check_one_result(history: History) -> Iterator[Violation]:
     """All verdicts on a blob are equal, and for an honest app they are the posted bytes."""
     verdicts = {
         certificate.blob_id: call.content_hash
-        for call in history.get_calls(*POSTS, *OVERLOAD_POSTS, *RESTORE_POSTS)
+        for call in history.get_calls(*POSTS, *OVERLOAD_POSTS, *RESTORE_POSTS, *UNIQUE_POSTS)
         if (certificate := history.get_certificate(call))
     }
     proven_ids = {call.blob_id for call in history.get_calls("get_proof") if call.artifact}
@@ -151,7 +152,7 @@ def check_retries(history: History) -> Iterator[Violation]:
 
 def check_denials(history: History) -> Iterator[Violation]:
     """Certified data is never not found, and is expired only after its retention."""
-    for read in history.get_calls(*BLOB_READS, "get_state"):
+    for read in history.get_calls(*BLOB_READS, "get_state", "get_range_proof"):
         if read.outcome in ("ok", "invalid_encoding") or read.outcome in RETRYABLE_OUTCOMES:
             continue
         if read.outcome not in ("expired", "not_found"):

@@ -27,15 +27,17 @@ class AppIndexes:
     abandoning: range
     restored: range
     overloading: range
+    switchover: range
+    revoked: range
 
 
 def assign_apps(
     app_count: int, dishonest_count: int, large_blob_count: int, host_count: int, overloads: int
 ) -> AppIndexes:
-    """The network needs `overloading.stop` apps."""
+    """The network needs `revoked.stop` apps."""
     counts = [app_count, dishonest_count, large_blob_count, host_count]
     counts += [dishonest_count // DISHONEST_APPS_PER_CHAIN_ATTACK, ABANDONING_APP_COUNT]
-    counts += [1, 2 * overloads]
+    counts += [1, 2 * overloads, 1, 1]
     bounds = itertools.pairwise(itertools.accumulate(counts, initial=0))
     return AppIndexes(*itertools.starmap(range, bounds))
 

@@ -70,6 +70,23 @@ class Writer:
         )
         return call, block
 
+    def create_unique_block(
+        self, operation: str, sequence: int, previous_state_root: str = ""
+    ) -> tuple[Call, bytes]:
+        """No other call has this block or state root, so a certified root identifies the call."""
+        block = random.randbytes(self.block_size)
+        call = Call(
+            operation,
+            app_id=self.app_id,
+            sequence=sequence,
+            state_root=random.randbytes(32).hex(),
+            previous_state_root=previous_state_root,
+            content_hash=hash_content(block),
+            size=len(block),
+            scheduled_ms=get_time_ms(),
+        )
+        return call, block
+
     def post_block(self, sequence: int, scheduled_ms: int) -> bool:
         """Returns whether the block was certified."""
         call, block = self.create_block("post_block", sequence, scheduled_ms)
@@ -84,6 +101,8 @@ class Writer:
         else:
             certificate = self.put_until_certified(call, self.get_block_route(call), block)
         self.schedule_reads(call, certificate)
+        if certificate:
+            self.reader.sample_range_proof(self.app_id, sequence, block)
         if certificate and random.random() < PROBE_PROBABILITY:
             threading.Thread(target=self._send_probe, args=(call, block), daemon=True).start()
         return bool(certificate)
@@ -96,7 +115,20 @@ class Writer:
             self.reader.schedule_reads(self.app_id, call.sequence, blob_id.hex(), timestamp_ms)
 
     def get_block_route(self, call: Call) -> str:
-        return f"/v1/apps/{self.app_id}/blocks/{call.sequence}?state_root={call.state_root}"
+        route = f"/v1/apps/{self.app_id}/blocks/{call.sequence}?state_root={call.state_root}"
+        if call.previous_state_root:
+            route += f"&previous_state_root={call.previous_state_root}"
+        return route
+
+    def send_block(self, call: Call, block: bytes) -> Call:
+        """Makes one attempt."""
+        return self.gateway.send_request(replace(call), "PUT", self.get_block_route(call), block)
+
+    def retry_block(self, call: Call, block: bytes) -> bool:
+        """Repeats the block until it is certified, and schedules its reads if it was."""
+        certificate = self.put_until_certified(call, self.get_block_route(call), block)
+        self.schedule_reads(call, certificate)
+        return bool(certificate)
 
     def post_state(self, call: Call, blob_certificate: str) -> str:
         body = json.dumps({"blob_certificate": blob_certificate, "state_root": call.state_root})
@@ -126,4 +158,4 @@ class Writer:
             ]
         )
         time.sleep(random.choice([0, 3]))
-        self.gateway.send_request(probe, "PUT", self.get_block_route(probe), body)
+        self.send_block(probe, body)

@@ -86,7 +86,7 @@ def record_run(arguments: argparse.Namespace, schedule: Schedule) -> None:
         len(schedule.large_blob_seconds),
         len(LOAD_HOSTS),
         len(schedule.overload_seconds),
-    ).overloading.stop
+    ).revoked.stop
     directory.mkdir()
     create_hosts()
     validators = start_validators(arguments, recorded_app_count + 1)
