@@ -46,6 +46,7 @@ class Observer:
         The `backlog` call has `R` only for a validator that is ready and has nothing to repair.
         The `memory` call has each resident size in MiB, which thus outlives a lost machine.
         A `full_disk` call names one validator that reported that problem.
+        A `recovery` call has what the validators that are not ready wait for, by their indexes.
         """
         while get_time_ms() < end_ms:
             call = Call("status")
@@ -59,6 +60,9 @@ class Observer:
             self.log.append_call(replace(call, operation="backlog", detail=letters))
             sizes = " ".join(str(report.get("resident_bytes", 0) >> 20) for report in reports)
             self.log.append_call(replace(call, operation="memory", detail=sizes))
+            waits = {item["index"]: item["recovery"] for item in reports if item.get("recovery")}
+            if waits:
+                self.log.append_call(replace(call, operation="recovery", detail=json.dumps(waits)))
             for report in reports:
                 if FULL_DISK_PROBLEM in (report.get("problem") or ""):
                     index = report["index"]

@@ -31,7 +31,7 @@ EXPECTED_OUTCOMES = {
 # docs/gateway.md lets a takeover from before a request's arrival preempt it from this age on.
 EARLIER_TAKEOVER_AGE_MS = 1_000
 # The operations that their app repeats until they succeed.
-RETRIED_OPERATIONS = ("switchover_post", "granted_post", "revoke", "grant")
+RETRIED_OPERATIONS = ("switchover_post", "synchronize", "granted_post", "revoke", "grant")
 
 
 def is_certified(history: History, post: Call) -> bool:
@@ -56,9 +56,8 @@ def check_post_outcomes(history: History) -> Iterator[Violation]:
                 latency_ms = call.end_ms - max(call.scheduled_ms, outage_end_ms)
                 if latency_ms > WRITE_LIMIT_MS:
                     yield Violation(f"answered after {latency_ms} ms", call)
-        if operation in (*RETRIED_OPERATIONS, "synchronize") and calls[-1:]:
-            if calls[-1].outcome != "ok":
-                yield Violation("the last attempt failed", calls[-1])
+        if operation in RETRIED_OPERATIONS and calls and calls[-1].outcome != "ok":
+            yield Violation("the last attempt failed", calls[-1])
 
 
 def check_preconditions(history: History) -> Iterator[Violation]:
@@ -81,9 +80,10 @@ def check_preconditions(history: History) -> Iterator[Violation]:
     content_hashes = {(post.sequence, post.state_root): post.content_hash for post in posts}
     for read in history.get_calls(*BLOB_READS):
         state = history.get_certificate(read)
-        if state and state.is_state and state.app_id in app_ids and read.outcome == "ok":
-            if content_hashes.get((state.sequence, state.state_root)) != read.content_hash:
-                yield Violation("no request had this block, sequence and state root", read)
+        if not (state and state.is_state and state.app_id in app_ids and read.outcome == "ok"):
+            continue
+        if content_hashes.get((state.sequence, state.state_root)) != read.content_hash:
+            yield Violation("no request had this block, sequence and state root", read)
 
 
 def check_synchronization(history: History) -> Iterator[Violation]:

@@ -12,7 +12,7 @@ from promise_check.history import History
 from promise_check.pending import MIN_AUDIT_WAIT_MS
 from promise_check.records import PUBLICATION_LIMIT_MS, RECOVERY_LIMIT_MS, Call
 
-from . import test_app_faults
+from . import test_app_faults, test_range_proofs, test_writer_changes
 from .builders import (
     APP_ID,
     AUDIT_SUMMARY,
@@ -308,7 +308,10 @@ def test_accepts_record(check: Check, changes: dict[str, Call], faults: list[Fau
 
 
 def test_every_check_has_a_violating_case() -> None:
-    assert {case[0] for case in (*VIOLATING_CASES, *test_app_faults.VIOLATING_CASES)} == set(CHECKS)
+    checks = {case[0] for case in VIOLATING_CASES}
+    for module in test_app_faults, test_range_proofs, test_writer_changes:
+        checks |= {case[0] for case in module.VIOLATING_CASES}
+    assert checks == set(CHECKS)
 
 
 def test_clients_on_one_clock_permit_no_stale_head() -> None:

@@ -27,7 +27,7 @@ def build_responses(seed: int) -> list[Call]:
     nodes = [blake3(leaves[index] + leaves[index + 1], key=NODE_KEY).digest() for index in (0, 2)]
     root = blake3(b"".join(nodes), key=NODE_KEY).digest()
     header = bytes.fromhex(APP_ID) + struct.pack("<Q", 100) + root
-    blob_id = CODEC._hash_header(header)
+    blob_id = CODEC.hash_header(header)
     responses = []
     for validator_index in range(4):
         index = (validator_index + bytes.fromhex(blob_id)[0]) % 4

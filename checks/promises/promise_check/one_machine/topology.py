@@ -38,8 +38,11 @@ def get_mac_address(host: int) -> str:
 
 
 def get_host_command(host: int, *command: str | Path) -> list[str | Path]:
-    """`nsenter` replaces itself with `command`, so signals reach that process."""
-    return ["nsenter", f"--net=/run/netns/host{host}", *command]
+    """Both programs replace themselves with `command`, so signals reach that process.
+
+    With the scheduler's autogroups, its own session gives each host an equal share of the cores.
+    """
+    return ["setsid", "nsenter", f"--net=/run/netns/host{host}", *command]
 
 
 def create_hosts() -> None:
