@@ -19,7 +19,7 @@ STATE_ROOT_RANGE = slice(2 * 145, 2 * 177)
 
 @dataclass
 class SwitchoverApp:
-    """Each writer has its own gateway. Every block after the first has `previous_state_root`."""
+    """Each writer has its own gateway. Blocks have `previous_state_root` unless stated."""
 
     active: Writer
     standby: Writer
@@ -84,15 +84,25 @@ class SwitchoverApp:
         return self._race_window(lambda: self._synchronize("contested_synchronize"))
 
     def _fence_window(self) -> bool:
-        """Blocks wait for an earlier one, which arrives only after the standby's `synchronize`."""
-        first, *later = self._create_window()
-        posts = [self._pool.submit(self.active.send_block, *item) for item in later]
+        """Blocks wait for a missing sequence during the standby's `synchronize`.
+
+        They have no precondition, and other blocks then give each of them a predecessor in turn.
+        """
+        window = self._create_window()
+        fenced = [
+            self.active.create_unique_block("contested_post", call.sequence)
+            for call, _ in window[1:]
+        ]
+        posts = [self._pool.submit(self.active.send_block, *item) for item in fenced]
         # The gateway accepts connections in order, so the response follows the posts' arrival.
         time.sleep(ARRIVAL_MARGIN_MS / 1000)
         self.active.gateway.is_healthy()
         time.sleep(0.1)
         self._synchronize("synchronize")
-        self.active.send_block(*first)
+        for call, block in window:
+            call.scheduled_ms = get_time_ms()
+            if self.active.send_block(call, block).outcome != "ok":
+                break
         for post in posts:
             post.result()
         return self._resume()

@@ -30,6 +30,8 @@ EXPECTED_OUTCOMES = {
 }
 # docs/gateway.md lets a takeover from before a request's arrival preempt it from this age on.
 EARLIER_TAKEOVER_AGE_MS = 1_000
+# A block may wait this long for the retry of a preempted earlier one.
+GATEWAY_TIMEOUT_MS = 30_000
 # The operations that their app repeats until they succeed.
 RETRIED_OPERATIONS = ("switchover_post", "synchronize", "granted_post", "revoke", "grant")
 
@@ -41,7 +43,7 @@ def is_certified(history: History, post: Call) -> bool:
 
 
 def check_post_outcomes(history: History) -> Iterator[Violation]:
-    """Each call has a documented outcome within 10 s, and a retried one succeeds in the end."""
+    """Each call has a documented outcome in time, and a retried one succeeds in the end."""
     for operation, outcomes in EXPECTED_OUTCOMES.items():
         calls = history.get_calls(operation)
         for call in calls:
@@ -54,7 +56,8 @@ def check_post_outcomes(history: History) -> Iterator[Violation]:
             elif call.scheduled_ms and call.outcome in outcomes:
                 outage_end_ms = history.get_outage_end_ms(call.scheduled_ms, call.end_ms)
                 latency_ms = call.end_ms - max(call.scheduled_ms, outage_end_ms)
-                if latency_ms > WRITE_LIMIT_MS:
+                is_waiting = call.outcome == "overloaded"
+                if latency_ms > (GATEWAY_TIMEOUT_MS if is_waiting else WRITE_LIMIT_MS):
                     yield Violation(f"answered after {latency_ms} ms", call)
         if operation in RETRIED_OPERATIONS and calls and calls[-1].outcome != "ok":
             yield Violation("the last attempt failed", calls[-1])

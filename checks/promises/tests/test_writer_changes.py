@@ -50,6 +50,7 @@ STALE = build_failure(
     THIRD, "stale_post", "wrong_predecessor", state_root=OTHER_ROOT, previous_state_root=OTHER_ROOT
 )
 RIVAL = build_failure(THIRD, "contested_post", "conflict", state_root=OTHER_ROOT)
+WAITING = replace(RIVAL, outcome="overloaded", end_ms=RIVAL.scheduled_ms + 30_000)
 SLOW_PREEMPTED = build_failure(FIRST, "switchover_post", "preempted", start_ms=FIRST.end_ms - 1000)
 REVOKE = build_call("revoke", SECOND.end_ms)
 GRANT = build_call("grant", THIRD.end_ms + 1)
@@ -61,6 +62,8 @@ VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
     (check_post_outcomes, [replace(SLOW_PREEMPTED, outcome="outcome_unknown"), FIRST], "one of"),
     (check_post_outcomes, [SLOW_PREEMPTED], "last attempt"),
     (check_post_outcomes, [replace(FIRST, end_ms=FIRST.start_ms + 10_001)], "after 10001 ms"),
+    (check_post_outcomes, [replace(WAITING, end_ms=WAITING.end_ms + 1)], "after 30001 ms"),
+    (check_post_outcomes, [replace(WAITING, outcome="preempted")], "after 30000 ms"),
     (check_post_outcomes, [replace(THIRD, operation="stale_post")], "one of"),
     (check_post_outcomes, [replace(RIVAL, outcome="sequence_blocked")], "one of"),
     (check_post_outcomes, [replace(REFUSED, outcome="outcome_unknown")], "one of"),
@@ -125,7 +128,7 @@ VIOLATING_CASES: list[tuple[Check, list[Call], str]] = [
     (safety.check_one_result, [FIRST, replace(READS[0], content_hash="00")], "verdicts"),
 ]
 PERMITTED_CASES: list[list[Call]] = [
-    [FIRST, SECOND, STALE, THIRD, RIVAL, *READS],
+    [FIRST, SECOND, STALE, THIRD, RIVAL, WAITING, *READS],
     [SLOW_PREEMPTED, replace(FIRST, end_ms=FIRST.start_ms + 10_000)],
     [FIRST, SECOND, THIRD, build_call("synchronize", SECOND.end_ms, sequence=2)],
     [*UNACKNOWLEDGED, build_call("synchronize", PREEMPTED.end_ms, sequence=3)],
