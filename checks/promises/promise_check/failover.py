@@ -40,6 +40,7 @@ class FailoverApp:
     log: CallLog
 
     def post_blocks(self) -> None:
+        self.writer.get_active_writer = lambda: self.writer
         if not self._post_initial_replacements():
             return
         count, bound = self.network.validator_count, self.network.fault_bound

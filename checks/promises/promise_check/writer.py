@@ -4,6 +4,7 @@ import json
 import random
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
@@ -39,6 +40,8 @@ class Writer:
     first_sequence: int = 0
     window_size: int = 1
     reads_own_head: bool = False
+    # Set if the app changes gateways. A delayed probe goes to the one that is active by then.
+    get_active_writer: Callable[[], "Writer"] | None = None
 
     def post_blocks(self, max_window_count: int | None = None) -> int | None:
         """Returns the next sequence, or `None` if a block was not certified."""
@@ -158,4 +161,5 @@ class Writer:
             ]
         )
         time.sleep(random.choice([0, 3]))
-        self.send_block(probe, body)
+        writer = self.get_active_writer() if self.get_active_writer else self
+        writer.send_block(probe, body)
