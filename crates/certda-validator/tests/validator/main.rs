@@ -18,6 +18,7 @@ mod proofs;
 mod quotas;
 mod repair_permits;
 mod repetition;
+mod rival_requests;
 mod shared_connections;
 mod slow_disk;
 mod takeovers;
