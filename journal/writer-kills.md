@@ -104,3 +104,6 @@ A second harness aimed at S2. 64 apps posted through a gateway to three of four 
 Writes were delayed by up to 150 ms before SIGKILL or SIGTERM, or were cut in half with `ENOSPC`. Syncs hung for 5 s, or failed with `EIO` and lost their write.
 After each fault all three were stopped, and two restarted beside the fourth, so one lost fragment would have failed a read. No block was acknowledged while a sync hung or failed,
 all 3,709 acknowledged blocks were read back, and no head was older than its app's last block.
+
+With the intent cache and the index's expiry filter, 80 apps then posted through a proxy that split and cut connections at random bytes, with a retention of 60 s. All 28,351 acknowledged blocks were read back.
+Without cuts and with one validator down, the slowest of 12,978 posts took 0.3 s, so no reply waited for a timeout. Across four kills of all running validators, 720 blocks were read in the last 12 s of their retention.

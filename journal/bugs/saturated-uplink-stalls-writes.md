@@ -55,4 +55,4 @@ One limit for all writers of a gateway was not tried.
 An independent test measured the byte limit's cost at a round trip of 2.6 s: 16 of 90 blocks of 512 KiB, against 90 before it and 43 on `43a83c5`. At 2.3 s all pass.
 The limit stays, since a saturated uplink is far more common than that round trip. `known_issue_large_blocks_at_a_round_trip_above_2500_ms_are_written_one_at_a_time` shows it.
 
-**Later.** The [congestion window](../writer-window.md#one-congestion-window-for-each-client) replaced these rules and ended what was open here for apps that share a client. `known_issue_separate_clients_on_a_saturated_uplink_*` show the rest.
+**Later.** The [congestion window](../writer-window.md#one-congestion-window-for-each-client) replaced these rules and ended what was open here for apps that share a client. `known_issue_separate_clients_on_a_saturated_uplink_*` shows the rest.

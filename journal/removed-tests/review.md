@@ -43,14 +43,14 @@ Two costs of the new writer showed in these tests. Both are bounded, and now pin
 
 # Second review: the request path, the transport and the congestion window
 
-It compared every test of fee69c0 with its successor, and read the changed fixtures, models and mutations. 22 test names were gone, and 41 tests had changed.
+It compared every test of fee69c0 with its successor in 97f7378, and read the changed fixtures, models and mutations. 22 test names were gone, and 41 tests had changed. It then read the further changes up to 2e9bfa5.
 No change hid a wrong answer or lost data.
 
 ## Restored
 
 | Test | Problem | Now |
 |---|---|---|
-| Both `known_issue_apps_on_a_saturated_uplink_*` | They passed only because their 30 apps were given one client. With the original workload both still fail, and the README no longer said so | `known_issue_separate_clients_on_a_saturated_uplink_*` have the original workload and limits, and a row in the README |
+| Both `known_issue_apps_on_a_saturated_uplink_*` | They passed only because their 30 apps were given one client. With the original workload both still failed, and the README no longer said so | Both `*separate_clients_on_a_saturated_uplink_*` have the original workload and limits. The one for steady progress passes since the writer measures again after a pause. The other has a row in the README |
 | `full_batches_are_signed_at_once_*` | Its replacement passed without any batching. No test held a commit behind a full batch, whose votes take another path | `full_batches_are_signed_at_once_and_leave_only_after_their_commit`, and `a_failed_commit_releases_no_vote_*` |
 | `a_slow_upload_is_not_closed_beside_large_uploads` | The case of an earlier upload in memory was dropped | `a_slow_upload_is_not_closed_behind_one_that_is_in_memory` |
 
@@ -63,6 +63,8 @@ No change hid a wrong answer or lost data.
 | `admission_gets_the_size_class_*` lost the epoch, and is renamed | Admission no longer gets it. `sockets/epochs.rs` tests the check |
 | `names_the_cause_*` use version 3, and a network file of 32 MiB | Version 2 exists, and the limit rose |
 | `a_second_encoding_of_a_point_has_no_table` expects a table without multiples | The plain check then decides |
+| `known_issue_a_round_and_a_wipe_*` is gone | `on_a_new_network_a_round_and_a_wipe_*` has its scenario, and passes |
+| `a_shared_request_with_a_fragment_*` and `marks_with_a_lock_loss_*` expect other bytes | They pin the exact omissions of the intent cache, and the mark's new fields |
 | `expect_error` reads an Alt-DA error from its headers | Those responses have no body, which it asserts |
 
 ## Accepted as listed
@@ -70,4 +72,5 @@ No change hid a wrong answer or lost data.
 - Four known issues became waits that the fault model states. **The product behaves as before**, with the same faults. Each test now asserts the wait, and what ends it.
 - `a_slow_first_window_*` and `a_backlog_starts_gradually_*` have new workloads, since distance is no longer congestion. No test now bounds the uploads of a client whose very first write is slow.
 - `exhausted_descriptors_*` no longer covers a pool that is created without free descriptors.
+- The simulated app now repeats a block behind a successor that needs no bytes, which made seeds 485 and 1296 pass. Each repeated block must still meet a stated wait, and the time limit is unchanged.
 - The other replacements are as strict as their predecessors, or stricter.

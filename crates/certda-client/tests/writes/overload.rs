@@ -458,8 +458,7 @@ async fn known_issue_separate_clients_on_a_saturated_uplink_certify_blocks_from_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: writes stall on a saturated uplink")]
-async fn known_issue_separate_clients_on_a_saturated_uplink_make_steady_progress() {
+async fn separate_clients_on_a_saturated_uplink_make_steady_progress() {
     let block_counts = measure_shared_uplink_goodput(12, false).await;
     assert!(
         block_counts[4..].iter().sum::<u32>() >= 800,
@@ -467,7 +466,7 @@ async fn known_issue_separate_clients_on_a_saturated_uplink_make_steady_progress
     );
     assert!(
         block_counts[4..].iter().all(|count| *count >= 100),
-        "known issue: writes stall on a saturated uplink: {block_counts:?}"
+        "{block_counts:?}"
     );
 }
 
