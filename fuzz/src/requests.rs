@@ -104,7 +104,13 @@ fn check_proposal(timestamp: Timestamp, Proposal { body, fragment, .. }: Proposa
     FIXTURE.check_state_proposal(&proposal);
     // An app can sign any header, so the voting rule also sees those that do not verify here.
     let (mut state, proposal) = (create_app_state(), Verified::new_unchecked(proposal));
-    let result = state.handle_proposal(&proposal, timestamp, START, FIXTURE.network.parameters(), START);
+    let result = state.handle_proposal(
+        &proposal,
+        timestamp,
+        START,
+        FIXTURE.network.parameters(),
+        START,
+    );
     if let Ok(accepted) = result {
         (accepted.record.iter()).for_each(|record| state.apply_record(record));
         assert!(state.may_have_voted(proposal.header()));
@@ -181,7 +187,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         },
         Request::GetCertificates { keys },
         Request::CatchUp { after: None },
-        Request::GetAmendments { after_epoch: certda_core::Epoch::FIRST },
+        Request::GetAmendments {
+            after_epoch: certda_core::Epoch::FIRST,
+        },
         Request::ListAppSummaries { after: None },
         Request::CatchUpApps {
             app_ids: List(vec![AppId::ZERO]),
