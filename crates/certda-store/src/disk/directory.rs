@@ -2,7 +2,7 @@
 
 use super::deferred_index::DeferredIndex;
 use super::identity::RESERVED_BYTES;
-use super::lsm_index::LsmIndex;
+use super::lsm_index::{LsmIndex, is_tree_entry};
 use super::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, to_usize};
 use crate::{StoreError, error::allow_missing};
 use bytes::Bytes;
@@ -152,9 +152,11 @@ fn list_entries(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
     Ok(entries)
 }
 
-/// Keeps `path` itself, which may be a mount point or a link to another disk.
-fn remove_entries(path: &Path) -> io::Result<()> {
-    for entry in list_entries(path)? {
+/// Keeps `path` itself, which may be a mount point or a link to another disk, and others' files in it.
+fn remove_tree_entries(path: &Path) -> io::Result<()> {
+    let mut entries = list_entries(path)?;
+    entries.retain(|entry| is_tree_entry(&entry.file_name().to_string_lossy()));
+    for entry in entries {
         match entry.file_type()?.is_dir() {
             true => fs::remove_dir_all(entry.path())?,
             false => fs::remove_file(entry.path())?,
@@ -219,7 +221,7 @@ impl Disk for DirectoryDisk {
 
     fn remove_index(&self) -> io::Result<()> {
         let path = self.path.join(INDEX_DIRECTORY);
-        allow_missing(remove_entries(&path)).map_err(describe_error("empty", &path))?;
+        allow_missing(remove_tree_entries(&path)).map_err(describe_error("empty", &path))?;
         Ok(())
     }
 }

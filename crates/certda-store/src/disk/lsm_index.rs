@@ -25,6 +25,7 @@ use std::{fs, io, thread};
 use xxhash_rust::xxh3::xxh3_128;
 
 const MANIFEST_POINTER_FILE: &str = "current";
+const TABLES_DIRECTORY: &str = "tables";
 const CACHE_BYTES: u64 = 8 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 const BLOOM_BITS_PER_KEY: f32 = 10.0;
@@ -370,18 +371,40 @@ fn check_manifest(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether the tree creates `name` in its directory: the tables, the manifest pointer, a manifest,
+/// or a temporary file of the `tempfile` crate.
+pub(super) fn is_tree_entry(name: &str) -> bool {
+    let is_manifest = (name.strip_prefix('v')).is_some_and(|id| id.parse::<u64>().is_ok());
+    let is_temporary = (name.strip_prefix(".tmp")).is_some_and(|suffix| suffix.len() == 6);
+    is_manifest || is_temporary || [TABLES_DIRECTORY, MANIFEST_POINTER_FILE].contains(&name)
+}
+
 /// The tree takes a file in `tables/` that is no table for corruption, which would be a lock loss,
-/// and panics on a directory. Such entries belong to other programs, so they are moved, not deleted.
+/// and panics on a directory. In `path`, it deletes every other file whose name starts with `v`.
+/// Such entries belong to other programs, so they are moved, not deleted.
 fn move_foreign_entries(path: &Path) -> io::Result<()> {
-    let entries = allow_missing(fs::read_dir(path.join("tables")).and_then(Iterator::collect));
+    move_entries(&path.join(TABLES_DIRECTORY), path, |source, name| {
+        name.parse::<u64>().is_err() || source.is_dir()
+    })?;
+    move_entries(path, path, |source, name| {
+        name.starts_with('v') && !is_tree_entry(name) && (source.is_symlink() || !source.is_dir())
+    })
+}
+
+fn move_entries(
+    directory: &Path,
+    index_path: &Path,
+    is_foreign: fn(&Path, &str) -> bool,
+) -> io::Result<()> {
+    let entries = allow_missing(fs::read_dir(directory).and_then(Iterator::collect));
     let entries: Option<Vec<fs::DirEntry>> =
-        entries.map_err(|error| convert_error(path)(error.into()))?;
+        entries.map_err(|error| convert_error(index_path)(error.into()))?;
     for entry in entries.unwrap_or_default() {
         let (source, name) = (entry.path(), entry.file_name());
         let name = name.to_string_lossy();
-        if name.parse::<u64>().is_err() || source.is_dir() {
+        if is_foreign(&source, &name) {
             // The inode keeps an entry apart from an earlier one of the same name.
-            let target = path.join(format!("foreign-{}-{name:.50}", entry.ino()));
+            let target = index_path.join(format!("foreign-{}-{name:.50}", entry.ino()));
             fs::rename(&source, target).map_err(describe_error("move", &source))?;
         }
     }

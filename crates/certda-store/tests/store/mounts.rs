@@ -51,6 +51,31 @@ fn an_index_stays_on_the_disk_that_its_link_names() {
 }
 
 #[test]
+fn a_rebuild_and_a_start_delete_no_other_file_beside_the_index() {
+    let data_parent = tempfile::tempdir().unwrap();
+    let index_path = data_parent.path().join("data/index");
+    let fixture = Fixture::new(
+        create_network_with_retention(4, None),
+        Medium::Directory(data_parent),
+    );
+    let chain = create_chain(&fixture.network, 1, 3, 10_000);
+    commit_blocks(&fixture.open_intact(), &chain);
+    let names = ["backup.tar", "validator.key", "version"];
+    for name in names {
+        std::fs::write(index_path.join(name), name).unwrap();
+    }
+    drop(fixture.open_intact());
+    fixture.open_disk().remove_index().unwrap();
+    crate::lock_loss::assert_rebuilt(&fixture, &chain);
+    let contents: Vec<_> = (std::fs::read_dir(index_path).unwrap())
+        .filter_map(|entry| std::fs::read_to_string(entry.unwrap().path()).ok())
+        .collect();
+    for name in names {
+        assert!(contents.iter().any(|content| content == name), "{name}");
+    }
+}
+
+#[test]
 #[ignore = "mounts a tmpfs; .ci/privileged runs it"]
 fn an_index_on_a_mount_point_is_rebuilt() {
     let data_parent = tempfile::tempdir().unwrap();
