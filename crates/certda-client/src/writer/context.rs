@@ -15,7 +15,7 @@ use certda_core::{
 use certda_net::JobClass;
 use parking_lot::Mutex;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -33,6 +33,8 @@ pub(super) struct Context {
     pub fast_quorum: AtomicUsize,
     /// The serial number of the grant that `admission` follows, and when that was last read.
     applied_grant: Mutex<(u64, Instant)>,
+    /// A blob post has failed with [`WriteError::Revoked`], and none has succeeded since.
+    pub was_revoked: AtomicBool,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
     pub clock_offset: Mutex<ClockOffset>,
@@ -58,6 +60,7 @@ impl Context {
             app_id: key.app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
             applied_grant: Mutex::new((grant.serial_number, Instant::now())),
+            was_revoked: AtomicBool::new(grant.is_revocation()),
             admission: Admission::new(key.app_id(), quota, client.congestion_window.clone()),
             observations: Mutex::default(),
             clock_offset: Mutex::default(),

@@ -168,7 +168,16 @@ impl Writer {
         let permit = reservation.acquire_permit().await?;
         drop(reservation);
         let blob = context.encode_blob(bytes).await?;
-        let certificate = ballot::certify_blob(context, blob, Fragments::Upload, deadline).await?;
+        // Validators pause a connection for refused fragments, and other apps may share it.
+        let create_fragments = match context.was_revoked.load(Ordering::Relaxed) {
+            true => Fragments::OnRequest,
+            false => Fragments::Upload,
+        };
+        let result = ballot::certify_blob(context, blob, create_fragments, deadline).await;
+        if matches!(result, Ok(_) | Err(WriteError::Revoked)) {
+            (context.was_revoked).store(result.is_err(), Ordering::Relaxed);
+        }
+        let certificate = result?;
         permit.record_quorum();
         Ok(certificate)
     }

@@ -1,7 +1,11 @@
 //! `certda app revoke`, as the command line, a running gateway and an auditor see it.
 
 use crate::support::*;
+use certda_client::{WriteError, Writer};
+use certda_core::{Request, StateRoot};
 use serde_json::Value;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 fn is_listed_as_revoked(apps: &Value, app_id: &str) -> bool {
     let mut apps = apps.as_array().into_iter().flatten();
@@ -95,4 +99,38 @@ fn a_revocation_needs_the_admin_key_and_a_quorum_and_outranks_the_stored_grant()
     );
     network.run_localnet("kill 0-1");
     workspace.assert_failure(&format!("{revoke} --timeout 1s"), 3, "latest grant");
+}
+
+/// Validators pause a shared connection for refused fragments, which would delay its other apps.
+#[tokio::test]
+async fn a_revoked_writer_sends_no_further_fragment_until_a_later_grant() {
+    let network = TestNetwork::start();
+    let fragment_count = Arc::new(AtomicUsize::new(0));
+    let counter = fragment_count.clone();
+    let client = network.create_filtered_client(move |_, request| {
+        let has_fragment = match request {
+            Request::Propose(proposal) => proposal.fragment.is_some(),
+            Request::Prepare { fragment, .. } => fragment.is_some(),
+            _ => false,
+        };
+        counter.fetch_add(has_fragment.into(), Relaxed);
+        true
+    });
+    let writer = (Writer::open(client, &network.get_path("apps/app-0")).await).unwrap();
+    let admin_flags = format!("--admin-key net/admin.key --app-id {}", writer.app_id());
+    network.0.run_json(&format!("app revoke {admin_flags}"));
+    for is_first_post in [true, false] {
+        let blob_result = writer.post_blob("blob".into()).await;
+        let block_result = (writer.post_block("block".into(), StateRoot([1; 32]), Some(0))).await;
+        for result in [blob_result, block_result] {
+            assert!(matches!(result, Err(WriteError::Revoked)), "{result:?}");
+        }
+        assert_eq!(fragment_count.swap(0, Relaxed) > 0, is_first_post);
+    }
+
+    network.0.run_json(&format!(
+        "app grant {admin_flags} --label app-0 --output later.toml"
+    ));
+    network.0.run_json("app publish later.toml");
+    writer.post_blob("blob".into()).await.unwrap();
 }
