@@ -24,9 +24,18 @@ export class LocalNetwork {
   private constructor(readonly directory: string) {}
 
   /** Creates a network in a temporary directory, and returns when all validators vote. */
-  static async start(validatorCount: number, appCount: number): Promise<LocalNetwork> {
+  static async start(
+    validatorCount: number,
+    appCount: number,
+    ...extraOptions: string[]
+  ): Promise<LocalNetwork> {
     const network = new LocalNetwork(await mkdtemp(join(tmpdir(), "certda-")));
-    await network.runLocalnet("up", `--validators=${validatorCount}`, `--apps=${appCount}`);
+    await network.runLocalnet(
+      "up",
+      `--validators=${validatorCount}`,
+      `--apps=${appCount}`,
+      ...extraOptions,
+    );
     return network;
   }
 

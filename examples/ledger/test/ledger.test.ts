@@ -64,6 +64,23 @@ test("the auditor finds a false root", async () => {
   assert.match(audit.output, /^fraud in block 3: certified root \w{64}, recomputed root \w{64}/);
 });
 
+test("both programs exit with 4 once block 0 has expired", async (context) => {
+  const expiringNetwork = await LocalNetwork.start(4, 1, "--retention=2s");
+  context.after(() => expiringNetwork.stop());
+  const { url, appIds } = await expiringNetwork.startGateway();
+  const [appId = ""] = appIds;
+  // A repeated option replaces the earlier one.
+  const connection = [`--network=${expiringNetwork.networkPath}`, `--gateway=${url}`];
+  const path = join(expiringNetwork.directory, "payments.csv");
+  let exitCode: number | null = 0;
+  while (exitCode === 0) {
+    await appendFile(path, "treasury,alice,1\n");
+    ({ exitCode } = await runProgram("sequencer", appId, ...connection, `--payments=${path}`));
+  }
+  assert.equal(exitCode, 4);
+  assert.deepEqual(await runProgram("auditor", appId, ...connection), { exitCode: 4, output: "" });
+});
+
 test("a saved spreadsheet parses like a clean file", () => {
   const payments = parsePayments(Buffer.from("\ufeffTreasury, Alice, 5\r\n\r\n"));
   assert.deepEqual(payments, [{ from: "treasury", to: "alice", amount: 5n }]);
