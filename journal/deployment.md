@@ -19,3 +19,15 @@ A stalled app needs a series of its own, and there can be 30,000 apps. Exporting
 So the operator names the apps.
 
 The control group's limit is tested only as an input of the calculation.
+
+## Finds of a second test
+
+Each figure is from one run with 4 validators on a busy machine.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A revoked app that kept posting blobs of 4 MiB raised another app's p50 on its gateway from 9 ms to 1.7 s | The gateway paced it by its old quota, and validators pause a connection for refused bytes. Blocks were unaffected, since their takeover is refused first | After `Revoked`, a writer sends a blob's fragments only on request, until a post succeeds: 21 ms |
+| With `GET /health` every 0.4 s on every connection, a write waited until that stopped | Each response protected its connection for another second | Only a successful write does: the longest wait is 0.9 s |
+| A rebuild deleted an operator's file from the volume that `index/` linked to | It removed every entry. lsm-tree also deletes each file named `v*` when it opens | A rebuild removes only the tree's entries, and a start moves the other `v*` files |
+
+Unread responses can still hold every connection. Closing them at the limit would cut off honest downloads, so that is a known issue.

@@ -1,6 +1,7 @@
 //! The HTTP connections without a request in progress. At the connection limit, the one that has been
-//! idle longest is closed for a new one.
+//! without a write for longest is closed for a new one.
 
+use axum::http::{Method, StatusCode};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// A connection has this long for the headers of its next request. Without it, a full listen backlog
-/// would close every connection after one response.
+/// A connection stays open for this long after its acceptance, and after a write. Without it, a full
+/// listen backlog would close every connection after one response.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// From when a connection may be closed, and its index in the order of acceptance.
@@ -69,10 +70,16 @@ impl ConnectionActivity {
         self.table.lock().remove(&key);
     }
 
-    /// A refused client waits before its retry, so its connection may be closed at once.
-    pub fn record_response(&self, is_refusal: bool) {
+    /// Only a successful write extends the connection's time, or anonymous clients could keep every
+    /// connection with one request a second. A refused client waits before its retry, so its
+    /// connection may be closed at once.
+    pub fn record_response(&self, method: &Method, status: StatusCode) {
         let mut key = self.key.lock();
-        key.0 = Instant::now() + MIN_IDLE_DURATION * u32::from(!is_refusal);
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            key.0 = Instant::now();
+        } else if status.is_success() && !method.is_safe() {
+            key.0 = Instant::now() + MIN_IDLE_DURATION;
+        }
         self.table.lock().insert(*key, self.close_token.clone());
     }
 }

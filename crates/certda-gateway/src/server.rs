@@ -15,10 +15,10 @@ use certda_client::{Client, Writer};
 use certda_core::AppId;
 use certda_net::ConnectionOwner;
 use futures::TryFutureExt;
+use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::net::{IpAddr, SocketAddr};
@@ -210,10 +210,9 @@ async fn serve_connection(
         let client = find_client_address(&trusted_proxies, peer, request.headers());
         (request.extensions_mut()).insert(ConnectionOwner::from_source(client));
         activity.record_request();
-        let activity = activity.clone();
-        (router.call(half_close.observe_request(request))).inspect_ok(move |response| {
-            activity.record_response(response.status() == StatusCode::TOO_MANY_REQUESTS)
-        })
+        let (activity, method) = (activity.clone(), request.method().clone());
+        (router.call(half_close.observe_request(request)))
+            .inspect_ok(move |response| activity.record_response(&method, response.status()))
     });
     let result = {
         let stream =

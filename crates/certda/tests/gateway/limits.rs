@@ -273,6 +273,41 @@ async fn idle_connections_at_the_limit_are_closed_for_a_write_and_busy_ones_are_
 }
 
 #[tokio::test]
+async fn anonymous_requests_on_every_connection_delay_a_write_only_briefly() {
+    let network = TestNetwork::start();
+    let gateway = (network.start_gateway("--app-dir apps/app-0 --max-connections 1")).await;
+    for (sequence, target) in (0..).zip(["GET /health", "POST /unknown"]) {
+        let request = format!("{target} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        let mut socket = gateway.connect().await;
+        let repeat_request = async move {
+            while socket.write_all(request.as_bytes()).await.is_ok()
+                && matches!(socket.read(&mut [0; 4096]).await, Ok(1..))
+            {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        };
+        let write = expect_json(gateway.put_block(sequence, "block"));
+        tokio::join!(repeat_request, write);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: unread downloads hold every connection")]
+async fn known_issue_unread_downloads_on_every_connection_delay_no_write() {
+    let network = TestNetwork::start_with("");
+    let options = "--app-dir apps/app-0 --max-connections 1 --client-timeout 10m";
+    let gateway = network.start_gateway(options).await;
+    // Larger than the socket buffers.
+    let blob = expect_json(gateway.put(BLOB_PATH, generate_bytes(16 << 20))).await;
+    let path = format!("/v1/blobs/{}", get_text(&blob, "blob_id"));
+    let mut download = gateway.begin_request("GET", &path, "Accept: */*").await;
+    download.read_u8().await.unwrap();
+    let write = expect_json(gateway.put_block(0, "block"));
+    let result = tokio::time::timeout(std::time::Duration::from_secs(5), write).await;
+    result.expect("known issue: unread downloads hold every connection");
+}
+
+#[tokio::test]
 async fn idle_connections_leave_descriptors_for_the_validators() {
     const DESCRIPTOR_LIMIT: u64 = 100;
     let network = TestNetwork::start();
