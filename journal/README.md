@@ -88,6 +88,7 @@ at its own time. [docs/](../docs) describes the present.
 | [fair-scheduler.md](fair-scheduler.md) | One scheduler for reads, fixed memory pools, and connection shares |
 | [memory-bounds.md](memory-bounds.md) | Adding up a validator's memory |
 | [memory-pool.md](memory-pool.md) | One pool for the clients' buffers |
+| [limits.md](limits.md) | Every bucket and budget of a validator, and why they stay apart |
 | [overload-causes.md](overload-causes.md) | Why overload fed itself |
 | [slow-clients.md](slow-clients.md) | Slow clients and shared buffers |
 

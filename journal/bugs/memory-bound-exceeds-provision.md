@@ -13,4 +13,6 @@ added up to 1 GiB, and its notes report a peak of 1,406 MiB, so the plan proved 
 
 Those notes name two terms that the sum omits: glibc keeps each thread's peak, and an evicted buffer leaves its pool before its task frees it.
 
+A pool with a reserve for each peer [does not fit either](../limits.md#why-a-pool-with-reserves-does-not-reach-2-gib).
+
 **Test.** `known_issue_the_memory_bound_exceeds_the_provisioned_memory` checks the calculation.
