@@ -55,5 +55,21 @@ The first setup, with runs of 12 to 30 s. The load average reached 340 in the la
 At 2,400 a second for 20 s, 14,963 and 11,274 blocks were certified, against 299 two-call blocks before. **At 10x the goodput still falls below 90%.**
 Tens of thousands of calls then timed out, and we did not separate the load generator's own saturation from the writers'. Peers' bytes were under 0.4% in all of these runs.
 
-The 31 validators certified 5,440 blocks against 2,802, with 6 completions. Peers' frames were still 2.0% of the received bytes. In the run before, only 15% of one validator's
-bytes from peers were logged as decoded requests, so the rest may be padding that keeps TCP's window open. That is not verified, and it is part of all three percentages.
+The 31 validators certified 5,440 blocks against 2,802, with 6 completions. Peers' frames were still 2.0% of the received bytes.
+
+## What the peers' bytes were
+
+We suspected the padding that keeps TCP's window open, because only 15% of those bytes were logged as requests. That was wrong: only apps send it, and the
+counter includes the responses to a validator's own requests. A temporary log of every message between the 31 validators showed them.
+These are single runs at a load average of 100 to 330, so the goodput is far below the runs above.
+
+| The load starts | Received from clients, MB | From peers, MB | Share | Mostly |
+|---|---|---|---|---|
+| With the validators, for 30 s | 969 | 247 | 26% | The [full pass](background-work.md), 40 s after the start: 22 MB of summaries, and downloads of about 200 KB of states from each peer |
+| After the full pass, for 40 s | 1,140 | 2.6 | 0.23% | 56 completions, and polls |
+
+The second run certified only 405 blocks and abandoned 3,489, so its 2.6 MB are 1.4% of the certified fragments' bytes. Both runs ended with the load, before most abandoned writes were completed.
+
+In the full pass, only a later certificate covered a peer's lock or confirmed intent. An abandoned write gets none for a long time, so a validator downloaded that app's state from every peer,
+even if it had the same one. A summary now has a hash of such a state, and an equal one covers it. A test shows that the download is gone; **the gain in a real run was not measured**.
+The summaries remain: with 200 apps a start costs 23 KB from each peer, once, which alone was 2.2% of the first run.
