@@ -56,6 +56,22 @@ A validator with cores of its own should not wait at all, so the interval needs 
 | The request rate alone | It is the same on a shared machine and a dedicated one |
 | **The utilization of the CPUs that the process may use** | Chosen. `/proc/stat` is read twice a second. Its flaw: unrelated load on those CPUs also turns the wait on, and a CPU quota does not |
 
+The wait first began at a utilization of 12%, which gave the least CPU time on one machine. That was wrong: on separate machines a validator keeps a quarter to 40% of its two cores busy,
+so it waited 16 ms in each of three rounds, and the median write took 66 ms instead of 26 to 28 ([the runs](where-the-time-goes.md)). On one idle machine without IFMA, with 100 validators and 300 apps, three runs each in turn:
+
+| Utilization over which the wait rises | 12 to 22% | 30 to 50% | 45 to 65% | **60 to 80%** |
+|---|---|---|---|---|
+| `post_block`, 14 s: p50, ms | 47, 43, 43 | 43, 42, 37 | 31, 36, 33 | 40, 38, 39 |
+| p99, ms | 1,035, 77, 74 | 85, 76, 74 | 73, 84, 91 | 79, 72, 72 |
+| Validator, us a block | 620, 442, 439 | 453, 445, 413 | 500, 506, 500 | 603, 591, 586 |
+| Two calls, 10 s: p50, ms | 54, 54, 53 | 54, 54, 56 | 54, 53, 53 | 43, 42, 46 |
+| p99, ms | 273, 256, 209 | 296, 271, 260 | 210, 235, 194 | 192, 199, 262 |
+| Validator, us a block | 631, 620, 609 | 620, 622, 665 | 638, 608, 597 | 634, 635, 644 |
+
+The very first run probably met the machine's untouched memory. The p99 does not depend on the range here, and is far better with a high one on separate machines, so the range is 60 to 80%.
+**The price is a third more CPU time at a load that leaves the CPUs idle anyway,** so the CPU time of a block at nominal load no longer shows what a block costs near the capacity.
+A rule that waits only if other processes use most of the CPUs would give the best figure in both setups. It was not built, since it would recognize the benchmark and help no real validator.
+
 Apps that wait for each answer must not be slowed, since waiting collects nothing from them. So the interval applies only with more active apps than a full batch has answers.
 
 ## Tried, and not adopted

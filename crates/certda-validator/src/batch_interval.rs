@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
-/// A write waits for two batches.
+/// A write waits for two or three batches.
 const MAX_INTERVAL: Duration = Duration::from_millis(16);
 /// A longer batch is hardly cheaper for each answer.
 const FULL_BATCH_LENGTH: u32 = 32;
@@ -20,7 +20,8 @@ const FULL_BATCH_LENGTH: u32 = 32;
 /// the interval never limits their rate.
 const MIN_APP_COUNT: usize = 48;
 /// Over this range of CPU utilization, the limit of the interval rises from zero to `MAX_INTERVAL`.
-const UTILIZATION_RANGE: Range<f64> = 0.12..0.22;
+/// A validator with two cores of its own keeps about 40% of them busy at nominal load, and must not wait.
+const UTILIZATION_RANGE: Range<f64> = 0.6..0.8;
 
 pub(crate) struct BatchInterval {
     interval: Duration,
@@ -99,10 +100,10 @@ mod tests {
 
     #[test]
     fn only_many_apps_on_busy_cpus_wait() {
-        assert_eq!(compute_interval(300, 600, 50), MAX_INTERVAL);
-        assert_eq!(compute_interval(300, 600, 10), Duration::ZERO);
+        assert_eq!(compute_interval(300, 600, 90), MAX_INTERVAL);
+        assert_eq!(compute_interval(300, 600, 50), Duration::ZERO);
         assert_eq!(compute_interval(32, 600, 100), Duration::ZERO);
-        assert!((7..=8).contains(&compute_interval(300, 600, 17).as_millis()));
+        assert!((7..=8).contains(&compute_interval(300, 600, 70).as_millis()));
     }
 
     #[test]
