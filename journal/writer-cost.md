@@ -181,3 +181,41 @@ A confirmation repeats the round and the header. One that named the prepared int
 | No check of the late votes | Not tried again. One liar could then make every submitted certificate invalid |
 | A confirmation only to the fastest 80 | Not built. It saves 6% of the messages, and waits for the 84th percentile instead of the 67th |
 | Every certificate waits for the app's next block | Not built. `ss` shows 7 packets for each block and validator, and this would remove 2 or 3. Readers would see a state a second late, unless a validator could ask for it |
+
+## Fewer bytes and messages
+
+### Bytes
+
+The confirmation repeated the round (128 bytes) and the header (136), and the proposal and the certificate each repeated the header.
+
+| Option | Result |
+|---|---|
+| New requests that name the prepared intent | Not built. A validator that missed the intent needs a refusal and a further round trip, and every rule that reads a request needs a second form |
+| **Both ends of a connection keep each app's last intent** | Chosen. A connection delivers in order, so a reference cannot miss. After a reconnection the cache is empty and the full form is sent. Validators decode the same requests as before |
+| A ring of the last 32 intents, which would serve an app that pipelines | Not built: 8 KiB at both ends of every connection, and a search for each request |
+| Omit the round from `Prepare` too | Not built. It saves 127 bytes, and expanding the payload would copy the fragment |
+
+A confirmation saves 263 bytes, and a proposal and a certificate 135 each. With 100 validators, 30 apps and blocks of 512 KiB, validators received 3.121 and 3.119 bytes for each byte of a block, and 3.132
+with 33 of them killed. The four frame headers and TLS records add 0.032, by calculation, so **3.15 replaces 3.26**. Two calls save 397 bytes, which gives a calculated 3.16.
+The cache takes 0.35% of the writer's samples. An app with several blocks in flight saves less, since a later intent has replaced the entry. So do apps that share a connection and an entry.
+
+### A confirmation to fewer validators
+
+The traces of [100 machines](where-the-time-goes.md) were replayed with the confirmation sent only to the first validators that answered the `Prepare`. That is optimistic, since it knows the order of answers that had not arrived yet.
+It leaves out what fewer packets would gain. The cells are p50 and p99 of the round, in ms.
+
+| Confirmation to | Messages saved, of a write's 700 | Run A | Run C | 15 apps |
+|---|---|---|---|---|
+| All | 0 | 10.6, 52 | 12.5, 1,213 | 10.4, 31 |
+| The first 90 | 3% | 10.6, 54 | 12.5, 1,225 | 10.7, 31 |
+| The first 80 | 6% | 12.1, 57 | 13.6, 1,231 | 11.7, 33 |
+| The first 67 | 9% | 22.0, 131 | 29.8, 1,428 | 20.8, 69 |
+| Each validator once it has answered the `Prepare` | 2 to 4% | 12.5, 57 | 14.5, 1,274 | 12.3, 33 |
+
+Each variant that saves more than 3% of the messages lengthens the round by 9% or more, and needs a timer for the validators that fail in between. None was built.
+
+### After a third of the validators is killed
+
+With 100 validators and 30 apps, in one run, a block cost its writer 12.6 ms before the kill and 13.7 ms after it, although it sent a third fewer messages. `socket`, `connect` and `close` had 10% of the samples.
+A link's backoff is at most 1 s, so an app that posts once a second tries each dead validator once for each block. We infer that this, through a tunnel, and the retries of 750 ms rounds doubled the CPU time on separate machines.
+A longer backoff would withhold fragments from a restarted validator, and repair costs 34 times more. So it stays.

@@ -4,7 +4,9 @@
 //! See journal/writer-window.md.
 
 use super::congestion_window::{CongestionWindow, WindowPermit, WriteRequest};
+use super::context::Context;
 use super::error::WriteError;
+use super::path_probe::{ProbeSchedule, wait_for_short_queue};
 use certda_core::{AppId, LOCK_WINDOW, Quota};
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
@@ -37,6 +39,8 @@ pub(super) struct Admission {
     /// Orders the waiting uploads.
     queue: tokio::sync::Mutex<()>,
     permit_released: Notify,
+    /// `None` while uploads need no probe.
+    pub probe_schedule: Mutex<Option<ProbeSchedule>>,
 }
 
 struct AdmissionState {
@@ -49,6 +53,8 @@ struct AdmissionState {
     reservation_count: u64,
     /// When each write in flight started, in ascending order.
     start_times: VecDeque<Instant>,
+    /// When the latest upload started that more than `f` validators answered in time.
+    answered_upload_at: Option<Instant>,
 }
 
 /// A write that has not started.
@@ -68,6 +74,8 @@ pub(super) struct Permit {
     admission: Arc<Admission>,
     started_at: Instant,
     window_permit: Option<WindowPermit>,
+    /// The call's timeout, for an upload whose latency may be a queue.
+    upload_timeout: Option<Duration>,
 }
 
 impl AdmissionState {
@@ -101,8 +109,9 @@ impl AdmissionState {
         (self.bytes.charge(upload_bytes, now)).max(self.requests.charge(1, now))
     }
 
-    fn is_at_limit(&self, latency: Duration) -> bool {
-        self.start_times.len() >= MAX_RUNNING_COUNT
+    fn is_at_limit(&self, latency: Duration, is_probing: bool) -> bool {
+        // A probe would take the app's own upload for a queue.
+        self.start_times.len() >= if is_probing { 1 } else { MAX_RUNNING_COUNT }
             || (self.start_times.front())
                 .is_some_and(|time| time.elapsed() > 2 * latency + OVERDUE_MARGIN)
     }
@@ -126,6 +135,7 @@ impl Admission {
             waiting_bytes: 0,
             reservation_count: 0,
             start_times: VecDeque::new(),
+            answered_upload_at: None,
         });
         Arc::new(Self {
             app_id,
@@ -133,11 +143,18 @@ impl Admission {
             state,
             queue: tokio::sync::Mutex::default(),
             permit_released: Notify::new(),
+            probe_schedule: Mutex::default(),
         })
     }
 
     pub fn is_quota_exhausted(&self) -> bool {
         !self.state.lock().get_quota_delay().is_zero()
+    }
+
+    /// Such answers show that a slow quorum is an outage, and no queue on the app's path.
+    pub fn record_timely_answers(&self, upload_started_at: Instant) {
+        let time = &mut self.state.lock().answered_upload_at;
+        *time = (*time).max(Some(upload_started_at));
     }
 
     pub fn set_quota(&self, quota: Quota) {
@@ -177,20 +194,35 @@ impl Admission {
 
 impl Reservation {
     /// The state of a certified blob finishes a block, so it precedes all waiting uploads.
-    pub async fn acquire_permit(&self) -> Result<Permit, WriteError> {
-        let permit = async {
-            match self.upload_bytes {
-                Some(upload_bytes) => self.start_upload(upload_bytes).await,
-                None => self.start_state().await,
-            }
+    pub async fn acquire_permit(&self, context: &Arc<Context>) -> Result<Permit, WriteError> {
+        let (admission, Some(upload_bytes)) = (&self.admission, self.upload_bytes) else {
+            return self.wait_until_start_deadline(self.start_state()).await?;
         };
-        (timeout_at(self.start_deadline, permit).await).unwrap_or_else(|_| {
+        let _queue_guard = self.wait_until_start_deadline(self.wait_for_turn()).await?;
+        wait_for_short_queue(context, self.deadline, self.timeout).await?;
+        let mut permit = self
+            .wait_until_start_deadline(self.wait_for_window())
+            .await?;
+        // A probe is more recent than the window's estimate.
+        if admission.probe_schedule.lock().is_none() {
+            self.check_remaining_time()?;
+        }
+        admission.state.lock().charge_write(upload_bytes);
+        permit.upload_timeout = Some(self.timeout);
+        Ok(permit)
+    }
+
+    async fn wait_until_start_deadline<T>(
+        &self,
+        step: impl Future<Output = T>,
+    ) -> Result<T, WriteError> {
+        (timeout_at(self.start_deadline, step).await).map_err(|_| {
             let state = self.admission.state.lock();
             if !state.get_quota_delay().is_zero() {
-                return Err(state.create_quota_error());
+                return state.create_quota_error();
             }
             let cause = "the congestion window is full of writes that await a quorum".to_owned();
-            Err(WriteError::Overloaded { cause })
+            WriteError::Overloaded { cause }
         })
     }
 
@@ -207,27 +239,28 @@ impl Reservation {
         Ok(self.wait_for_window().await)
     }
 
-    async fn start_upload(&self, upload_bytes: u64) -> Result<Permit, WriteError> {
+    /// Returns the guard that keeps later uploads waiting.
+    async fn wait_for_turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
         let admission = &self.admission;
-        let _queue_guard = admission.queue.lock().await;
+        let queue_guard = admission.queue.lock().await;
         loop {
             let latency = admission.window.get_latency().mean;
+            let is_probing = admission.probe_schedule.lock().is_some();
             let (is_at_limit, delay) = {
                 let state = admission.state.lock();
-                (state.is_at_limit(latency), state.get_quota_delay())
+                (
+                    state.is_at_limit(latency, is_probing),
+                    state.get_quota_delay(),
+                )
             };
             if is_at_limit {
                 admission.permit_released.notified().await;
             } else if delay.is_zero() {
-                break;
+                return queue_guard;
             } else {
                 tokio::time::sleep(delay).await;
             }
         }
-        let permit = self.wait_for_window().await;
-        self.check_remaining_time()?;
-        admission.state.lock().charge_write(upload_bytes);
-        Ok(permit)
     }
 
     async fn wait_for_window(&self) -> Permit {
@@ -246,6 +279,7 @@ impl Reservation {
             admission,
             started_at,
             window_permit,
+            upload_timeout: None,
         }
     }
 
@@ -289,11 +323,21 @@ impl Permit {
         if let Some(permit) = self.window_permit.take() {
             permit.record_quorum();
         }
+        if self.admission.window.get_latency().deviation.is_zero() {
+            self.upload_timeout = None;
+        }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
+        if let Some(timeout) = self.upload_timeout
+            && self.admission.state.lock().answered_upload_at < Some(self.started_at)
+            && let Some(schedule) =
+                ProbeSchedule::from_slow_upload(self.started_at.elapsed(), timeout)
+        {
+            self.admission.probe_schedule.lock().get_or_insert(schedule);
+        }
         let start_times = &mut self.admission.state.lock().start_times;
         if let Ok(index) = start_times.binary_search(&self.started_at) {
             start_times.remove(index);

@@ -55,10 +55,14 @@ pub(super) struct WriteRequest {
 pub(super) struct LatencyEstimate {
     pub mean: Duration,
     /// Only upward.
-    deviation: Duration,
+    pub deviation: Duration,
     last: Duration,
     /// Only a further write can show whether the last latency lasts.
     pub is_spike: bool,
+}
+
+pub(super) fn is_steady_latency(latency: Duration, previous_latency: Duration) -> bool {
+    latency.abs_diff(previous_latency) <= latency / STEADY_LATENCY_DIVISOR
 }
 
 impl LatencyEstimate {
@@ -157,8 +161,7 @@ impl WindowState {
 
     fn update_window(&mut self, write: &WindowPermit) {
         let latency = write.started_at.elapsed().max(Duration::from_micros(1));
-        let is_steady =
-            latency.abs_diff(write.previous_latency) <= latency / STEADY_LATENCY_DIVISOR;
+        let is_steady = is_steady_latency(latency, write.previous_latency);
         if write.has_quorum {
             let base_latency = self.base_latency.filter(|_| !write.is_probe);
             // The new base may be a queue of other clients, so the window grows from this write again.

@@ -32,8 +32,10 @@ impl Default for FastQuorumWait {
 }
 
 impl FastQuorumWait {
-    pub fn record_quorum_latency(&mut self, latency: Duration) {
+    /// Returns the minimum.
+    pub fn record_quorum_latency(&mut self, latency: Duration) -> Duration {
         self.min_quorum_latency = self.min_quorum_latency.min(latency);
+        self.min_quorum_latency
     }
 
     /// The wait after a quorum that took `latency`. It grows with queueing, since confirmations would

@@ -26,6 +26,7 @@ mod flush;
 mod history;
 mod legacy_log;
 mod observations;
+mod path_probe;
 mod precondition;
 mod preparation;
 mod restoration;
@@ -165,7 +166,7 @@ impl Writer {
         context.start_grant_refresh();
         let (deadline, size) = (context.compute_deadline(), context.check_blob_size(&bytes)?);
         let reservation = (context.admission).reserve_write(Some(size), None, deadline)?;
-        let permit = reservation.acquire_permit().await?;
+        let permit = reservation.acquire_permit(context).await?;
         drop(reservation);
         let blob = context.encode_blob(bytes).await?;
         // Validators pause a connection for refused fragments, and other apps may share it.

@@ -93,7 +93,7 @@ impl Preparation {
             let cause = "the window is full of earlier states that await a quorum".to_owned();
             return Err(WriteError::Overloaded { cause });
         };
-        let permit = reservation.acquire_permit().await?;
+        let permit = reservation.acquire_permit(context).await?;
         let blob_id = source.get_blob_id().await?;
         let storage = match source {
             BlobSource::Block { blob, .. } => BlobStorage::Unsent(blob.await?),

@@ -110,7 +110,7 @@ impl Cluster {
             network,
             key,
             validators: Mutex::new(validators),
-            seed_count: AtomicUsize::new(0),
+            seed_count: AtomicUsize::new(usize::from(app_index) << 32),
             uplink_busy_until: Mutex::default(),
             connections: Mutex::default(),
             started_at: Instant::now(),

@@ -166,3 +166,71 @@ async fn a_request_behind_a_known_queue_is_not_repeated() {
     }
     assert_eq!(cluster.get_validator(0).list_attachments().count(), 2);
 }
+
+/// 150 apps with a client each offer `factor` times the capacity of their uplink for 70 s. One block of
+/// each makes a queue of 7.5 s. Returns the goodput of the last 40 s, in percent of that capacity.
+async fn measure_separate_clients(is_two_call: bool, factor: u32, call_timeout: Duration) -> u32 {
+    const APP_COUNT: u8 = 150;
+    const BLOCK_BYTES: usize = 48 << 10;
+    const BLOCKS_PER_SECOND: u32 = 20;
+    let (uplink, mut writers) = (Arc::new(Mutex::new(Instant::now())), Vec::new());
+    for app_index in 0..APP_COUNT {
+        let cluster = Cluster::with_app(Parameters::default(), Quota::default(), app_index);
+        *cluster.uplink_busy_until.lock() = Some(uplink.clone());
+        let client = cluster.create_client().with_timeout(call_timeout);
+        let writer = Writer::new(client, cluster.key.clone(), cluster.grant.clone()).unwrap();
+        writer.synchronize().await.unwrap();
+        writers.push(writer);
+    }
+    let (started_at, rate) = (Instant::now(), factor * BLOCKS_PER_SECOND);
+    let post_later = async |index: u32| {
+        sleep(SECOND * index / rate).await;
+        let writer = &writers[index as usize % writers.len()];
+        let block = index.to_le_bytes().repeat(BLOCK_BYTES / 4).into();
+        let result = post_in_flow(writer, is_two_call, block, None).await;
+        u32::from(result.is_ok() && (30..70).contains(&started_at.elapsed().as_secs()))
+    };
+    let counts = join_all((0..70 * rate).map(post_later)).await;
+    counts.into_iter().sum::<u32>() * 100 / (40 * BLOCKS_PER_SECOND)
+}
+
+#[tokio::test(start_paused = true)]
+async fn separate_clients_fill_a_path_that_one_upload_of_each_overloads() {
+    let percentage = measure_separate_clients(false, 4, 5 * SECOND).await;
+    assert!(percentage >= 90, "{percentage}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn separate_clients_with_two_calls_fill_a_path_at_ten_times_its_capacity() {
+    let percentage = measure_separate_clients(true, 10, 10 * SECOND).await;
+    assert!(percentage >= 90, "{percentage}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_causes_no_backoff_and_its_probes_end() {
+    for is_two_call in [false, true] {
+        let cluster = Cluster::new();
+        let writer = start_writer_with_one_state(&cluster).await;
+        cluster.set_fault(ALL, Fault::Silent);
+        for block_number in 1..5 {
+            let post = writer.post_blob(create_block(block_number));
+            assert!(post.await.unwrap_err().is_retryable());
+        }
+        cluster.clear_faults();
+        let results = offer_blocks(&writer, is_two_call, 20, SECOND / 10).await;
+        for (result, latency) in &results {
+            assert!(
+                result.is_ok() && *latency < SECOND / 10,
+                "{result:?} {latency:?}"
+            );
+        }
+        assert!(results[19].1 <= SLOW_BLOCK_ROUND_TRIPS * ROUND_TRIP);
+        let is_probe = |request: &&Request| **request == Request::GetStatus;
+        cluster.clear_requests();
+        post_block(&writer, 5).await.unwrap();
+        assert_eq!(
+            cluster.get_validator(0).requests.iter().find(is_probe),
+            None
+        );
+    }
+}

@@ -1,0 +1,98 @@
+//! Limits an app to less than one upload in flight, where many clients share a congested path.
+//!
+//! After a slow upload, each further one follows a request without a fragment, and starts only if that
+//! met a short queue. These probes back off at random. See journal/separate-clients.md.
+
+use super::congestion_window::is_steady_latency;
+use super::context::Context;
+use super::error::WriteError;
+use super::exchange::Exchange;
+use certda_core::Request;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// Probing starts after an upload that took the timeout divided by this, as a block has three rounds.
+pub(super) const SLOW_UPLOAD_DIVISOR: u32 = 3;
+/// A probe is fast within the timeout divided by this, or near the shortest known latency.
+const FAST_PROBE_DIVISOR: u32 = 8;
+/// The first backoff is the timeout divided by this.
+const FIRST_BACKOFF_DIVISOR: u32 = 256;
+/// Probing ends once the backoff is this factor below the first one. It also ends once the backoff is
+/// this factor above the timeout, since the path is then slow without this app's uploads.
+const BACKOFF_RANGE: u32 = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct ProbeSchedule {
+    backoff: Duration,
+    next_probe_at: Instant,
+    /// Of the upload that started the probing, until a probe has been slow.
+    upload_latency: Option<Duration>,
+}
+
+impl ProbeSchedule {
+    /// A large blob is slow without any queue, so only probes raise the backoff.
+    pub fn from_slow_upload(latency: Duration, timeout: Duration) -> Option<Self> {
+        (latency > timeout / SLOW_UPLOAD_DIVISOR).then(|| Self {
+            backoff: timeout / FIRST_BACKOFF_DIVISOR,
+            next_probe_at: Instant::now(),
+            upload_latency: Some(latency),
+        })
+    }
+
+    /// `slow_latency` is `None` for a fast probe. Returns `None` if probing ends.
+    fn record_probe(
+        mut self,
+        slow_latency: Option<Duration>,
+        timeout: Duration,
+        random: u8,
+    ) -> Option<Self> {
+        let upload_latency = self.upload_latency.take_if(|_| slow_latency.is_some());
+        self.backoff = match (slow_latency, upload_latency) {
+            (None, _) => self.backoff / 2,
+            (Some(latency), None) => latency.max(2 * self.backoff),
+            // Distance is steady, and a queue is not.
+            (Some(latency), Some(previous)) if is_steady_latency(latency, previous) => return None,
+            // The first slow probe may have spanned the end of an outage.
+            (Some(_), Some(_)) => 2 * self.backoff,
+        };
+        self.next_probe_at = Instant::now() + self.backoff / 256 * random.into();
+        let min_backoff = timeout / FIRST_BACKOFF_DIVISOR / BACKOFF_RANGE;
+        (self.backoff > min_backoff && self.backoff / BACKOFF_RANGE < timeout).then_some(self)
+    }
+}
+
+/// Returns once an upload may start, or refuses it.
+pub(super) async fn wait_for_short_queue(
+    context: &Arc<Context>,
+    deadline: Instant,
+    timeout: Duration,
+) -> Result<(), WriteError> {
+    let schedule = &context.admission.probe_schedule;
+    while let Some(current) = { *schedule.lock() } {
+        let probe_at = current.next_probe_at.max(Instant::now());
+        // In a known queue, a call needs three quarters of its timeout for the probe and three rounds.
+        if current.upload_latency.is_none() && deadline - probe_at < timeout / 4 * 3 {
+            let cause = "the path to the validators is congested, so the app backs off".to_owned();
+            return Err(WriteError::Overloaded { cause });
+        }
+        sleep_until(probe_at).await;
+        let mut probe = Exchange::from_request(context, Request::GetStatus);
+        let quorum = probe.collect_acceptances(context.thresholds().quorum());
+        let Ok(Ok(())) = timeout_at(deadline, quorum).await else {
+            return Err(probe.collector().create_error());
+        };
+        let latency = probe_at.elapsed();
+        let min_latency =
+            (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
+        let max_latency = (min_latency / 8 * 9)
+            .clamp(timeout / FAST_PROBE_DIVISOR, timeout / SLOW_UPLOAD_DIVISOR);
+        let slow_latency = (latency > max_latency).then_some(latency);
+        let [random, ..] = context.client.environment.generate_seed();
+        *schedule.lock() = current.record_probe(slow_latency, timeout, random);
+        if slow_latency.is_none() {
+            break;
+        }
+    }
+    Ok(())
+}
