@@ -70,6 +70,15 @@ These are single runs at a load average of 100 to 330, so the goodput is far bel
 
 The second run certified only 405 blocks and abandoned 3,489, so its 2.6 MB are 1.4% of the certified fragments' bytes. Both runs ended with the load, before most abandoned writes were completed.
 
-In the full pass, only a later certificate covered a peer's lock or confirmed intent. An abandoned write gets none for a long time, so a validator downloaded that app's state from every peer,
-even if it had the same one. A summary now has a hash of such a state, and an equal one covers it. A test shows that the download is gone; **the gain in a real run was not measured**.
-The summaries remain: with 200 apps a start costs 23 KB from each peer, once, which alone was 2.2% of the first run.
+In the full pass, only a later certificate covers a peer's lock or confirmed intent. An abandoned write gets none for a long time, so a validator downloads that app's state from every peer,
+even if it has the same one. The summaries cost 23 KB from each peer with 200 apps, once for each start, which alone was 2.2% of the first run.
+
+**A fix that was reverted.** A summary got a hash of the head, the locks and the confirmed intents, and an equal state covered it. That removed the download in a test, and the simulation passed.
+
+| The load starts with the validators, in this order | Without | With | Without | With |
+|---|---|---|---|---|
+| From peers, MB | 247 | 78 | 144 | 140 |
+| Certified blocks | 1,190 | 70 | 1,296 | 137 |
+
+At a load average of 100 to 370 the lower goodput may be noise. But each poll for coverage hashed the validator's own state again, for each peer and app, under the lock of all apps.
+A second attempt should compare the hashes only once, when a summary arrives, and be measured on an idle machine.

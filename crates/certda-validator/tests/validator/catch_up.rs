@@ -152,41 +152,6 @@ async fn the_background_pass_downloads_only_the_states_that_add_something() {
     }
 }
 
-/// An overloaded network has an abandoned write for most apps, which every peer reports.
-#[tokio::test(start_paused = true)]
-async fn the_background_pass_downloads_no_abandoned_write_that_is_stored_already() {
-    let fixture = Fixture::start(Parameters::default()).await;
-    let mut apps = Vec::new();
-    for seed in 1..=3 {
-        let app = fixture.connect_app(seed).await;
-        let state = create_full_state(&fixture, &app);
-        (fixture.host.peer_apps.lock()).insert(app.key.app_id(), state);
-        apps.push(app);
-    }
-    sleep(2 * FULL_PASS_DELAY).await;
-    let peer_apps = fixture.host.peer_apps.lock().clone();
-    let (network, disk) = (fixture.network.clone(), fixture.disk.duplicate());
-    let fixture = Fixture::start_on_disk(network, disk).await;
-    *fixture.host.peer_apps.lock() = peer_apps;
-
-    // Its summary differs from the stored state's in `pending_hash` alone.
-    let (key, network_id) = (&apps[0].key, fixture.network.id());
-    let sibling = StateHeader::new_successor(key.app_id(), None, BlobId::ZERO, StateRoot([1; 32]));
-    let lock = Lock {
-        proposal: StateProposal::sign(key, network_id, sibling, fixture.host.now(), false),
-        kind: LockKind::Restart,
-    };
-    (fixture.host.peer_apps.lock().entry(key.app_id()))
-        .and_modify(|state| state.locks = Locks::from_iter([lock]));
-    fixture.host.answer_lengths.lock().clear();
-    sleep(2 * FULL_PASS_DELAY).await;
-
-    assert!(fixture.host.summary_lengths.lock().contains(&3));
-    assert_eq!(fixture.host.answer_lengths.lock().iter().max(), Some(&1));
-    let locks = &fixture.open_disk_copy().apps[&key.app_id()].locks;
-    assert!(locks.find_lock(&sibling).is_some());
-}
-
 /// A torn write leaves such a lock. Peers reject an answer with an app that has no grant and no head.
 #[tokio::test(start_paused = true)]
 async fn a_lock_without_its_grant_is_reported_only_once_the_grant_is_stored() {
