@@ -5,6 +5,8 @@ Questions that only separate machines answer:
 1. Which phase of a write takes the time at nominal load, and which one makes the slowest 1% slow?
 2. Do the machines compute, send, wait for the disk or wait for each other?
 3. What limits a burst, a failure of 33 validators, 3,000 apps, and five regions?
+4. What did the rewrite of the request path, the signatures, the transport and the congestion window gain over `7e16942`, on the same machines?
+5. Does overload still collapse, with separate and with shared connections? Is the fourth round trip between regions gone?
 
 **Answer for `7e16942`:** a typical write takes 39 ms, against a limit of 17 ms. Of that, 88% is three rounds in which the machines mostly wait for
 each other. The tail belongs to machines that the hypervisor starves. Overload collapses, because its queue is in the network, where no validator sees it.
