@@ -18,7 +18,6 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::future::poll_fn;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +25,8 @@ use tokio::time::Instant;
 
 /// A response that arrives later than this after its write has returned is recorded as missing.
 const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the tasks of the requests that a validator never answers.
+const MAX_RESPONSE_TIME: Duration = Duration::from_secs(30);
 /// For each app. A write that outlasts this many jobs is recorded without its first ones.
 const MAX_JOB_COUNT: usize = 256;
 
@@ -162,7 +163,8 @@ impl Transport for Traced<SharedTransport> {
         self.0.call(validator, request)
     }
 
-    /// Gives the request its own `Replies`, which outlives those of the writer.
+    /// Sends the request as a single call, whose future outlives the writer's `replies`. With one
+    /// `Replies` for each request, a pool would count concurrent broadcasts and delay them.
     fn send(
         &self,
         tag: ReplyTag,
@@ -173,17 +175,11 @@ impl Transport for Traced<SharedTransport> {
         let Some((phase, blob_id)) = find_phase(request.request()) else {
             return self.0.send(tag, request, fragment, replies);
         };
-        let (sent_at, mut traced_replies) = (Instant::now(), Replies::default());
-        self.0.send(tag, request, fragment, &mut traced_replies);
-        let receive_reply = async move {
-            loop {
-                let mut arrived = poll_fn(|context| traced_replies.poll_replies(context, 1)).await;
-                if let Some(reply) = arrived.pop() {
-                    return (reply.received_at, reply.result);
-                }
-            }
-        };
-        let reply = receive_reply.boxed().shared();
+        let sent_at = Instant::now();
+        let call = (self.0).call(tag.validator, &request.attach_fragment(fragment));
+        let reply = call.map(|result| (Instant::now(), result)).boxed().shared();
+        // Records the time of a response that the writer no longer polls for.
+        tokio::spawn(tokio::time::timeout(MAX_RESPONSE_TIME, reply.clone()));
         replies.add_future(tag, reply.clone().map(|(_, result)| result));
         let mut requests = self.1.requests.lock();
         requests.entry(blob_id).or_default().push(SentRequest {
