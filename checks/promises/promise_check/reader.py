@@ -96,12 +96,20 @@ class Reader:
             if read is None:
                 time.sleep(random.uniform(0.05, 0.15))
                 continue
-            result = self._send_read(replace(read.call))
-            with self._lock:
-                self._active_count -= 1
-                if result.outcome in RETRYABLE_OUTCOMES and result.end_ms < read.retry_until_ms:
-                    retry = replace(read, due_ms=result.end_ms + RETRY_DELAY_MS)
-                    heapq.heappush(self._queue, retry)
+            if read.due_ms < read.retry_until_ms:
+                self._attempt_read(read)
+            else:
+                # A read of an expired id may last the gateway's whole timeout. In this thread it
+                # would delay the reads of retained blocks until those had expired too.
+                threading.Thread(target=self._attempt_read, args=(read,), daemon=True).start()
+
+    def _attempt_read(self, read: ScheduledRead) -> None:
+        result = self._send_read(replace(read.call))
+        with self._lock:
+            self._active_count -= 1
+            if result.outcome in RETRYABLE_OUTCOMES and result.end_ms < read.retry_until_ms:
+                retry = replace(read, due_ms=result.end_ms + RETRY_DELAY_MS)
+                heapq.heappush(self._queue, retry)
 
     def _send_read(self, call: Call) -> Call:
         self._gateway.send_request(call, "GET", get_route(call))
