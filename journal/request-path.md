@@ -171,3 +171,16 @@ tests compare the two on components of small order, unreduced scalars and second
 | Key tables with the selected points copied first, in place of prefetches | Ed25519 fell by 31 us and copies rose by 10 to 23. Totals: 469 against 468, and 651 against 650 |
 | Four multiples of a key in dalek's precomputed multiscalar multiplication | 51 us against 45. Short scalars do not make it faster |
 | mimalloc, preloaded | Allocation and copies were 1.20 times the Ed25519 check, against 1.23. Both runs were overloaded, so this is weak evidence |
+
+## On an idle machine, with the early wait
+
+`9365af3`, which still waited from a utilization of 12%, ran in turn with `3396b40` on an idle EPYC without IFMA, with 100 validators. It shows what a block costs in full batches.
+
+| | `3396b40` | `9365af3` |
+|---|---|---|
+| `post_block`, 300 apps, 20 s: p99, ms | Timeout, 380, 313 | 64, 53, 60 |
+| Validator and a hundredth of the writer, us | 1,717, 1,049, 1,002 | 543, 523, 523 |
+| Two calls, 15 s: p99, ms | Timeout in all | 150, 90, 187 |
+| Validator and a hundredth of the writer, us | 1,611, 1,657, 1,410 | 769, 695, 739 |
+| `post_block`, 450 apps, 10 s: failed, of 4,500 | 715, 482, 484 | 0, 0, 0 |
+| p50 and p99, ms | Over 4,000, and the timeout | 50 and 540, 46 and 411, 48 and 445 |
