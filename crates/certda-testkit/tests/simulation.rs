@@ -105,6 +105,8 @@ fn seeds_that_once_failed_pass() {
     assert_seeds_pass([9964, 47493, 54356, 55841, 72330, 77942, 81081, 83829].into_iter());
     // A liar denied a lost header, and did not vote for its replacement.
     assert_seeds_pass([28502].into_iter());
+    // A takeover started over just before its call timed out, so the error did not ask the app for its bytes.
+    assert_seeds_pass([6804].into_iter());
 }
 
 #[test]

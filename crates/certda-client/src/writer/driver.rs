@@ -38,6 +38,8 @@ pub(super) struct Driver {
     chain: Chain,
     rounds: RoundSchedule,
     preconditions: PreconditionChecker,
+    /// The blob that an outdated takeover awaited, until its successor gets further.
+    previous_wait: Option<WriteError>,
     calls: Calls,
     /// The calls before this index arrived before a request that shows the writer's round to be the
     /// highest. It counts once the round is marked.
@@ -69,6 +71,7 @@ impl Driver {
             chain: Chain::new(context.app_id),
             rounds: RoundSchedule::new(&context),
             preconditions: PreconditionChecker::default(),
+            previous_wait: None,
             calls: Calls::default(),
             view_index: 0,
             round_index: 0,
@@ -101,6 +104,7 @@ impl Driver {
     pub fn suspend(&mut self) {
         self.cancel_steps();
         self.chain.suspend();
+        self.previous_wait = None;
         if self.chain.is_marked() {
             self.rounds.record_progress();
         }
@@ -174,7 +178,11 @@ impl Driver {
         let (context, chain) = (&self.context, &self.chain);
         let call_count = self.calls.0.len();
         let expiry = (self.calls).expire_calls(now, end_sequence, gap, || {
-            create_timeout_error(context, chain)
+            let error = create_timeout_error(context, chain);
+            match error {
+                WriteError::PendingUnrecoverable { .. } => error,
+                _ => self.previous_wait.clone().unwrap_or(error),
+            }
         });
         self.start_preparation();
         // An expired call may have kept another from its turn.
@@ -397,6 +405,9 @@ impl Driver {
             }
             _ => {}
         }
+        if !matches!(event, Event::Promised(_) | Event::BlobAbsent { .. }) {
+            self.previous_wait = None;
+        }
         self.chain.handle_event(event);
         self.run_steps();
     }
@@ -409,6 +420,9 @@ impl Driver {
             (self.calls).fail_calls(error, |call| call.sequence == Some(*sequence));
             self.calls.refuse_later_calls(Some(*sequence));
         }
+        self.previous_wait = matches!(interruption, Interruption::Outdated)
+            .then(|| create_timeout_error(&self.context, &self.chain))
+            .filter(|error| matches!(error, WriteError::PendingUnrecoverable { .. }));
         self.reset_chain();
         match interruption {
             // A call that arrived after the other writer's round still gets a round of its own.
