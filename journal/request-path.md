@@ -184,3 +184,43 @@ tests compare the two on components of small order, unreduced scalars and second
 | Validator and a hundredth of the writer, us | 1,611, 1,657, 1,410 | 769, 695, 739 |
 | `post_block`, 450 apps, 10 s: failed, of 4,500 | 715, 482, 484 | 0, 0, 0 |
 | p50 and p99, ms | Over 4,000, and the timeout | 50 and 540, 46 and 411, 48 and 445 |
+
+## Before the redesign
+
+`7d32ace` ran in turn with `3396b40` on one machine, with 100 validators, 300 apps and a fixed commit interval of 32 ms.
+
+### Without AVX-512 IFMA
+
+The CPU is an AMD EPYC. Other tenants of its host delayed the first run of each commit, and the second of `3396b40`.
+
+| | `3396b40` | `7d32ace` | Target |
+|---|---|---|---|
+| **`post_block`, 60 s:** failed, of 18,000 | 9,551, 6,364, 2,433 | 0, 0, 0 | 0 |
+| p50, ms | Timeout, 7,516, 272 | 82, 80, 80 | |
+| p99, ms | Timeout in all | 111, 100, 102 | 60: missed |
+| Validator CPU, us a block | 2,170, 1,596, 1,125 | 615, 581, 592 | |
+| Writer CPU, ms a block | 32.4, 24.9, 21.8 | 17.0, 16.1, 16.3 | |
+| **Two calls, 20 s:** failed, of 6,000 | 1,447, 1,195, 1,284 | 182, 0, 0 | 0: missed once |
+| p50, ms | 5,386, 4,641, 4,764 | 3,109, 136, 128 | |
+| p99, ms | Timeout in all | Timeout, 224, 230 | 250: missed once |
+| Validator CPU, us a block | 1,500, 1,388, 1,410 | 1,144, 806, 789 | |
+| Writer CPU, ms a block | 26.3, 24.7, 25.0 | 23.8, 20.9, 20.8 | |
+
+Two calls leave this machine almost no spare capacity, and a backlog that starts there does not drain.
+
+### With AVX-512 IFMA
+
+The CPU is an Intel Xeon. Other work may have shared it during the first `post_block` run of each commit.
+
+| | `3396b40` | `7d32ace` | Target |
+|---|---|---|---|
+| **`post_block`, 60 s:** failed, of 18,000 | 4,823, 427, 239 | 0, 0, 0 | 0 |
+| p50, ms | 6,246, 136, 102 | 74, 68, 68 | |
+| p99, ms | Timeout in all | 375, 75, 77 | 60: missed |
+| Validator CPU, us a block | 1,116, 814, 740 | 481, 379, 387 | |
+| Writer CPU, ms a block | 21.6, 18.2, 16.7 | 14.0, 11.7, 11.8 | |
+| **Two calls, 20 s:** failed, of 6,000 | 0, 0, 0 | 0, 0, 0 | 0 |
+| p50, ms | 97, 91, 93 | 88, 87, 86 | |
+| p99, ms | 116, 109, 110 | 110, 104, 104 | 120 |
+| Validator CPU, us a block | 587, 506, 536 | 474, 445, 439 | |
+| Writer CPU, ms a block | 18.1, 16.9, 17.4 | 14.8, 14.3, 14.3 | |
