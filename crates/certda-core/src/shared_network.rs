@@ -1,6 +1,8 @@
 //! One node's latest [`Network`], and answers that belong to one of its epochs.
 
-use crate::{AmendmentError, Epoch, Network, ValidatorIndex};
+use crate::{
+    AmendmentError, Codec, Epoch, Network, NetworkId, Parameters, Thresholds, ValidatorIndex,
+};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,14 +17,40 @@ struct LatestNetwork {
     /// Written under the lock of `network`.
     epoch: AtomicU16,
     network: RwLock<Arc<Network>>,
+    id: NetworkId,
+    thresholds: Thresholds,
+    max_blob_bytes: u64,
 }
 
 impl SharedNetwork {
     pub fn new(network: Arc<Network>) -> Self {
         Self(Arc::new(LatestNetwork {
             epoch: AtomicU16::new(network.epoch().0),
+            id: network.id(),
+            thresholds: network.thresholds(),
+            max_blob_bytes: network.parameters().max_blob_bytes,
             network: RwLock::new(network),
         }))
+    }
+
+    /// The same in every epoch.
+    pub fn id(&self) -> NetworkId {
+        self.0.id
+    }
+
+    /// The same in every epoch.
+    pub fn thresholds(&self) -> Thresholds {
+        self.0.thresholds
+    }
+
+    /// The same in every epoch.
+    pub fn codec(&self) -> Codec {
+        Codec::new(self.0.thresholds, self.0.max_blob_bytes)
+    }
+
+    /// Those of the latest epoch. Only the retention can differ between epochs.
+    pub fn parameters(&self) -> Parameters {
+        *self.0.network.read().parameters()
     }
 
     /// One atomic load, for a check on every request.

@@ -116,7 +116,7 @@ impl GatewayContext {
         let gateway_token = config.token.clone().map_or(Token::Disabled, Token::Valid);
         let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
-        let read_pool = create_bounded_pool(&client.network, MAX_READ_CALL_COUNT);
+        let read_pool = create_bounded_pool(&client.network.get_latest(), MAX_READ_CALL_COUNT);
         let overload_monitor =
             Arc::new(OverloadMonitor::new(read_pool, client.network.thresholds()));
         Ok(Self {
@@ -227,7 +227,7 @@ impl GatewayContext {
         certificate: Certificate,
     ) -> Result<Result<Verified<Certificate>, InvalidCertificate>, ApiError> {
         let reservation = self.reserve_lookup().await?;
-        let network = self.client.network.clone();
+        let network = self.client.network.get_latest();
         // A disconnect drops this future but not the job, so the job holds the reservation.
         let job = move || {
             let _reservation = reservation;

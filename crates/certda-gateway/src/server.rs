@@ -58,7 +58,10 @@ pub struct Gateway {
 impl Gateway {
     /// Succeeds whether or not the validators are reachable.
     pub async fn bind(client: Client, mut config: GatewayConfig) -> Result<Self, StartError> {
-        lower_connection_limit(&mut config.limits, client.network.validators().len());
+        lower_connection_limit(
+            &mut config.limits,
+            client.network.thresholds().validator_count(),
+        );
         let listen = config.listen;
         let context = Arc::new(GatewayContext::new(client, &config)?);
         let scanner = AppScanner::start(context.clone(), &config).await?;

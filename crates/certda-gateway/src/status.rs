@@ -279,7 +279,8 @@ impl ValidatorMonitor {
         let call = client.transport.call(self.index, &Request::GetStatus);
         let mut entry = ValidatorEntry {
             index: self.index.0,
-            address: (client.network.validators()[self.index.to_usize()].address).clone(),
+            address: (client.network.get_latest().validators()[self.index.to_usize()].address)
+                .clone(),
             ..ValidatorEntry::default()
         };
         let problem = match tokio::time::timeout(client.timeout, call).await {

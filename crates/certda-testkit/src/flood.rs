@@ -82,7 +82,7 @@ pub async fn run_flood(
     app: Option<Credential>,
     flood: Flood,
 ) -> Result<FloodCounts> {
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let flooder = Arc::new(Flooder {
         flood: flood.clone(),
         client,
@@ -143,7 +143,7 @@ impl Flooder {
 
     async fn send_requests(&self, credential: Option<Credential>) -> Result<()> {
         let credential = credential.context("this kind of flood needs --app-dir DIR")?;
-        let client = Client::new(self.client.network.clone());
+        let client = Client::new(self.client.network.get_latest());
         client.transport.add_credential(credential.clone());
         let thresholds = client.network.thresholds();
         let mut calls: FuturesUnordered<BoxFuture<'static, &'static str>> = FuturesUnordered::new();
@@ -184,7 +184,11 @@ impl Flooder {
         let request = match self.flood.kind {
             FloodKind::Certificates => {
                 let subject = Subject::State(forge_header(app_id, None, seed));
-                Request::from_certificate(forge_certificate(network, subject, timestamp))
+                Request::from_certificate(forge_certificate(
+                    &network.get_latest(),
+                    subject,
+                    timestamp,
+                ))
             }
             kind => {
                 let size = if kind == FloodKind::Bytes {
@@ -210,7 +214,7 @@ impl Flooder {
                     .collect());
             }
         };
-        Ok(vec![request; network.validators().len()])
+        Ok(vec![request; network.thresholds().validator_count()])
     }
 
     /// Sends reads without waiting for their responses, as fast as the validator takes them.
@@ -311,7 +315,7 @@ impl Flooder {
         validator: ValidatorIndex,
         source_address: Option<IpAddr>,
     ) -> Result<RawStream> {
-        let network = &self.client.network;
+        let network = &self.client.network.get_latest();
         let info = &network.validators()[validator.to_usize()];
         let address = lookup_host(&info.address).await?.next();
         let address = address.context("the host name has no IP address")?;
@@ -334,7 +338,7 @@ impl Flooder {
     }
 
     async fn open_connections(&self, validator: ValidatorIndex) {
-        let network = &self.client.network;
+        let network = &self.client.network.get_latest();
         let info = &network.validators()[validator.to_usize()];
         let frame = encode_frame(
             RequestHeader::new(0, RequestClass::Read),

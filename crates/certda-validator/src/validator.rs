@@ -152,7 +152,7 @@ impl Validator {
             .0
             .copy_from_slice(&environment.generate_seed()[..16]);
         let client = Client {
-            network: network.clone(),
+            network: certda_core::SharedNetwork::new(network.clone()),
             transport: transport.clone(),
             environment: environment.clone(),
             congestion_window: Default::default(),

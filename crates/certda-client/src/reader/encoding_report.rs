@@ -23,7 +23,7 @@ impl Reader {
         &self,
         proof: &Verified<InvalidEncodingProof>,
     ) -> Result<Verified<Certificate>, ReadError> {
-        let network = &self.client.network;
+        let network = &self.client.network.get_latest();
         let header = &proof.fragments.first().ok_or(ReadError::NotFound)?.header;
         let blob_id = network.codec().compute_blob_id(header);
         // The holders of the first `f + 1` fragments take reports.

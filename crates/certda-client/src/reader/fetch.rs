@@ -164,7 +164,7 @@ impl<'a> Fetch<'a> {
         let Some(blob) = self.blobs.first_mut() else {
             return;
         };
-        blob.restore_fragments(&self.reader.client.network, fragments);
+        blob.restore_fragments(&self.reader.client.network.get_latest(), fragments);
         for (&validator, response) in &pending_responses {
             self.blobs[0].restore_late_request(validator);
             let (transport, blob_id) = (self.reader.client.transport.clone(), self.blob_ids[0]);
@@ -242,7 +242,7 @@ impl<'a> Fetch<'a> {
                 *penalty = u8::MAX;
             }
         }
-        let network = &self.reader.client.network;
+        let network = &self.reader.client.network.get_latest();
         for &blob_id in self.blob_ids[self.blobs.len()..].iter().take(added_count) {
             let blob = BlobFetch::new(network, blob_id, &penalties, &mut self.random);
             self.blobs.push(blob);
@@ -375,7 +375,7 @@ impl<'a> Fetch<'a> {
         let Some(resize) = &self.reader.resize_reservation else {
             return true;
         };
-        let network = &self.reader.client.network;
+        let network = &self.reader.client.network.get_latest();
         let max_blob_bytes = network.parameters().max_blob_bytes;
         let answers = || arrivals.iter().flat_map(|arrival| &arrival.answers);
         let find_size = |(blob_id, answer): &(Option<BlobId>, FragmentAnswer)| match answer {
@@ -396,7 +396,7 @@ impl<'a> Fetch<'a> {
         let client = &self.reader.client;
         let now = self.reader.estimate_validator_time();
         if is_check_inline(&arrivals) {
-            return verify_arrivals(&client.network, now, arrivals);
+            return verify_arrivals(&client.network.get_latest(), now, arrivals);
         }
         self.reader
             .run_compute_job(move |network| verify_arrivals(network, now, arrivals))

@@ -174,7 +174,7 @@ impl Reader {
         T: Send + 'static,
         F: FnOnce(&Network) -> T + Send + 'static,
     {
-        let network = self.client.network.clone();
+        let network = self.client.network.get_latest();
         let permits = (self.resize_reservation.clone(), self.permit.clone());
         let environment = &self.client.environment;
         environment.run_job(self.job_class, move || {
@@ -184,7 +184,7 @@ impl Reader {
     }
 
     fn create_verifier(&self) -> ClaimVerifier {
-        ClaimVerifier::new(self.client.network.clone())
+        ClaimVerifier::new(self.client.network.get_latest())
     }
 
     pub(crate) fn create_random_generator(&self) -> fastrand::Rng {

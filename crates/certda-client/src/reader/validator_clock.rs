@@ -73,7 +73,7 @@ impl Reader {
     /// Faulty validators can lower the `q`-th highest time of the first answers without bound, but
     /// not the `f + 1`-th. So the poll continues until the two are within `clock_allowance`.
     async fn sample_validator_clocks(&self, attempt: Attempt) -> Result<ClockSample, ReadError> {
-        let network = &self.client.network;
+        let network = &self.client.network.get_latest();
         let thresholds = network.thresholds();
         let mut poll = Poll::new_broadcast(self, Request::GetStatus, attempt);
         let mut reports = Vec::new();

@@ -53,7 +53,7 @@ pub(super) fn create_blob_proposal(
 
 /// The hint takes the writer 30 us, and saves each validator the same square roots.
 fn create_vote_request(context: &Context, body: ProposalBody) -> Request {
-    let network = &context.client.network;
+    let network = &context.client.network.get_latest();
     let message =
         (body.subject()).encode_vote_message(network.id(), network.epoch(), body.timestamp());
     Request::Propose(Proposal {
@@ -129,7 +129,7 @@ fn create_aggregator(
     subject: Subject,
 ) -> (SharedAggregator, BTreeSet<ValidatorIndex>) {
     let (network, timestamp) = (
-        exchange.context.client.network.clone(),
+        exchange.context.client.network.get_latest(),
         exchange.timestamp(),
     );
     let suspects = exchange.context.observations.lock().suspects.clone();

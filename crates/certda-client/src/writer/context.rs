@@ -180,7 +180,7 @@ impl Context {
         if grant.serial_number > applied_grant.0
             && !grant.is_revocation()
             && grant.app_id == self.app_id
-            && grant.verify(&self.client.network).is_ok()
+            && grant.verify(&self.client.network.get_latest()).is_ok()
         {
             *applied_grant = (grant.serial_number, Instant::now());
             self.admission.set_quota(grant.quota);

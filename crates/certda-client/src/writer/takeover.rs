@@ -55,7 +55,8 @@ pub(super) async fn collect_promises(
                         .grant
                         .iter()
                         .for_each(|own| job_context.apply_grant(own));
-                    let promise = promises.verify_promise(&job_context.client.network, promise);
+                    let promise =
+                        promises.verify_promise(&job_context.client.network.get_latest(), promise);
                     promises.add_promise(validator, promise);
                 }
                 promises

@@ -49,7 +49,7 @@ impl ScriptedNetwork {
 
     pub fn create_reader(self: &Arc<Self>) -> Reader {
         Reader::new(Client {
-            network: self.network.clone(),
+            network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: self.clone(),
             environment: self.clone(),
             congestion_window: Default::default(),

@@ -124,7 +124,7 @@ impl Cluster {
         });
         self.connections.lock().push(connection.clone());
         Client {
-            network: self.network.clone(),
+            network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: connection,
             environment: self.clone(),
             congestion_window: Default::default(),

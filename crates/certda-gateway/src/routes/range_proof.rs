@@ -59,7 +59,7 @@ pub async fn get_range_proof(
     let size = block.bytes.len() as u64;
 
     // The job owns the read's reservation, which covers the parity that it computes.
-    let network = context.client.network.clone();
+    let network = context.client.network.get_latest();
     let job = move || {
         let proof = RangeProof::build(&network, certificate, block.bytes, offset, length)?;
         Ok(Download {

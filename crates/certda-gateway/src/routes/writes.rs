@@ -181,7 +181,7 @@ async fn write_state(
     request: Request,
     signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
-    let network = context.client.network.clone();
+    let network = context.client.network.get_latest();
     let body = RequestBody::from_request(request, MAX_STATE_BODY_BYTES)?;
     let bytes = context.receive_body(app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;

@@ -9,7 +9,7 @@ const ONE_WAY_CERTIFICATE_COUNT: usize = 4;
 impl DishonestApp {
     /// The one-way certificates share background batches with those of honest apps.
     pub(super) async fn submit_bad_certificates(&self, head: Option<&Certificate>) -> Certificates {
-        let (network, environment) = (&self.client.network, &self.client.environment);
+        let (network, environment) = (&self.client.network.get_latest(), &self.client.environment);
         let previous = head.and_then(|head| head.subject.state_header());
         let forge_next_state = || {
             let header = forge_header(self.app_id(), previous, environment.generate_seed());

@@ -189,8 +189,11 @@ impl DishonestApp {
         blob: &Blob,
         validators: &[ValidatorIndex],
     ) -> Round {
-        let (network, start_ms, subject) =
-            (&self.client.network, self.history.now(), body.subject());
+        let (network, start_ms, subject) = (
+            &self.client.network.get_latest(),
+            self.history.now(),
+            body.subject(),
+        );
         let mut aggregator = VoteAggregator::new(network.clone(), subject, body.timestamp());
         let mut voters = BTreeSet::new();
         for (validator, vote) in self.request_votes(&body, blob, validators).await {
@@ -288,7 +291,8 @@ impl DishonestApp {
     ) -> Certificates {
         let deadline = Instant::now() + self.client.timeout;
         loop {
-            let round = propose(count.min(self.client.network.validators().len())).await;
+            let round =
+                propose(count.min(self.client.network.thresholds().validator_count())).await;
             if round.certificate.is_some() || Instant::now() >= deadline {
                 return Vec::from_iter(round.certificate);
             }

@@ -38,7 +38,7 @@ impl DishonestApp {
         subject: Subject,
         timestamp: Timestamp,
     ) -> Option<(Arc<Network>, Certificate)> {
-        let own_network = &self.client.network;
+        let own_network = &self.client.network.get_latest();
         let (keys, validators): (Vec<_>, Vec<_>) = (own_network.validators().iter())
             .map(|info| {
                 let keys = ValidatorKeys::from_seed(self.client.environment.generate_seed());

@@ -24,7 +24,7 @@ impl DishonestApp {
         head: Option<&Certificate>,
         size: usize,
     ) -> Certificates {
-        let (network, environment) = (&self.client.network, &self.client.environment);
+        let (network, environment) = (&self.client.network.get_latest(), &self.client.environment);
         let previous = head.and_then(|head| head.subject.state_header());
         let subject = Subject::State(forge_header(
             self.app_id(),

@@ -289,7 +289,7 @@ impl World {
         reachable_validators: Option<BTreeSet<ValidatorIndex>>,
     ) -> Client {
         Client {
-            network: self.network.clone(),
+            network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: SimulatedTransport::new(process, reachable_validators),
             environment: process.clone(),
             congestion_window: Default::default(),

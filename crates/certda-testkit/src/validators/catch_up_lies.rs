@@ -6,7 +6,7 @@ use certda_core::{AppState, BootId, EquivocationProof, Lock, LockKind, Locks, Re
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
     let (network, now) = (
-        &adversary.client.network,
+        &adversary.client.network.get_latest(),
         adversary.client.environment.now(),
     );
     let variant = adversary.select_variant(6);

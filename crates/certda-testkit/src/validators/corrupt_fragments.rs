@@ -29,7 +29,11 @@ fn corrupt_answer(adversary: &ByzantineValidator, answer: &mut FragmentAnswer) {
                 blob_id: client.network.codec().compute_blob_id(&fragment.header),
                 proof_blob_id: BlobId(adversary.generate_seed()),
             };
-            let certificate = forge_certificate(&client.network, subject, client.environment.now());
+            let certificate = forge_certificate(
+                &client.network.get_latest(),
+                subject,
+                client.environment.now(),
+            );
             *answer = FragmentAnswer::InvalidEncoding(certificate);
         }
         _ => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 const STALL_DURATION: Duration = Duration::from_millis(4800);
 
 pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exchange) -> Response {
-    let network = &adversary.client.network;
+    let network = &adversary.client.network.get_latest();
     let mut response = exchange.honest_response.await;
     match (&exchange.request, &mut response) {
         (_, Response::Summaries(summaries)) => {

@@ -12,7 +12,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
         _ => return exchange.honest_response.await,
     };
     let first_round = *(adversary.first_rounds.lock().entry(round.app_id)).or_insert(round);
-    let foreign_round = sign_foreign_round(&adversary.client.network, u64::MAX);
+    let foreign_round = sign_foreign_round(&adversary.client.network.get_latest(), u64::MAX);
     let promised = Box::new(match adversary.select_variant(6) {
         // Validly signed, and not higher.
         0 => round,

@@ -111,7 +111,7 @@ impl ByzantineValidator {
     }
 
     fn sign_vote(&self, subject: &impl Statement, timestamp: Timestamp) -> Response {
-        let message = VoteMessage::new(&self.client.network, subject, timestamp);
+        let message = VoteMessage::new(&self.client.network.get_latest(), subject, timestamp);
         Response::Vote(message.sign(&self.keys.vote_key))
     }
 

@@ -74,7 +74,7 @@ fn falsify_promise(
     mut promise: RoundPromise,
 ) -> RoundPromise {
     let (client, seed) = (&adversary.client, adversary.generate_seed());
-    let (network, now) = (&client.network, client.environment.now());
+    let (network, now) = (&client.network.get_latest(), client.environment.now());
     let mut items = adversary.replayed_items.lock();
     let items = items.entry(app_id).or_default();
     push_item(&mut items.promises, promise.clone());

@@ -15,7 +15,7 @@ pub async fn list_apps(options: &GlobalOptions) -> Result<()> {
     let page = reader.list_app_summaries(None, NonZeroUsize::MAX).await;
     let apps = page.context("cannot list the apps")?.apps;
     let entries = apps.iter().map(|app| match options.json {
-        true => describe_app(&client.network, app),
+        true => describe_app(&client.network.get_latest(), app),
         false => create_table_row(app),
     });
     print_result(options.json, &Vec::from_iter(entries))

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
     let (client, grant) = (options.create_client()?, read_grant_file(path)?);
     ensure!(
-        grant.verify(&client.network).is_ok(),
+        grant.verify(&client.network.get_latest()).is_ok(),
         "{} is not a grant that the network's admin signed",
         path.display()
     );
@@ -29,7 +29,7 @@ pub async fn publish_grant(options: &GlobalOptions, path: &Path) -> Result<()> {
 
 pub async fn revoke_app(options: &GlobalOptions, arguments: RevokeArguments) -> Result<()> {
     let (client, app_id) = (options.create_client()?, arguments.app_id);
-    let admin_key = read_admin_key(&arguments.admin_key, &client.network)?;
+    let admin_key = read_admin_key(&arguments.admin_key, &client.network.get_latest())?;
     let view = Reader::new(client.clone()).get_app(app_id).await;
     let latest = view.context("cannot read the app's latest grant")?.grant;
     // The time also outranks a default grant that no validator has seen, which a thief may hold.

@@ -85,15 +85,19 @@ pub async fn run_gateway(options: &GlobalOptions, arguments: GatewayArguments) -
         Some(max_buffered_bytes) => limits.max_buffered_bytes = max_buffered_bytes,
         None => {
             let max_memory_bytes = (arguments.max_memory).unwrap_or_else(|| {
-                limits.compute_default_memory_bytes(&client.network, get_memory_limit_bytes())
+                limits.compute_default_memory_bytes(
+                    &client.network.get_latest(),
+                    get_memory_limit_bytes(),
+                )
             });
-            limits = limits.fit_to_memory(&client.network, Some(max_memory_bytes))?;
+            limits = limits.fit_to_memory(&client.network.get_latest(), Some(max_memory_bytes))?;
         }
     }
     if arguments.max_connections.is_none() && arguments.max_memory.is_none() {
-        limits = limits.raise_connection_limit(&client.network, get_memory_limit_bytes());
+        limits =
+            limits.raise_connection_limit(&client.network.get_latest(), get_memory_limit_bytes());
     }
-    let max_memory_bytes = limits.compute_memory_bytes(&client.network);
+    let max_memory_bytes = limits.compute_memory_bytes(&client.network.get_latest());
     certda_net::limit_retained_memory();
     let config = GatewayConfig {
         listen: arguments.listen,

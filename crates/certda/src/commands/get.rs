@@ -39,7 +39,7 @@ pub async fn run_get(options: &GlobalOptions, arguments: GetArguments) -> Result
     for path in arguments.proof.iter().chain([&arguments.output]) {
         check_output(path, &input_paths)?;
     }
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let reader = Reader::new(client);
 
     let certificate = find_certificate(&arguments, &network, &reader).await?;

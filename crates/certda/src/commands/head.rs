@@ -28,5 +28,5 @@ pub async fn run_head(options: &GlobalOptions, arguments: HeadArguments) -> Resu
         .get_head(arguments.app_id)
         .await
         .with_context(|| format!("head of app {}", arguments.app_id))?;
-    report_certificate(options, &client.network, &head, output_path)
+    report_certificate(options, &client.network.get_latest(), &head, output_path)
 }

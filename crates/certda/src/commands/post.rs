@@ -52,7 +52,7 @@ pub struct PostStateArguments {
 
 pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Result<()> {
     let client = options.create_client()?;
-    let bytes = Bytes::from(read_blob(&arguments.file, &client.network)?);
+    let bytes = Bytes::from(read_blob(&arguments.file, &client.network.get_latest())?);
     let output_path = arguments.certificate.as_deref();
     run_write(
         options,
@@ -78,7 +78,7 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
 pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArguments) -> Result<()> {
     let client = options.create_client()?;
     let input_path = &arguments.blob_certificate;
-    let blob_certificate = read_certificate(input_path, &client.network)?;
+    let blob_certificate = read_certificate(input_path, &client.network.get_latest())?;
     let output_path = arguments.certificate.as_deref();
     run_write(
         options,
@@ -125,7 +125,7 @@ async fn run_write(
         check_output(path, &[options.network.as_deref(), Some(input_path)])?;
         check_output_beside_app(path, options.get_app_directory()?)?;
     }
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let writer = open_writer(client, options.get_app_directory()?, fast_quorum).await?;
     let result = write(&writer).await;
     if let Ok(certificate) = &result

@@ -42,7 +42,7 @@ pub struct ProveArguments {
 
 pub async fn run_prove(options: &GlobalOptions, arguments: ProveArguments) -> Result<()> {
     let client = options.create_client()?;
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let (certificate_path, blob_path) =
         (arguments.certificate.as_deref(), arguments.blob.as_deref());
     if certificate_path.is_some_and(is_standard_stream) && blob_path.is_some_and(is_standard_stream)

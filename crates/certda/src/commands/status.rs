@@ -17,7 +17,7 @@ const DEFAULT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn run_status(options: &GlobalOptions) -> Result<()> {
     let timeout = options.timeout.unwrap_or(DEFAULT_STATUS_TIMEOUT);
     let client = options.create_client()?.with_timeout(timeout);
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let statuses = Reader::new(client).get_validator_statuses().await;
 
     let rows: Vec<Value> = (network.validators().iter().zip(&statuses).enumerate())

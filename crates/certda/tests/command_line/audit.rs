@@ -39,7 +39,11 @@ pub async fn post_invalid_block(workspace: &Workspace) {
         principal,
         key: key.clone(),
     });
-    let (app_id, network, codec) = (key.app_id(), &client.network, client.network.codec());
+    let (app_id, network, codec) = (
+        key.app_id(),
+        &client.network.get_latest(),
+        client.network.codec(),
+    );
     let head = Reader::new(client.clone()).get_head(app_id).await.unwrap();
 
     let data = [9, 8, 70, 3].map(|byte| vec![byte; codec.compute_fragment_length(128)].into());

@@ -46,7 +46,7 @@ async fn certify_invalid_encoding(network: &TestNetwork) -> Certificate {
     let timestamp = client.environment.now();
     let proposal = BlobProposal::sign(&key, client.network.id(), blob_id, timestamp);
     let body = ProposalBody::Blob(proposal);
-    let mut votes = VoteAggregator::new(client.network.clone(), body.subject(), timestamp);
+    let mut votes = VoteAggregator::new(client.network.get_latest(), body.subject(), timestamp);
     for validator in client.network.thresholds().validator_indexes() {
         let request = Request::Propose(Proposal {
             body: body.clone(),

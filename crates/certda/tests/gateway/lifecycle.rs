@@ -22,7 +22,10 @@ async fn begin_blocked_write(network: &TestNetwork, gateway: &TestGateway) -> Tc
         .begin_request("PUT", &path, "Content-Length: 14")
         .await;
     socket.write_all(b"block number 1").await.unwrap();
-    let (codec_network, app_id) = (network.create_client().network, gateway.app_ids[0].parse());
+    let (codec_network, app_id) = (
+        network.create_client().network.get_latest(),
+        gateway.app_ids[0].parse(),
+    );
     let blob = (codec_network.codec()).encode_blob(app_id.unwrap(), "block number 1".into());
     let blob_path = format!("/v1/blobs/{}", blob.unwrap().blob_id());
     wait_for_status(|| gateway.get(&blob_path), 200).await;

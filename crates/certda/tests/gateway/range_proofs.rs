@@ -17,7 +17,7 @@ async fn a_range_proof_verifies_and_a_bad_range_is_refused() {
     };
 
     let file = expect_bytes(get_proof(0, "offset=49000&length=3000")).await;
-    let committee = network.create_client().network;
+    let committee = network.create_client().network.get_latest();
     let artifact = Artifact::from_bytes(&file, committee.id()).unwrap();
     let Ok(VerifiedArtifact::RangeProof(range)) = artifact.verify(&committee) else {
         panic!("expected a valid range proof");

@@ -31,7 +31,7 @@ pub async fn run_check_pending(
 ) -> Result<()> {
     let (app_id, directory) = (arguments.app_id, &arguments.output_dir);
     let client = options.create_client()?;
-    let (network, reader) = (client.network.clone(), Reader::new(client));
+    let (network, reader) = (client.network.get_latest(), Reader::new(client));
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let mut evidence = PendingEvidence::read_directory(directory, &network)?;
@@ -98,7 +98,7 @@ async fn save_states(
     directory: &Path,
     head: Verified<Certificate>,
 ) -> Result<()> {
-    let (network, app_id) = (&reader.client().network, head.subject.app_id());
+    let (network, app_id) = (&reader.client().network.get_latest(), head.subject.app_id());
     let head_sequence = head
         .subject
         .state_header()

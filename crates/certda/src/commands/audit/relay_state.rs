@@ -19,7 +19,7 @@ pub async fn run_relay_state(
     arguments: RelayStateArguments,
 ) -> Result<()> {
     let client = options.create_client()?;
-    let network = client.network.clone();
+    let network = client.network.get_latest();
     let certificate = read_certificate(&arguments.file, &network)?;
     if certificate.subject.state_header().is_none() {
         let path = arguments.file.display();

@@ -108,7 +108,7 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
         return Err(ExitReason::Usage.to_error(format!("--from {from} is above --to {to}")));
     }
     let reader = Reader::new(options.create_client()?);
-    let network = reader.client().network.clone();
+    let network = reader.client().network.get_latest();
     let output_directory = arguments.output_dir.as_deref();
     let export = output_directory
         .map(|directory| Export::open(directory, network.clone(), arguments.part_limits));
