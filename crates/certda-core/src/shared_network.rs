@@ -1,56 +1,69 @@
 //! One node's latest [`Network`], and answers that belong to one of its epochs.
 
-use crate::{
-    AmendmentError, Codec, Epoch, Network, NetworkId, Parameters, Thresholds, ValidatorIndex,
-};
-use parking_lot::RwLock;
+use crate::{AmendmentError, Epoch, Network, ValidatorIndex};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, OnceLock};
 
 /// Its clones share one network, whose epoch never falls.
-#[derive(Clone, Debug)]
-pub struct SharedNetwork(Arc<LatestNetwork>);
+///
+/// It dereferences to the latest network, without a lock. Two dereferences may see two epochs, so a
+/// step that depends on the epoch takes one snapshot with [`Self::get_latest`].
+#[derive(Clone)]
+pub struct SharedNetwork(Arc<PublishedNetworks>);
 
-#[derive(Debug)]
-struct LatestNetwork {
-    /// Written under the lock of `network`.
+/// Indexed by one byte of an epoch.
+type Table<T> = [OnceLock<T>; 256];
+
+struct PublishedNetworks {
+    /// Written under `publication`, after its entry in `networks`.
     epoch: AtomicU16,
-    network: RwLock<Arc<Network>>,
-    id: NetworkId,
-    thresholds: Thresholds,
-    max_blob_bytes: u64,
+    /// By the high and the low byte of the epoch. Earlier ones stay, since they may be borrowed.
+    networks: Table<Box<Table<Arc<Network>>>>,
+    publication: Mutex<()>,
+}
+
+fn create_table<T>() -> Table<T> {
+    std::array::from_fn(|_| OnceLock::new())
+}
+
+impl PublishedNetworks {
+    fn get_entry(&self, epoch: Epoch) -> &OnceLock<Arc<Network>> {
+        let [high, low] = epoch.0.to_be_bytes().map(usize::from);
+        &self.networks[high].get_or_init(|| Box::new(create_table()))[low]
+    }
+
+    fn insert_latest(&self, network: Arc<Network>) {
+        let epoch = network.epoch();
+        self.get_entry(epoch).get_or_init(|| network);
+        self.epoch.store(epoch.0, Ordering::SeqCst);
+    }
+}
+
+impl std::ops::Deref for SharedNetwork {
+    type Target = Arc<Network>;
+
+    fn deref(&self) -> &Arc<Network> {
+        (self.0.get_entry(self.epoch()).get()).expect("an epoch is published after its network")
+    }
+}
+
+impl std::fmt::Debug for SharedNetwork {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Network::fmt(self, formatter)
+    }
 }
 
 impl SharedNetwork {
     pub fn new(network: Arc<Network>) -> Self {
-        Self(Arc::new(LatestNetwork {
-            epoch: AtomicU16::new(network.epoch().0),
-            id: network.id(),
-            thresholds: network.thresholds(),
-            max_blob_bytes: network.parameters().max_blob_bytes,
-            network: RwLock::new(network),
-        }))
-    }
-
-    /// The same in every epoch.
-    pub fn id(&self) -> NetworkId {
-        self.0.id
-    }
-
-    /// The same in every epoch.
-    pub fn thresholds(&self) -> Thresholds {
-        self.0.thresholds
-    }
-
-    /// The same in every epoch.
-    pub fn codec(&self) -> Codec {
-        Codec::new(self.0.thresholds, self.0.max_blob_bytes)
-    }
-
-    /// Those of the latest epoch. Only the retention can differ between epochs.
-    pub fn parameters(&self) -> Parameters {
-        *self.0.network.read().parameters()
+        let published = PublishedNetworks {
+            epoch: AtomicU16::default(),
+            networks: create_table(),
+            publication: Mutex::new(()),
+        };
+        published.insert_latest(network);
+        Self(Arc::new(published))
     }
 
     /// One atomic load, for a check on every request.
@@ -60,16 +73,17 @@ impl SharedNetwork {
 
     /// A snapshot. One step of a protocol uses one snapshot.
     pub fn get_latest(&self) -> Arc<Network> {
-        self.0.network.read().clone()
+        Arc::clone(self)
     }
 
     /// Moves to `network` if its epoch is later, and returns whether it was. The caller has synced
     /// it before (H1, H4). A network with another history is an error, whatever its epoch.
     pub fn publish_network(&self, network: Arc<Network>) -> Result<bool, AmendmentError> {
-        let mut latest = self.0.network.write();
+        let _publication = self.0.publication.lock();
+        let latest = self.get_latest();
         let epoch = latest.epoch().min(network.epoch());
         let [known_hash, hash] =
-            [&*latest, &network].map(|network| network.committees[usize::from(epoch.0)].hash());
+            [&latest, &network].map(|network| network.committees[usize::from(epoch.0)].hash());
         if known_hash != hash {
             return Err(AmendmentError::Conflict {
                 epoch,
@@ -79,8 +93,7 @@ impl SharedNetwork {
         }
         let is_later = network.epoch() > epoch;
         if is_later {
-            self.0.epoch.store(network.epoch().0, Ordering::SeqCst);
-            *latest = network;
+            self.0.insert_latest(network);
         }
         Ok(is_later)
     }

@@ -129,7 +129,7 @@ impl Validator {
         if headers.is_empty() {
             return Ok(());
         }
-        let network = self.network.clone();
+        let network = self.network.get_latest();
         let verify = move || {
             let is_valid = headers.iter().all(|attested| attested.is_valid(&network));
             is_valid.then(|| Vec::from_iter(headers.into_iter().map(Record::AttestedHeader)))

@@ -176,7 +176,7 @@ impl Validator {
             |submission: Submission| (submission.item, (submission.account, submission.reply));
         let (items, senders): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
         self.count_batch(items.len());
-        let (network, seed) = (self.network.clone(), self.environment.generate_seed());
+        let (network, seed) = (self.network.get_latest(), self.environment.generate_seed());
         let verify = move || verify_certificates(&network, items, seed);
         let results = self.environment.run_job(class, verify).await;
         let (mut verified, mut replies) = (Vec::new(), Vec::new());
@@ -210,7 +210,7 @@ impl Validator {
         if certificates.is_empty() {
             return Ok(());
         }
-        let (network, seed) = (self.network.clone(), self.environment.generate_seed());
+        let (network, seed) = (self.network.get_latest(), self.environment.generate_seed());
         self.count_batch(certificates.len());
         let verify = move || {
             let sample_count = usize::from(certificates.len() > MAX_UNSAMPLED_IMPORT_LENGTH);

@@ -150,7 +150,7 @@ impl Validator {
         if additions.is_empty() {
             return Ok(());
         }
-        let network = self.network.clone();
+        let network = self.network.get_latest();
         let verify_records = move || {
             let verify = |(round, added)| verify_app_records(&network, round, added);
             (additions.into_iter().map(verify)).collect::<Option<Vec<_>>>()

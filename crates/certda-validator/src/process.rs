@@ -6,9 +6,8 @@ use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
 use certda_client::{KeyRole, read_key_file, read_network_file};
 use certda_core::{Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
 use certda_net::{
-    JobClass, Server, ServerLimits, Service, SharedEnvironment, create_connection_pool,
-    create_following_pool, get_aborting_environment, limit_retained_memory, release_free_memory,
-    wait_before_polling,
+    JobClass, Server, ServerLimits, Service, SharedEnvironment, create_following_pool,
+    get_aborting_environment, limit_retained_memory, release_free_memory, wait_before_polling,
 };
 use certda_store::{Store, open_directory};
 use std::collections::BTreeSet;
@@ -71,10 +70,10 @@ pub fn run_wrapped_validator(
         .with_network(shared_network.clone(), move |_| Some(identity_key.clone()))
         .with_limits(ServerLimits::new(config.limits.max_connections.get()));
     let validator = Validator::start(ValidatorSetup {
-        transport: create_following_pool(shared_network, None),
+        transport: create_following_pool(shared_network.clone(), None),
         environment: get_aborting_environment(),
         limits: config.limits,
-        network,
+        network: shared_network,
         keys,
         disk,
         recover,
@@ -113,8 +112,9 @@ pub fn force_recovery(
     let (network, keys, _) = read_identity(config)?;
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
     let _context = runtime.enter();
+    let network = SharedNetwork::new(network);
     let validator = Validator::start(ValidatorSetup {
-        transport: create_connection_pool(network.clone()),
+        transport: create_following_pool(network.clone(), None),
         environment: get_aborting_environment(),
         limits: config.limits,
         disk: open_directory(&config.data_directory)?,

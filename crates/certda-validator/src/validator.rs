@@ -17,7 +17,7 @@ use crate::upgrade_time::UpgradeTime;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
     BlsSecretKey, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal,
-    Refusal, ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
+    Refusal, SharedNetwork, ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -52,7 +52,8 @@ pub enum StartError {
 
 /// What a validator runs on.
 pub struct ValidatorSetup {
-    pub network: Arc<Network>,
+    /// The handle that `transport` and the server follow.
+    pub network: SharedNetwork,
     pub keys: ValidatorKeys,
     pub disk: Arc<dyn Disk>,
     /// Connections to all validators, this one included.
@@ -65,7 +66,7 @@ pub struct ValidatorSetup {
 
 /// A running validator. It serves connections as a [`certda_net::Service`].
 pub struct Validator {
-    pub(crate) network: Arc<Network>,
+    pub(crate) network: SharedNetwork,
     pub(crate) index: ValidatorIndex,
     pub(crate) boot_id: BootId,
     pub(crate) limits: Limits,
@@ -131,7 +132,7 @@ impl Validator {
             tracing::error!("the vector instructions failed their self-test");
         }
         tracing::info!("signing with {}", get_backend().get_name());
-        let opened = Store::open(disk, network.clone(), index)?;
+        let opened = Store::open(disk, network.get_latest(), index)?;
         let store = Arc::new(opened.store);
         let mut lock_loss = opened.lock_loss;
         if recover && lock_loss.is_none() {
@@ -152,7 +153,7 @@ impl Validator {
             .0
             .copy_from_slice(&environment.generate_seed()[..16]);
         let client = Client {
-            network: certda_core::SharedNetwork::new(network.clone()),
+            network: network.clone(),
             transport: transport.clone(),
             environment: environment.clone(),
             congestion_window: Default::default(),

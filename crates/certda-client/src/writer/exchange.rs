@@ -469,7 +469,7 @@ impl Exchange {
             attempt.clock_reports.values().copied(),
             client.environment.now(),
         );
-        if (attempt.clock_offset).is_improved_by(sample, reports, &client.network.parameters(), now)
+        if (attempt.clock_offset).is_improved_by(sample, reports, client.network.parameters(), now)
         {
             *self.context.clock_offset.lock() = sample;
             attempt.shorten_to(Instant::now());

@@ -180,7 +180,7 @@ pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     let process = Process::start(world, index.to_usize());
     let limits = world.cluster.lock().limits;
     let result = Validator::start(ValidatorSetup {
-        network: world.network.clone(),
+        network: certda_core::SharedNetwork::new(world.network.clone()),
         keys: world.validator_keys[index.to_usize()].clone(),
         disk: Arc::new(disk),
         transport: SimulatedTransport::new(&process, None),

@@ -376,7 +376,7 @@ impl Validator {
         let mut responses: FuturesUnordered<_> =
             thresholds.validator_indexes().map(ask_voter).collect();
         let deadline = Instant::now() + timeout;
-        let mut aggregator = VoteAggregator::new(self.network.clone(), statement, timestamp);
+        let mut aggregator = VoteAggregator::new(self.network.get_latest(), statement, timestamp);
         let (mut available_count, mut missing_count, mut unclaimed_count) = (0, 0, 0);
         loop {
             // A voter may first wait for a silent peer's claim, and for a suspect's fragment.

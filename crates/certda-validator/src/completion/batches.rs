@@ -178,7 +178,7 @@ impl Validator {
             return Ok(());
         };
         completer.charge_cost(PAIRING_COST);
-        let network = self.network.clone();
+        let network = self.network.get_latest();
         let verify = move || certificate.verify(&network);
         (self.environment.run_job(JobClass::Background, verify).await).map_err(to_refusal)?;
         let hashes = [header.compute_hash(), header.previous_header_hash];

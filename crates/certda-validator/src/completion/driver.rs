@@ -52,7 +52,7 @@ impl AttemptQueue {
 
 impl Validator {
     pub(crate) async fn run_completion(self: Arc<Self>) {
-        let mut schedule = Schedule::new(self.network.clone(), self.index);
+        let mut schedule = Schedule::new(self.network.get_latest(), self.index);
         let mut queue = AttemptQueue::default();
         let (mut polls, mut attempts) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut fragment_checks = FuturesUnordered::new();

@@ -356,7 +356,7 @@ impl Validator {
     }
 
     async fn verify_receipts(&self, receipts: Receipts, expected: Receipt) -> Result<(), Refusal> {
-        let network = self.network.clone();
+        let network = self.network.get_latest();
         let verify = move || receipts.subject == expected && receipts.verify(&network).is_ok();
         let is_valid = self.environment.run_job(JobClass::Compute, verify).await;
         is_valid

@@ -86,7 +86,7 @@ impl Validator {
         }) else {
             return Ok(());
         };
-        let network = self.network.clone();
+        let network = self.network.get_latest();
         let record = self.run_on_store(JobClass::Background, move |store| {
             let state = certificate.verify(&network).ok();
             state

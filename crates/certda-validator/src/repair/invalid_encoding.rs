@@ -282,7 +282,7 @@ impl Validator {
         };
         let voters = self.network.thresholds().validator_indexes();
         let mut responses: FuturesUnordered<_> = voters.map(ask_voter).collect();
-        let mut aggregator = VoteAggregator::new(self.network.clone(), subject, timestamp);
+        let mut aggregator = VoteAggregator::new(self.network.get_latest(), subject, timestamp);
         let (thresholds, mut unclaimed_count) = (self.network.thresholds(), 0);
         while let Some((voter, response)) = responses.next().await {
             unclaimed_count += usize::from(match &response {

@@ -252,7 +252,7 @@ impl Fixture {
         transport: Arc<dyn Transport>,
     ) -> Self {
         let validator = Validator::start(ValidatorSetup {
-            network: network.clone(),
+            network: certda_core::SharedNetwork::new(network.clone()),
             keys: create_validator_keys(index),
             disk: Arc::new(disk.clone()),
             transport,
