@@ -1,10 +1,11 @@
 //! The handle that writers and readers are built on.
 
-use crate::CongestionWindow;
-use certda_core::{Network, SharedNetwork};
+use crate::{CongestionWindow, EpochFollower, FileError, NetworkCache};
+use certda_core::{Network, Request, Response, SharedNetwork, ValidatorIndex};
 use certda_net::{
-    SharedEnvironment, SharedTransport, create_following_pool, get_system_environment,
+    CallError, SharedEnvironment, SharedTransport, create_following_pool, get_system_environment,
 };
+use futures::TryFutureExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client {
     /// The committees of all epochs that this client knows. `transport` must follow this handle.
     pub network: SharedNetwork,
+    /// Moves `network` to the validators' epoch.
+    pub follower: EpochFollower,
     /// The connections to the validators.
     pub transport: SharedTransport,
     /// The source of time, randomness and threads, which a simulation replaces.
@@ -27,16 +30,37 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connections open on first use, on the current tokio runtime.
+    /// Connections open on first use, on the current tokio runtime. The client follows amendments, and
+    /// keeps them only in memory.
     pub fn new(network: Arc<Network>) -> Self {
         let network = SharedNetwork::new(network);
         Self {
             transport: create_following_pool(network.clone(), None),
+            follower: EpochFollower::default(),
             environment: get_system_environment(),
             congestion_window: CongestionWindow::default(),
             timeout: DEFAULT_TIMEOUT,
             network,
         }
+    }
+
+    /// Like [`Self::new`], but starts in the epoch that `cache` has if that is later, and stores each
+    /// later one there.
+    pub fn with_cache(network: Arc<Network>, cache: NetworkCache) -> Result<Self, FileError> {
+        let client = Self::new(cache.extend_network(network)?);
+        let follower = EpochFollower::with_cache(cache);
+        Ok(Self { follower, ..client })
+    }
+
+    /// Sends one request through [`Self::transport`], and passes its error to [`Self::handle_call_error`].
+    pub fn call(
+        &self,
+        validator: ValidatorIndex,
+        request: &Request,
+    ) -> impl Future<Output = Result<Response, CallError>> + Send + use<> {
+        let client = self.clone();
+        (self.transport.call(validator, request))
+            .inspect_err(move |error| client.handle_call_error(validator, error))
     }
 
     /// Replaces [`DEFAULT_TIMEOUT`].

@@ -4,15 +4,20 @@
 
 mod audit;
 mod client;
+mod epoch_follower;
 mod failures;
 mod files;
+mod network_cache;
+mod old_certificates;
 mod reader;
 mod writer;
 
 pub use audit::*;
 pub use certda_core as core;
 pub use client::*;
+pub use epoch_follower::EpochFollower;
 pub use files::*;
+pub use network_cache::NetworkCache;
 pub use reader::*;
 pub use writer::*;
 

@@ -156,6 +156,7 @@ impl Validator {
             network: network.clone(),
             transport: transport.clone(),
             environment: environment.clone(),
+            follower: certda_client::EpochFollower::disabled(),
             congestion_window: Default::default(),
             timeout: REPAIR_READ_TIMEOUT,
         };

@@ -16,15 +16,16 @@ use crate::reader::{
 };
 use certda_core::{
     AppId, BlobId, Bucket, Certificate, CertificateKey, FragmentAnswer, List, MAX_LIST_LENGTH,
-    Request, ValidatorIndex, Verified,
+    Refusal, Request, Thresholds, ValidatorIndex, Verified,
 };
+use certda_net::CallError;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const BLOBS_PER_REQUEST: usize = 64;
 /// The apps whose unlisted states are read at once.
@@ -93,6 +94,9 @@ pub struct ValidatorService {
     pub last_error: Option<String>,
     #[serde(skip)]
     has_timed_out: bool,
+    /// It has refused the latest request for its epoch.
+    #[serde(skip)]
+    has_other_epoch: bool,
 }
 
 impl AvailabilityReport {
@@ -106,10 +110,24 @@ impl AvailabilityReport {
 enum Observation {
     Served,
     InvalidEncoding,
+    /// With an old certificate, which leaked keys can sign.
+    OldInvalidEncoding,
     Denied,
     CatchingUp,
     Invalid,
     Unanswered,
+}
+
+/// Whether the `observations` of one blob, by validator, prove an invalid encoding (H8).
+fn is_invalid_encoding(
+    thresholds: Thresholds,
+    observations: impl Iterator<Item = Observation>,
+) -> bool {
+    let mut old_count = 0;
+    observations.into_iter().any(|observation| {
+        old_count += usize::from(observation == Observation::OldInvalidEncoding);
+        observation == Observation::InvalidEncoding || old_count > thresholds.max_faulty()
+    })
 }
 
 impl Auditor {
@@ -216,8 +234,13 @@ impl Auditor {
                 blob_ids: List(blob_ids.clone()),
             };
             let sent_at = Instant::now();
-            let call = self.reader.client().transport.call(validator, &request);
-            let answers = match timeout(remaining_time, call).await {
+            let call = self.reader.client().call(validator, &request);
+            let result = timeout(remaining_time, call).await;
+            service.has_other_epoch = matches!(
+                result,
+                Ok(Err(CallError::Refused(Refusal::WrongEpoch { .. })))
+            );
+            let answers = match result {
                 Ok(Ok(response)) => parse_fragments_response(response, blob_ids.len())
                     .inspect_err(|_| fallback = Observation::Invalid),
                 Ok(Err(error)) => Err(error.to_string()),
@@ -260,6 +283,7 @@ impl Auditor {
                     match check_fragment_answer(network, now, validator, blob_id, answer)? {
                         CheckedAnswer::Fragment(_) => Observation::Served,
                         CheckedAnswer::InvalidEncoding(_) => Observation::InvalidEncoding,
+                        CheckedAnswer::OldInvalidEncoding(_) => Observation::OldInvalidEncoding,
                         CheckedAnswer::Denial => Observation::Denied,
                         CheckedAnswer::NotServed => Observation::CatchingUp,
                     },
@@ -331,12 +355,37 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
         for batch in certificates.chunks(BLOBS_PER_REQUEST) {
             let subjects = batch.iter().map(|certificate| certificate.subject);
             let blob_ids: Vec<_> = subjects.map(|subject| subject.stored_blob_id()).collect();
-            let observations = self.observe_batch(&blob_ids).await;
+            let observations = self.observe_in_one_epoch(&blob_ids).await;
             for (index, certificate) in batch.iter().enumerate() {
                 let by_validator: Vec<_> = observations.iter().map(|all| all[index]).collect();
                 self.record_blob(certificate, &by_validator);
             }
             (self.report_progress)(&self.report);
+        }
+    }
+
+    /// Repeats the batch if a change of the epoch may have caused a blob's shortfall. The holders of
+    /// two epochs do not add up.
+    async fn observe_in_one_epoch(&mut self, blob_ids: &[BlobId]) -> Vec<Vec<Observation>> {
+        let client = self.auditor.reader.client();
+        let (thresholds, deadline) = (
+            client.network.thresholds(),
+            sleep(client.timeout).deadline(),
+        );
+        loop {
+            let epoch = client.network.epoch();
+            let observations = self.observe_batch(blob_ids).await;
+            let is_unanswered = |own: &&Vec<_>| own.contains(&Observation::Unanswered);
+            let is_quorum_missing =
+                observations.iter().filter(is_unanswered).count() > thresholds.max_faulty();
+            // Only a quorum's answers show that the validators have entered one epoch.
+            let has_quorum_returned = is_quorum_missing
+                && self.report.validators.iter().any(|own| own.has_other_epoch)
+                && Instant::now() < deadline
+                && self.auditor.reader.update_network().await.is_ok();
+            if client.network.epoch() == epoch && !has_quorum_returned {
+                return observations;
+            }
         }
     }
 
@@ -364,7 +413,7 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
                 let count_answers =
                     |kind| observations.iter().filter(|all| all[index] == kind).count();
                 count_answers(Observation::Served) >= thresholds.data_fragment_count()
-                    || count_answers(Observation::InvalidEncoding) > 0
+                    || is_invalid_encoding(thresholds, observations.iter().map(|all| all[index]))
             };
             if (0..blob_ids.len()).all(is_decided) {
                 break;
@@ -383,7 +432,8 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
             return;
         }
         (self.previous_blob_ids).insert(certificate.subject.stored_blob_id());
-        if observations.contains(&Observation::InvalidEncoding) {
+        let thresholds = reader.client().network.thresholds();
+        if is_invalid_encoding(thresholds, observations.iter().copied()) {
             report.invalid_encoding_count += 1;
             return;
         }
@@ -394,11 +444,10 @@ impl<F: FnMut(&AvailabilityReport)> HolderCheck<'_, F> {
                 Observation::Served | Observation::InvalidEncoding => &mut service.served,
                 Observation::Denied => &mut service.denied,
                 Observation::CatchingUp => &mut service.catching_up,
-                Observation::Invalid => &mut service.invalid,
+                Observation::Invalid | Observation::OldInvalidEncoding => &mut service.invalid,
                 Observation::Unanswered => &mut service.unanswered,
             } += 1;
         }
-        let thresholds = reader.client().network.thresholds();
         report.blob_count += 1;
         report.unavailable_count += u64::from(holder_count < thresholds.data_fragment_count());
         *report.holder_counts.entry(holder_count).or_default() += 1;

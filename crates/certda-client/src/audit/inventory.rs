@@ -67,9 +67,24 @@ impl<'a> KeyPages<'a> {
     }
 
     pub async fn read_page(&mut self) -> Result<Option<Vec<CertificateKey>>, ReadError> {
-        let (Some(after), until) = (self.after, self.until) else {
+        let Some(after) = self.after else {
             return Ok(None);
         };
+        let client = self.reader.client();
+        let keys = loop {
+            let epoch = client.network.epoch();
+            let keys = self.list_keys(after).await?;
+            client.wait_for_fetches().await;
+            if client.network.epoch() == epoch {
+                break keys;
+            }
+        };
+        self.after = keys.get(KEYS_PER_PAGE - 1).copied();
+        Ok(Some(keys))
+    }
+
+    async fn list_keys(&mut self, after: CertificateKey) -> Result<Vec<CertificateKey>, ReadError> {
+        let until = self.until;
         let request = Request::ListCertificateKeys { after, until };
         let (mut pages, mut report_counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
         for (validator, response) in ask_all_validators(self.reader, request).await? {
@@ -97,9 +112,7 @@ impl<'a> KeyPages<'a> {
                 .confirm_keys(self.reader, &pages, &mut keys)
                 .await;
         }
-        let keys: Vec<_> = keys.into_iter().take(KEYS_PER_PAGE).collect();
-        self.after = keys.get(KEYS_PER_PAGE - 1).copied();
-        Ok(Some(keys))
+        Ok(keys.into_iter().take(KEYS_PER_PAGE).collect())
     }
 }
 

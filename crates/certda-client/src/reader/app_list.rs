@@ -1,10 +1,11 @@
 //! The list of apps, merged from pages that end at different app ids.
 
+use super::app_view::count_unconfirmed_heads;
 use super::claims::{Claim, ClaimVerifier};
 use super::poll::Poll;
 use super::retry::{Attempt, retry_read};
 use super::{AppView, ReadError, Reader};
-use certda_core::{AppId, AppState, AppsPage, Request, Response, Thresholds};
+use certda_core::{AppId, AppState, AppsPage, Network, Request, Response, Thresholds};
 use std::collections::BTreeMap;
 
 /// How far a page reaches.
@@ -51,9 +52,14 @@ impl Reader {
                         pages.add_page((answer.validator, page), after);
                     }
                 }
-                Ok(pages)
+                match poll.has_epoch_ended() {
+                    true => Err(poll.describe_missing_quorum(0)),
+                    false => Ok(pages),
+                }
             };
-            let pages = retry_read(self.client.timeout, read).await?;
+            let pages = (self.client)
+                .repeat_across_epochs(|| retry_read(self.client.timeout, read))
+                .await?;
             let end = pages.ends.first().copied().unwrap_or(PageEnd::Unbounded);
             let verifier = self.create_verifier();
             let page = self.run_compute_job(move |_| pages.merge_apps(verifier, end, usize::MAX));
@@ -77,7 +83,7 @@ impl Reader {
         let thresholds = self.client.network.thresholds();
         let mut poll = Poll::new_broadcast(self, Request::ListApps { after }, attempt);
         let mut pages = Pages::default();
-        while !pages.covers_correct_page(thresholds)
+        while (!pages.covers_correct_page(thresholds) || pages.needs_spare_page(poll.network()))
             && let Some(answer) = poll.receive_answer().await
         {
             match answer.response {
@@ -137,8 +143,27 @@ impl Pages {
             .is_some_and(|end| self.ends[thresholds.max_faulty()] <= end)
     }
 
+    /// The number of pages beyond a quorum that reach `app_id`.
+    fn count_spare_pages(&self, thresholds: Thresholds, app_id: AppId) -> usize {
+        let short_count = (self.ends).partition_point(|end| *end < PageEnd::Through(app_id));
+        (self.ends.len() - short_count).saturating_sub(thresholds.quorum())
+    }
+
+    /// Whether H6 may leave an app of the quorum's pages with too few answers.
+    fn needs_spare_page(&self, network: &Network) -> bool {
+        let (thresholds, end) = (
+            network.thresholds(),
+            self.find_quorum_end(network.thresholds()),
+        );
+        let mut apps = (self.states.iter()).take_while(|own| Some(PageEnd::Through(*own.0)) <= end);
+        apps.any(|(app_id, states)| {
+            count_unconfirmed_heads(network, states.iter().map(|(_, state)| state))
+                > self.count_spare_pages(thresholds, *app_id)
+        })
+    }
+
     fn merge_apps(
-        self,
+        mut self,
         mut verifier: ClaimVerifier,
         end: PageEnd,
         limit: usize,
@@ -146,14 +171,14 @@ impl Pages {
         // Anyone can sign a lock for an app of their own invention.
         let is_admitted =
             |(_, state): &Claim<AppState>| state.grant.is_some() || state.head.is_some();
-        (self.states.into_iter())
+        let thresholds = verifier.network().thresholds();
+        (std::mem::take(&mut self.states).into_iter())
             .take_while(|(app_id, _)| PageEnd::Through(*app_id) <= end)
             .filter(|(_, states)| states.iter().any(is_admitted))
             .map(|(app_id, states)| {
-                (
-                    app_id,
-                    AppView::merge_states(&mut verifier, app_id, &states),
-                )
+                let spare_count = self.count_spare_pages(thresholds, app_id);
+                let view = AppView::merge_states(&mut verifier, app_id, &states, spare_count);
+                (app_id, view)
             })
             .filter(|(_, view)| view.grant.is_some() || view.head.is_some())
             .take(limit)

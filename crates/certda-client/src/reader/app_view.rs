@@ -2,9 +2,10 @@
 
 use super::claims::{Claim, ClaimVerifier};
 use super::head::find_highest_lock;
+use crate::old_certificates::{OldClaims, find_unaccepted_sequence};
 use certda_core::{
-    AppGrant, AppId, AppState, Certificate, EquivocationProof, LOCK_WINDOW, Lock, StateHeader,
-    StateProposal, SubjectHash, Verified,
+    AppGrant, AppId, AppState, Certificate, EquivocationProof, LOCK_WINDOW, Lock, Network,
+    StateHeader, StateProposal, SubjectHash, Verified,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -46,17 +47,19 @@ impl AppView {
             .map_or(0, |header| header.sequence.saturating_add(1))
     }
 
+    /// `spare_count` is the number of answers beyond a quorum.
     pub(super) fn merge_states(
         verifier: &mut ClaimVerifier,
         app_id: AppId,
         states: &[Claim<AppState>],
+        spare_count: usize,
     ) -> Self {
         let mut grants = select_claims(states, |state| &state.grant);
         grants.sort_by(|(_, left), (_, right)| right.compare_rank(left));
         let grant = verifier.find_valid(&grants, |network, grant| {
             (grant.app_id == app_id && grant.verify(network).is_ok()).then(|| grant.clone())
         });
-        let head = verifier.find_highest_state(app_id, select_claims(states, |state| &state.head));
+        let head = verifier.find_accepted_state(app_id, select_claims(states, |state| &state.head));
         let mut view = Self {
             grant,
             head,
@@ -71,6 +74,18 @@ impl AppView {
             &mut locks.collect(),
             1,
         );
+        // Unless a quorum remains without their answers, these heads may be true (H6).
+        let (network, next_sequence) = (verifier.network(), view.next_sequence());
+        let unaccepted = Vec::from_iter(states.iter().filter_map(|(_, state)| {
+            find_unaccepted_sequence(network, state.head.as_ref()?, next_sequence)
+        }));
+        if unaccepted.len() > spare_count {
+            let sequence = unaccepted
+                .into_iter()
+                .max()
+                .map(|own| own.min(u64::MAX - 1));
+            view.highest_locked_sequence = view.highest_locked_sequence.max(sequence);
+        }
         view.equivocation = view.find_equivocation(verifier, app_id, states);
         view
     }
@@ -124,6 +139,16 @@ impl AppView {
             })
         })
     }
+}
+
+/// The answers that H6 may exclude. A read waits for as many answers beyond the quorum.
+pub(super) fn count_unconfirmed_heads<'a>(
+    network: &Network,
+    states: impl Iterator<Item = &'a AppState> + Clone,
+) -> usize {
+    let heads = states.filter_map(|state| state.head.as_ref());
+    let claims = OldClaims::new(network, heads.clone());
+    heads.filter(|head| !claims.is_credible(head)).count()
 }
 
 /// The proposals of each header, the latest first. The header with the most binding locks is first.

@@ -1,5 +1,6 @@
 //! Reads that need a quorum's answers: what is known about an app, and the validators' statuses.
 
+use super::app_view::count_unconfirmed_heads;
 use super::poll::Poll;
 use super::retry::{Attempt, retry_read};
 use super::{AppView, ReadError, Reader};
@@ -32,15 +33,18 @@ impl Reader {
 
     /// Each validator's own report, by index, or why it gave none within the timeout.
     pub async fn get_validator_statuses(&self) -> Vec<Result<ValidatorStatus, String>> {
-        let validators = self.client.network.thresholds().validator_indexes();
-        join_all(validators.map(|validator| self.get_validator_status(validator))).await
+        let get_statuses = || {
+            let validators = self.client.network.thresholds().validator_indexes();
+            join_all(validators.map(|validator| self.get_validator_status(validator)))
+        };
+        self.client.repeat_across_epochs(get_statuses).await
     }
 
     async fn get_validator_status(
         &self,
         validator: ValidatorIndex,
     ) -> Result<ValidatorStatus, String> {
-        let response = self.client.transport.call(validator, &Request::GetStatus);
+        let response = self.client.call(validator, &Request::GetStatus);
         match timeout(self.client.timeout, response).await {
             Ok(Ok(Response::Status(status))) => Ok(*status),
             Ok(Ok(_)) => Err("the response to GetStatus is not Status".to_owned()),
@@ -63,8 +67,14 @@ impl Reader {
         let mut poll = Poll::new_broadcast(self, request, attempt);
         let mut states = BTreeMap::new();
         let mut current_count = 0;
-        while current_count < self.client.network.thresholds().quorum() {
+        let quorum = self.client.network.thresholds().quorum();
+        while current_count < quorum
+            || current_count - quorum < count_unconfirmed_heads(poll.network(), states.values())
+        {
             let Some(answer) = poll.receive_answer().await else {
+                if current_count >= quorum && !poll.has_epoch_ended() {
+                    break;
+                }
                 return Err(poll.describe_missing_quorum(current_count));
             };
             if let Response::States(states_answer) = answer.response {
@@ -85,8 +95,9 @@ impl Reader {
         }
         let states = Vec::from_iter(states);
         let mut verifier = self.create_verifier();
-        let view =
-            self.run_compute_job(move |_| AppView::merge_states(&mut verifier, app_id, &states));
+        let view = self.run_compute_job(move |_| {
+            AppView::merge_states(&mut verifier, app_id, &states, current_count - quorum)
+        });
         Ok(view.await)
     }
 }

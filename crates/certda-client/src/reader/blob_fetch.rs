@@ -1,7 +1,8 @@
 //! The progress of one blob within a fetch: whom to ask next, and when the outcome is known.
 
 use certda_core::{
-    BlobId, Certificate, Network, Thresholds, ValidatorIndex, Verified, VerifiedFragment,
+    BlobId, Certificate, CertificateKey, Network, Thresholds, ValidatorIndex, Verified,
+    VerifiedFragment,
 };
 
 /// The result of fetching one blob's fragments.
@@ -28,6 +29,8 @@ pub enum FetchOutcome {
 pub(crate) enum CheckedAnswer {
     Fragment(VerifiedFragment),
     InvalidEncoding(Verified<Certificate>),
+    /// It counts once `f + 1` validators have served it (H8).
+    OldInvalidEncoding(Verified<Certificate>),
     Denial,
     /// No fragment, and no denial.
     NotServed,
@@ -44,6 +47,8 @@ pub(super) struct BlobFetch {
     candidates: Vec<ValidatorIndex>,
     fragments: Vec<VerifiedFragment>,
     invalid_encoding: Option<Verified<Certificate>>,
+    /// One for each [`CheckedAnswer::OldInvalidEncoding`].
+    old_keys: Vec<CertificateKey>,
     denial_count: usize,
     /// Requests in flight, and those of them that are past the hedge delay.
     in_flight_count: usize,
@@ -76,6 +81,7 @@ impl BlobFetch {
             candidates,
             fragments: Vec::new(),
             invalid_encoding: None,
+            old_keys: Vec::new(),
             denial_count: 0,
             in_flight_count: 0,
             late_count: 0,
@@ -143,6 +149,15 @@ impl BlobFetch {
             Some(CheckedAnswer::InvalidEncoding(certificate)) => {
                 self.invalid_encoding = Some(certificate);
             }
+            Some(CheckedAnswer::OldInvalidEncoding(certificate)) => {
+                let key = CertificateKey::from_certificate(&certificate);
+                self.old_keys.push(key);
+                self.non_holders.push(validator);
+                let copy_count = self.old_keys.iter().filter(|own| **own == key).count();
+                if copy_count > self.thresholds.max_faulty() {
+                    self.invalid_encoding = Some(certificate);
+                }
+            }
             Some(CheckedAnswer::Denial) => {
                 self.denial_count += 1;
                 self.non_holders.push(validator);
@@ -165,6 +180,7 @@ impl BlobFetch {
         self.candidates.is_empty()
             && self.fragments.len() + self.in_flight_count < self.thresholds.data_fragment_count()
             && self.denial_count + self.in_flight_count < self.thresholds.quorum()
+            && (self.old_keys.is_empty() || self.in_flight_count == 0)
     }
 
     /// Whether the requests in flight can only help the next attempt.

@@ -1,8 +1,9 @@
 //! Verifies what validators claim, at a cost that faulty ones cannot multiply.
 
+use crate::old_certificates::OldClaims;
 use certda_core::{AppId, Certificate, Network, StateProposal, ValidatorIndex, Verified};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -24,14 +25,40 @@ impl ClaimVerifier {
         }
     }
 
-    /// The valid state certificate of `app_id` with the highest sequence.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// [`Self::find_highest_state`], without the old certificates whose header `f` or fewer validators
+    /// claim (H5).
+    pub fn find_accepted_state(
+        &mut self,
+        app_id: AppId,
+        mut certificates: Vec<Claim<&Certificate>>,
+    ) -> Option<Verified<Certificate>> {
+        certificates.dedup_by_key(|(validator, own)| (*validator, own.subject));
+        let claims = OldClaims::new(&self.network, certificates.iter().map(|(_, own)| *own));
+        certificates.retain(|(_, certificate)| claims.is_credible(certificate));
+        self.find_highest_state(app_id, certificates)
+    }
+
+    /// The valid state certificate of `app_id` with the highest sequence, and then the latest timestamp.
+    /// Leaked keys can sign any timestamp, so among old certificates the most common one is preferred.
     pub fn find_highest_state(
         &mut self,
         app_id: AppId,
         mut certificates: Vec<Claim<&Certificate>>,
     ) -> Option<Verified<Certificate>> {
-        certificates.sort_by_key(|(_, certificate)| {
-            Reverse((get_sequence(app_id, certificate), certificate.timestamp))
+        let mut copy_counts = BTreeMap::<_, usize>::new();
+        for (_, own) in
+            (certificates.iter()).filter(|(_, own)| self.network.is_old_epoch(own.epoch))
+        {
+            *copy_counts.entry((own.subject, own.timestamp)).or_default() += 1;
+        }
+        certificates.sort_by_key(|(_, own)| {
+            let copy_count = copy_counts.get(&(own.subject, own.timestamp));
+            let copy_count = copy_count.map_or(usize::MAX, |count| *count);
+            Reverse((get_sequence(app_id, own), copy_count, own.timestamp))
         });
         self.find_valid(&certificates, |network, certificate| {
             get_sequence(app_id, certificate)?;

@@ -66,7 +66,7 @@ impl Reader {
         let request = Request::ReportInvalidEncoding { blob_id };
         let is_verdict = |certificate: &Certificate| matches!(certificate.subject, Subject::InvalidEncoding { blob_id: actual, .. } if actual == blob_id);
         loop {
-            let call = self.client.transport.call(validator, &request);
+            let call = self.client.call(validator, &request);
             *status = match timeout(RESPONSE_TIMEOUT, call).await {
                 Ok(Ok(Response::Done)) => "the report is accepted".to_owned(),
                 Ok(Ok(response)) => {
@@ -75,6 +75,7 @@ impl Reader {
                         return None;
                     };
                     let certificate = certificates.pop().filter(is_verdict)?;
+                    // The caller's proof confirms the verdict, whatever its epoch (H8).
                     let verify = self.run_compute_job(|network| certificate.verify(network));
                     return verify.await.ok();
                 }

@@ -10,8 +10,8 @@ use super::fragment_check::{count_fragment_bytes, is_full_response, parse_fragme
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
-    BlobId, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Request, Response, ValidatorIndex,
-    VerifiedFragment,
+    BlobId, Epoch, Fragment, FragmentAnswer, List, MAX_LIST_LENGTH, Request, Response,
+    ValidatorIndex, VerifiedFragment,
 };
 use certda_net::CallError;
 use futures::future::{BoxFuture, Shared};
@@ -72,7 +72,10 @@ impl Reader {
         let mut fetch = Fetch::new(self, &blob_ids, 0, &[], attempt);
         fetch.add_blobs();
         match partial.lock().take().filter(|own| own.blob_id == blob_id) {
-            Some(earlier) => fetch.resume_blob(earlier.fragments, earlier.pending_responses),
+            Some(earlier) if earlier.epoch == fetch.epoch => {
+                fetch.resume_blob(earlier.fragments, earlier.pending_responses);
+            }
+            Some(earlier) => fetch.resume_blob(earlier.fragments, BTreeMap::new()),
             None => fetch.resume_blob(Vec::new(), BTreeMap::new()),
         }
         let Some(blob) = fetch.run().await.pop() else {
@@ -85,6 +88,7 @@ impl Reader {
             }
             *partial.lock() = Some(PartialFetch {
                 blob_id,
+                epoch: fetch.epoch,
                 fragments,
                 pending_responses: fetch.pending_responses,
             });
@@ -99,6 +103,8 @@ type PendingResponse = Shared<BoxFuture<'static, Result<Response, CallError>>>;
 /// What the read of one blob keeps from one attempt to the next.
 pub(super) struct PartialFetch {
     blob_id: BlobId,
+    /// That of the attempt's start.
+    epoch: Epoch,
     /// Fewer than `k`.
     fragments: Vec<VerifiedFragment>,
     pending_responses: BTreeMap<ValidatorIndex, PendingResponse>,
@@ -106,6 +112,8 @@ pub(super) struct PartialFetch {
 
 struct Fetch<'a> {
     reader: &'a Reader,
+    /// Once it has ended, only fragments count, which verify themselves (H4).
+    epoch: Epoch,
     /// Shortened when the blobs turn out to exceed `max_bytes`.
     blob_ids: &'a [BlobId],
     max_bytes: usize,
@@ -136,6 +144,7 @@ impl<'a> Fetch<'a> {
         let ranking = &reader.fragment_ranking;
         Self {
             reader,
+            epoch: reader.client.network.epoch(),
             blob_ids: &blob_ids[..blob_ids.len().min(MAX_LIST_LENGTH)],
             max_bytes,
             attempt,
@@ -347,6 +356,9 @@ impl<'a> Fetch<'a> {
         call: Call,
         result: Result<Response, CallError>,
     ) -> Option<Arrival> {
+        if let Err(error) = &result {
+            self.reader.client.handle_call_error(call.validator, error);
+        }
         let answers = result.map_err(|_| Failure::NotServed).and_then(|response| {
             parse_fragments_response(response, call.blob_indexes.len())
                 .map_err(|_| Failure::InvalidAnswer)
@@ -416,7 +428,9 @@ impl<'a> Fetch<'a> {
             let ranking = &self.reader.fragment_ranking;
             ranking.record_success(call.validator, call.sent_at, latency);
         }
-        let mut answers = answers.into_iter();
+        let is_current = self.reader.client.network.epoch() == self.epoch;
+        let is_counted = |answer: &_| is_current || matches!(answer, CheckedAnswer::Fragment(_));
+        let mut answers = answers.into_iter().map(|answer| answer.filter(is_counted));
         call.blob_indexes.retain(|&index| {
             let answer = answers.next();
             let Some(blob) = self.blobs.get_mut(index) else {

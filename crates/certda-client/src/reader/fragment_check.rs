@@ -70,9 +70,11 @@ pub(crate) fn check_fragment_answer(
                 return Ok(CheckedAnswer::NotServed);
             }
             let certificate = certificate.verify(network);
-            certificate
-                .map(CheckedAnswer::InvalidEncoding)
-                .map_err(|error| error.to_string())
+            let certificate = certificate.map_err(|error| error.to_string())?;
+            Ok(match network.is_old_epoch(certificate.epoch) {
+                true => CheckedAnswer::OldInvalidEncoding(certificate),
+                false => CheckedAnswer::InvalidEncoding(certificate),
+            })
         }
         FragmentAnswer::NotFound => Ok(CheckedAnswer::Denial),
         FragmentAnswer::CatchingUp => Ok(CheckedAnswer::NotServed),

@@ -12,8 +12,9 @@ use super::expired_locks::LockedBlob;
 use super::poll::Poll;
 use super::retry::{Attempt, retry_read};
 use super::{ReadError, Reader};
+use crate::old_certificates::find_unaccepted_sequence;
 use certda_core::{
-    AppId, Certificate, LOCK_WINDOW, Locks, Request, Response, StateHeader, StatesAnswer,
+    AppId, Certificate, LOCK_WINDOW, Locks, Network, Request, Response, StateHeader, StatesAnswer,
     ValidatorIndex, Verified,
 };
 use parking_lot::Mutex;
@@ -37,21 +38,11 @@ impl Reader {
         &self,
         app_id: AppId,
     ) -> (Result<(), ReadError>, Option<Verified<Certificate>>) {
-        let evidence = Arc::new(Mutex::new(self.create_head_evidence(app_id)));
+        let evidence = HeadEvidence::new(self.client.network.get_latest(), app_id);
+        let evidence = Arc::new(Mutex::new(evidence));
         let poll = |attempt| self.poll_head(app_id, &evidence, attempt);
         let result = retry_read(self.client.timeout, poll).await;
         (result, evidence.lock().head.take())
-    }
-
-    pub(super) fn create_head_evidence(&self, app_id: AppId) -> HeadEvidence {
-        HeadEvidence {
-            app_id,
-            quorum: self.client.network.thresholds().quorum(),
-            verifier: self.create_verifier(),
-            head: None,
-            unverified_heads: BTreeMap::new(),
-            locks: BTreeMap::new(),
-        }
     }
 
     async fn poll_head(
@@ -66,6 +57,7 @@ impl Reader {
             count: 0,
         };
         let mut poll = Poll::new_broadcast(self, request, attempt);
+        evidence.lock().enter_epoch(poll.network());
         while let Some(answer) = poll.receive_answer().await {
             let Response::States(states) = answer.response else {
                 continue;
@@ -74,14 +66,14 @@ impl Reader {
                 poll.repeat_request(answer.validator);
             }
             if evidence.lock().add_answer(answer.validator, *states) {
-                let evidence = evidence.clone();
-                let target = self.run_compute_job(move |_| evidence.lock().find_target());
-                if target.await.is_none() {
+                let job_evidence = evidence.clone();
+                let target = self.run_compute_job(move |_| job_evidence.lock().find_target());
+                if target.await.is_none() && evidence.lock().has_quorum() {
                     return Ok(());
                 }
             }
         }
-        if !evidence.lock().has_quorum() {
+        if !evidence.lock().has_quorum() || poll.has_epoch_ended() {
             return Err(poll.describe_missing_quorum(evidence.lock().count_current_answers()));
         }
         let evidence = evidence.clone();
@@ -90,41 +82,69 @@ impl Reader {
     }
 }
 
-/// The answers about one app since a read began.
+/// One epoch's answers about one app since a read began.
 pub(super) struct HeadEvidence {
     app_id: AppId,
     quorum: usize,
     pub verifier: ClaimVerifier,
     head: Option<Verified<Certificate>>,
-    /// Each validator's highest claim above `head` since the last [`Self::find_target`].
+    /// Each validator's highest claim above `head`. [`Self::find_target`] leaves only the old ones.
     unverified_heads: BTreeMap<ValidatorIndex, Certificate>,
     /// From each validator's first current answer.
     locks: BTreeMap<ValidatorIndex, Locks>,
+    /// Those of the validators whose old heads [`Self::find_target`] has not accepted (H6).
+    uncounted_locks: BTreeMap<ValidatorIndex, Locks>,
 }
 
 impl HeadEvidence {
+    pub fn new(network: Arc<Network>, app_id: AppId) -> Self {
+        Self {
+            app_id,
+            quorum: network.thresholds().quorum(),
+            verifier: ClaimVerifier::new(network),
+            head: None,
+            unverified_heads: BTreeMap::new(),
+            locks: BTreeMap::new(),
+            uncounted_locks: BTreeMap::new(),
+        }
+    }
+
+    /// Discards the answers of an earlier epoch, and keeps the accepted head.
+    fn enter_epoch(&mut self, network: &Arc<Network>) {
+        if network.epoch() != self.verifier.network().epoch() {
+            *self = Self {
+                head: self.head.take(),
+                ..Self::new(network.clone(), self.app_id)
+            };
+        }
+    }
+
     /// Returns whether there is a quorum, and `answer` can change the result of [`Self::find_target`].
     pub fn add_answer(&mut self, validator: ValidatorIndex, answer: StatesAnswer) -> bool {
-        let is_first = answer.is_app_state_current && !self.locks.contains_key(&validator);
+        let is_first = answer.is_app_state_current
+            && !self.locks.contains_key(&validator)
+            && !self.uncounted_locks.contains_key(&validator);
         if is_first {
             self.locks.insert(validator, answer.app_state.locks);
         }
         // A power loss can lower a validator's head. The earlier head must stay, because it
         // replaced a lock that the validator's first answer therefore lacks.
-        let claimed_head = self.unverified_heads.get(&validator);
-        let claimed_sequence = claimed_head.and_then(|head| get_sequence(self.app_id, head));
-        let known_sequence = self.get_head_sequence().max(claimed_sequence);
-        let is_higher = |head: &_| get_sequence(self.app_id, head) > known_sequence;
+        let get_rank = |head: &Certificate| (get_sequence(self.app_id, head), head.epoch);
+        let claimed_rank = self.unverified_heads.get(&validator).map(get_rank);
+        let is_higher = |head: &_| {
+            get_rank(head).0 > self.get_head_sequence() && Some(get_rank(head)) > claimed_rank
+        };
         let higher_head = answer.app_state.head.filter(is_higher);
         let is_new = is_first || higher_head.is_some();
         (self.unverified_heads).extend(higher_head.map(|head| (validator, head)));
-        is_new && self.has_quorum()
+        is_new && self.locks.len() + self.uncounted_locks.len() >= self.quorum
     }
 
     pub fn count_current_answers(&self) -> usize {
         self.locks.len()
     }
 
+    /// Applies H6 only to the answers before the last [`Self::find_target`].
     pub fn has_quorum(&self) -> bool {
         self.count_current_answers() >= self.quorum
     }
@@ -135,11 +155,16 @@ impl HeadEvidence {
 
     /// Verifies the highest head, and returns the target if it is above that head.
     pub fn find_target(&mut self) -> Option<u64> {
-        let heads = std::mem::take(&mut self.unverified_heads);
-        let claims = heads.iter().map(|(validator, head)| (*validator, head));
-        if let Some(head) = (self.verifier).find_highest_state(self.app_id, claims.collect()) {
+        let claims = (self.unverified_heads.iter()).map(|(validator, head)| (*validator, head));
+        if let Some(head) = (self.verifier).find_accepted_state(self.app_id, claims.collect()) {
             self.head = Some(head);
         }
+        let next_sequence = (self.get_head_sequence()).map_or(0, |own| own.saturating_add(1));
+        let (network, heads) = (self.verifier.network(), &mut self.unverified_heads);
+        heads.retain(|_, head| find_unaccepted_sequence(network, head, next_sequence).is_some());
+        self.locks.append(&mut self.uncounted_locks);
+        let uncounted = (self.locks).extract_if(.., |validator, _| heads.contains_key(validator));
+        self.uncounted_locks.extend(uncounted);
         let head = (self.head.as_ref()).and_then(|head| head.subject.state_header());
         // With fewer holders, `quorum` answers lack the header.
         let min_holder_count = (self.locks.len() + 1).saturating_sub(self.quorum);

@@ -29,7 +29,7 @@ impl Reader {
                     answers.insert(answer.validator, states.app_state.locks);
                 }
             }
-            if answers.len() < thresholds.quorum() {
+            if answers.len() < thresholds.quorum() || poll.has_epoch_ended() {
                 return Err(poll.describe_missing_quorum(answers.len()));
             }
             let mut holder_counts = BTreeMap::<StateHeader, usize>::new();

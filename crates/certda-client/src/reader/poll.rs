@@ -1,15 +1,17 @@
-//! One request, sent to more and more validators until the caller has enough answers.
+//! One request, sent to more and more validators until the caller has enough answers. They are all of
+//! one epoch (H4 of journal/epochs.md).
 
 use super::ranking::Failure;
 use super::retry::{Attempt, FIRST_BACKOFF, MAX_BACKOFF};
 use super::{ReadError, Reader};
 use crate::failures::{NO_RESPONSE, describe_call_error, format_failures};
-use certda_core::{Request, Response, ValidatorIndex};
+use certda_core::{Network, Request, Response, ValidatorIndex};
 use certda_net::CallError;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -34,6 +36,8 @@ pub(crate) struct PollAnswer {
 
 pub(crate) struct Poll<'a> {
     reader: &'a Reader,
+    /// The poll ends with its latest epoch.
+    network: Arc<Network>,
     request: Request,
     attempt: Attempt,
     started_at: Instant,
@@ -73,6 +77,7 @@ impl<'a> Poll<'a> {
         let read_time = READ_TIME_PER_CERTIFICATE * u32::from(certificate_count.saturating_sub(1));
         Self {
             reader,
+            network: reader.client.network.get_latest(),
             request,
             attempt,
             started_at: Instant::now(),
@@ -100,7 +105,17 @@ impl<'a> Poll<'a> {
         poll
     }
 
-    /// The next response, or `None` once all validators have answered or the attempt has timed out.
+    /// The network whose latest epoch the answers belong to.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn has_epoch_ended(&self) -> bool {
+        self.reader.client.network.epoch() != self.network.epoch()
+    }
+
+    /// The next response, or `None` once all validators have answered, the attempt has timed out, or the
+    /// epoch has ended.
     pub async fn receive_answer(&mut self) -> Option<PollAnswer> {
         loop {
             if self.in_flight.is_empty() {
@@ -115,7 +130,11 @@ impl<'a> Poll<'a> {
                 false => self.hedge_delay,
             };
             let wake_at = self.attempt.deadline.min(self.wave_sent_at + wave_timeout);
-            let Ok(next) = timeout_at(wake_at, self.responses.next()).await else {
+            let next = timeout_at(wake_at, self.responses.next()).await;
+            if self.has_epoch_ended() {
+                return None;
+            }
+            let Ok(next) = next else {
                 for (&validator, &sent_at) in &self.in_flight {
                     let ranking = &self.reader.state_ranking;
                     ranking.record_failure(validator, sent_at, Failure::NotServed);
@@ -142,6 +161,7 @@ impl<'a> Poll<'a> {
                 Err(error) => {
                     let ranking = &self.reader.state_ranking;
                     ranking.record_failure(validator, sent_at, Failure::NotServed);
+                    self.reader.client.handle_call_error(validator, &error);
                     self.errors.insert(validator, error);
                     self.repeat_request(validator);
                 }
@@ -168,6 +188,10 @@ impl<'a> Poll<'a> {
 
     /// The error for a poll that ended with only `answer_count` usable answers.
     pub fn describe_missing_quorum(&self, answer_count: usize) -> ReadError {
+        if self.has_epoch_ended() {
+            let cause = format!("epoch {} ended during the read", self.network.epoch());
+            return ReadError::Unavailable { cause };
+        }
         let quorum = self.reader.client.network.thresholds().quorum();
         let errors = self.errors.iter();
         let errors = errors.map(|(validator, error)| (*validator, describe_call_error(error)));

@@ -27,12 +27,21 @@ impl Reader {
         };
         let quorum = self.client.network.thresholds().quorum();
         let mut poll = Poll::new(self, request, quorum, attempt);
-        let mut responders = BTreeSet::new();
+        let (network, mut responders) = (poll.network().clone(), BTreeSet::new());
+        let mut old_counts = BTreeMap::<_, usize>::new();
         while let Some(answer) = poll.receive_answer().await {
             let Response::States(states) = answer.response else {
                 continue;
             };
-            let renewals = take_renewals(*states, app_id, from, timestamps);
+            let mut renewals = take_renewals(*states, app_id, from, timestamps);
+            // Leaked keys could renew a state for ever (H8).
+            renewals.retain(|index, own| {
+                !network.is_old_epoch(own.epoch) || {
+                    let count = old_counts.entry((*index, own.timestamp)).or_default();
+                    *count += 1;
+                    *count > network.thresholds().max_faulty()
+                }
+            });
             if !renewals.is_empty() {
                 let certificates = renewals.values().cloned().collect();
                 if self.verify_all_certificates(certificates).await.is_none() {

@@ -4,7 +4,7 @@
 //! (S17). A later certificate proves that the state exists (S3), so below the head nothing is
 //! `NotFound`, although the state's own certificate may follow only seconds later (S15).
 
-use super::claims::get_sequence;
+use super::claims::{Claim, ClaimVerifier, get_sequence};
 use super::head::HeadEvidence;
 use super::poll::Poll;
 use super::ranking::Failure;
@@ -86,8 +86,8 @@ impl Reader {
             count,
         };
         let mut poll = Poll::new(self, request, FIRST_WAVE_SIZE, attempt);
-        let absence = Absence::new(app_id, from, self.create_head_evidence(app_id));
-        let absence = Arc::new(Mutex::new(absence));
+        let evidence = HeadEvidence::new(poll.network().clone(), app_id);
+        let absence = Arc::new(Mutex::new(Absence::new(app_id, from, evidence)));
         let mut non_holders = BTreeMap::new();
         while let Some(answer) = poll.receive_answer().await {
             let (validator, sent_at) = (answer.validator, answer.sent_at);
@@ -112,9 +112,12 @@ impl Reader {
                 }
                 continue;
             }
-            let Some(certificates) = self.verify_all_certificates(run).await else {
-                ranking.record_failure(validator, sent_at, Failure::InvalidAnswer);
-                continue;
+            let certificates = match self.accept_states(run, attempt).await {
+                Ok(certificates) => certificates,
+                Err(failure) => {
+                    ranking.record_failure(validator, sent_at, failure);
+                    continue;
+                }
             };
             non_holders.remove(&validator);
             if certificates.len() < usize::from(count) {
@@ -170,13 +173,13 @@ impl Reader {
         if run.is_empty() {
             return None;
         }
-        let certificates = self.verify_all_certificates(run).await;
+        let certificates = self.accept_states(run, attempt).await;
         let (ranking, validator) = (&self.state_ranking, answer.validator);
         match certificates {
-            Some(_) => ranking.record_success(validator, answer.sent_at, answer.latency),
-            None => ranking.record_failure(validator, answer.sent_at, Failure::InvalidAnswer),
+            Ok(_) => ranking.record_success(validator, answer.sent_at, answer.latency),
+            Err(failure) => ranking.record_failure(validator, answer.sent_at, failure),
         }
-        certificates
+        certificates.ok()
     }
 
     /// Verifies `certificates` in one batch. `None` if any is invalid.
@@ -318,8 +321,7 @@ impl Absence {
             retained.extend(first_stored.iter().map(|state| (*validator, state)));
         }
         let verifier = &mut self.evidence.verifier;
-        let certificate = verifier.find_highest_state(self.app_id, expired)?;
-        let expired_sequence = get_sequence(self.app_id, &certificate)?;
+        let (expired_sequence, certificate) = find_expired_state(verifier, self.app_id, expired)?;
         let candidates = self.sequence.saturating_add(1)..=expired_sequence;
         let retained_sequence = verifier.find_lowest_sequence(self.app_id, retained, candidates);
         Some(StateRange::Expired {
@@ -327,4 +329,32 @@ impl Absence {
             certificate: Box::new(certificate),
         })
     }
+}
+
+/// The highest sequence that the `expired` claims prove, and a certificate at it or above.
+///
+/// Validators expire states at different times, so `f + 1` of them may not agree on an old one. Their
+/// claims then prove the sequence that they all reach (H8), but no header. So the certificate is a
+/// later one, to which no caller links the next header.
+fn find_expired_state(
+    verifier: &mut ClaimVerifier,
+    app_id: AppId,
+    mut expired: Vec<Claim<&Certificate>>,
+) -> Option<(u64, Verified<Certificate>)> {
+    expired.sort_by_key(|(validator, state)| (*validator, state.subject));
+    if let Some(certificate) = verifier.find_accepted_state(app_id, expired.clone()) {
+        return Some((get_sequence(app_id, &certificate)?, certificate));
+    }
+    expired.sort_by_key(|(_, state)| get_sequence(app_id, state));
+    let mut highest_sequences = BTreeMap::new();
+    for (validator, state) in &expired {
+        highest_sequences.insert(*validator, get_sequence(app_id, state)?);
+    }
+    let mut sequences = Vec::from_iter(highest_sequences.into_values());
+    sequences.sort_unstable();
+    let sequence = *(sequences.iter()).nth_back(verifier.network().thresholds().max_faulty())?;
+    expired.retain(|(_, state)| get_sequence(app_id, state) > Some(sequence));
+    let certificate =
+        verifier.find_valid(&expired, |network, own| own.clone().verify(network).ok());
+    Some((sequence, certificate?))
 }

@@ -19,10 +19,13 @@ impl Reader {
     }
 
     async fn send_to_quorum(&self, request: &Request, attempt: Attempt) -> Result<(), ReadError> {
-        let thresholds = self.client.network.thresholds();
+        let (thresholds, epoch) = (
+            self.client.network.thresholds(),
+            self.client.network.epoch(),
+        );
         let deadline = (attempt.deadline).min(Instant::now() + attempt.straggler_timeout);
         let call_validator = |validator| async move {
-            let call = self.client.transport.call(validator, request);
+            let call = self.client.call(validator, request);
             let cause = match timeout_at(deadline, call).await {
                 Ok(Ok(Response::Done)) => return None,
                 Ok(Ok(_)) => "invalid response".to_owned(),
@@ -35,6 +38,9 @@ impl Reader {
             thresholds.validator_indexes().map(call_validator).collect();
         let (mut stored_count, mut failures) = (0, Vec::new());
         while let Some(failure) = calls.next().await {
+            if self.client.network.epoch() != epoch {
+                break;
+            }
             stored_count += usize::from(failure.is_none());
             if stored_count == thresholds.quorum() {
                 return Ok(());

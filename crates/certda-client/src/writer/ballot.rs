@@ -53,7 +53,7 @@ pub(super) fn create_blob_proposal(
 
 /// The hint takes the writer 30 us, and saves each validator the same square roots.
 fn create_vote_request(context: &Context, body: ProposalBody) -> Request {
-    let network = &context.client.network.get_latest();
+    let network = &context.client.network;
     let message =
         (body.subject()).encode_vote_message(network.id(), network.epoch(), body.timestamp());
     Request::Propose(Proposal {
@@ -105,12 +105,14 @@ pub(super) async fn certify_header(
     };
     let exchange =
         Exchange::new(context, fragments, create_request).in_chain(header.sequence, None);
-    // Its signers need no copy. A predecessor that is not submitted yet is awaited by the validators.
+    // Its signers need no copy, if their seats are unchanged. A predecessor that is not submitted yet is awaited by the validators.
     if let Some(ancestor) = context.submissions.find_ancestor(header.sequence)
         && header.is_successor_of(ancestor.subject.state_header())
     {
-        (exchange.collector())
-            .attach(|validator, own| own.predecessor = !ancestor.signers.contains(validator));
+        let is_current = ancestor.epoch == exchange.network().epoch();
+        exchange.collector().attach(|validator, own| {
+            own.predecessor = !(is_current && ancestor.signers.contains(validator));
+        });
     }
     let mut ballot = Ballot::new(exchange, Subject::State(header));
     let certificate = ballot.collect_certificate().await?;
@@ -128,10 +130,7 @@ fn create_aggregator(
     exchange: &Exchange,
     subject: Subject,
 ) -> (SharedAggregator, BTreeSet<ValidatorIndex>) {
-    let (network, timestamp) = (
-        exchange.context.client.network.get_latest(),
-        exchange.timestamp(),
-    );
+    let (network, timestamp) = (exchange.network().clone(), exchange.timestamp());
     let suspects = exchange.context.observations.lock().suspects.clone();
     let mut aggregator = VoteAggregator::new(network, subject, timestamp);
     aggregator.mark_suspects(suspects.iter().copied());

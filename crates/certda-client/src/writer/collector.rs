@@ -314,6 +314,24 @@ impl QuorumCollector {
         }
     }
 
+    /// Every answer so far is of an earlier epoch, so every validator is asked again at once. A seat may
+    /// have a new validator, and the previous certificate's submission may have been refused.
+    pub fn restart_in_epoch(&mut self, now: Instant) {
+        self.accepted_count = 0;
+        for request in &mut self.requests {
+            (request.phase, request.due_at, request.error) = (Phase::Unsent, Some(now), None);
+            (request.backoff, request.next_attachments.predecessor) = (FIRST_BACKOFF, true);
+        }
+    }
+
+    /// Keeps the acceptances, and fails the other requests for good.
+    pub fn end_requests(&mut self, error: &CallError) {
+        for request in (self.requests.iter_mut()).filter(|own| own.phase != Phase::Accepted) {
+            (request.phase, request.due_at) = (Phase::Failed, None);
+            request.error = Some(error.clone());
+        }
+    }
+
     /// From here on, only an overloaded validator or one that lacks an attachment is asked again.
     /// Repair serves the others.
     pub fn limit_retries(&mut self) {

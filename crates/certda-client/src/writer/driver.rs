@@ -16,7 +16,7 @@ use super::preparation::{BlobStorage, Block, Preparation, Prepared};
 use super::rounds::RoundSchedule;
 use super::takeover::{collect_promises, send_mark, store_candidate};
 use crate::ReadError;
-use certda_core::Timestamp;
+use certda_core::{Epoch, Timestamp};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -47,6 +47,8 @@ pub(super) struct Driver {
     /// The calls before this index arrived before the writer's latest round.
     round_index: u64,
     round_started_at: Timestamp,
+    /// The epoch in which the latest takeover began.
+    round_epoch: Epoch,
     /// When the window last grew, or a takeover ended.
     advanced_at: Instant,
     window_permits: Arc<Semaphore>,
@@ -76,6 +78,7 @@ impl Driver {
             view_index: 0,
             round_index: 0,
             round_started_at: Timestamp::default(),
+            round_epoch: Epoch::FIRST,
             advanced_at: Instant::now(),
             window_permits: Arc::new(Semaphore::new(permit_count)),
             blocks: BTreeMap::new(),
@@ -256,6 +259,7 @@ impl Driver {
         self.round_index = self.calls.get_end_index();
         self.view_index = self.round_index;
         self.round_started_at = context.client.environment.now();
+        self.round_epoch = context.client.network.epoch();
         let (head, events) = (self.chain.head().cloned(), self.create_event_sender());
         self.start_step(async move { collect_promises(&context, round, head, events).await });
     }
@@ -383,6 +387,11 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: Event, ballot: Option<Box<Ballot>>) {
+        let is_partial_count = matches!(event, Event::Promised(_) | Event::BlobAbsent { .. });
+        // These add up to a takeover's decisions, so they must all be of one epoch (H9).
+        if is_partial_count && self.round_epoch != self.context.client.network.epoch() {
+            return self.handle_interruption(Interruption::Outdated);
+        }
         match &event {
             Event::Promised(_) | Event::Marked | Event::Announced { .. } => {
                 self.calls
@@ -405,7 +414,7 @@ impl Driver {
             }
             _ => {}
         }
-        if !matches!(event, Event::Promised(_) | Event::BlobAbsent { .. }) {
+        if !is_partial_count {
             self.previous_wait = None;
         }
         self.chain.handle_event(event);

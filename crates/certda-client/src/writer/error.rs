@@ -15,7 +15,7 @@ pub(super) enum Interruption {
     Preempted(Box<WriterRound>),
     /// This head covers the request's sequence.
     Superseded(Box<Verified<Certificate>>),
-    /// The chain has waited for half of the retention.
+    /// The chain has waited for half of the retention, or the epoch of a takeover has ended.
     Outdated,
     /// Validators lack their fragments, and the blob could not be read.
     BlobUnavailable(WriteError),

@@ -1,9 +1,9 @@
 //! Sends one request to every validator until enough of them accept it. Every request of a writer
 //! passes through here.
 //!
-//! Answers count together only within one *attempt*, which has one timestamp and lasts three quarters
-//! of a vote window: a validator that loses its disk forgets what it has answered (S4). No refusal ends
-//! the exchange unless it is verified, or more than `f` validators give it.
+//! Answers count together only within one *attempt*, which has one timestamp and one epoch (H9), and
+//! lasts three quarters of a vote window: a validator that loses its disk forgets what it has answered
+//! (S4). No refusal ends the exchange unless it is verified, or more than `f` validators give it.
 
 use super::clock_offset::{ClockOffset, sample_clock_offset};
 use super::collector::{FIRST_BACKOFF, FIRST_RESPONSE_TIMEOUT, MAX_BACKOFF, QuorumCollector};
@@ -14,7 +14,7 @@ use super::path_probe::SLOW_UPLOAD_DIVISOR;
 use super::retrieval::retrieve_blob;
 use crate::Reader;
 use certda_core::{
-    BlobId, Certificate, EncodedBlob, Refusal, Request, Response, StateHeader, Timestamp,
+    BlobId, Certificate, EncodedBlob, Network, Refusal, Request, Response, StateHeader, Timestamp,
     ValidatorIndex, Verified, WriterRound,
 };
 use certda_net::{CallError, JobClass, Replies, Reply, SharedRequest};
@@ -53,6 +53,7 @@ pub(super) enum Fragments {
 
 struct Attempt {
     index: u32,
+    network: Arc<Network>,
     timestamp: Timestamp,
     request: SharedRequest,
     replies: Replies,
@@ -78,6 +79,8 @@ pub(super) struct Exchange {
     blob_fetch: Pending<Result<EncodedBlob, WriteError>>,
     head_claims: BTreeMap<ValidatorIndex, Certificate>,
     head_check: Pending<Option<Verified<Certificate>>>,
+    /// Armed by a refusal that names another epoch.
+    epoch_end: Pending<()>,
     /// Taken once, so that faulty validators cannot keep ending attempts.
     clock_sample: Option<Pending<Option<ClockOffset>>>,
     /// Honest validators' times arrive during this wait, even if faulty ones answer first.
@@ -88,13 +91,15 @@ pub(super) struct Exchange {
 
 impl Attempt {
     fn new(context: &Context, create_request: &CreateRequest, index: u32) -> Self {
-        let vote_window = context.client.network.parameters().vote_window;
+        let network = context.client.network.get_latest();
+        let vote_window = network.parameters().vote_window;
         // `sleep` caps a duration that would overflow.
         let expires_at = sleep(FIRST_BACKOFF.max(vote_window / 4 * 3)).deadline();
         let clock_offset = *context.clock_offset.lock();
         let timestamp = clock_offset.correct_time(context.client.environment.now());
         Self {
             index,
+            network,
             timestamp,
             request: SharedRequest::new(create_request(context, timestamp)),
             replies: Replies::default(),
@@ -141,6 +146,7 @@ impl Exchange {
             blob_fetch: Fuse::terminated(),
             head_claims: BTreeMap::new(),
             head_check: Fuse::terminated(),
+            epoch_end: Fuse::terminated(),
             clock_sample: None,
             clock_report_timeout: FIRST_BACKOFF,
             outdated_timeout: FIRST_RESPONSE_TIMEOUT,
@@ -173,6 +179,11 @@ impl Exchange {
         self.attempt.index
     }
 
+    /// The network whose latest epoch the attempt's answers belong to.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.attempt.network
+    }
+
     pub fn timestamp(&self) -> Timestamp {
         self.attempt.timestamp
     }
@@ -199,6 +210,11 @@ impl Exchange {
         self.collector().limit_retries();
     }
 
+    /// For answers that only a later attempt can complete.
+    pub fn repeat_soon(&mut self) {
+        (self.attempt).shorten_to(Instant::now() + self.outdated_timeout);
+    }
+
     /// No call gains from the acceptances that it waits for before `slack_count` more have come.
     pub fn set_slack(&self, slack_count: usize) {
         self.attempt.replies.set_slack(slack_count);
@@ -219,6 +235,7 @@ impl Exchange {
         target_count: usize,
         deadline: Option<Instant>,
     ) -> Result<Vec<(ValidatorIndex, Response)>, Interruption> {
+        self.follow_epoch();
         if self
             .attempt
             .ends_at
@@ -248,8 +265,11 @@ impl Exchange {
         tokio::select! {
             biased;
             replies = wait_for_replies(replies, wake_count, batch_end) => {
-                return self.handle_replies(replies);
+                if !self.follow_epoch() {
+                    return self.handle_replies(replies);
+                }
             }
+            () = &mut self.epoch_end => drop(self.follow_epoch()),
             blob = &mut self.blob_fetch => {
                 self.fetched_blob = Some(blob.map_err(Interruption::BlobUnavailable)?);
                 self.collector().set_has_blob(true, Instant::now());
@@ -264,6 +284,22 @@ impl Exchange {
             Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
         Ok(Vec::new())
+    }
+
+    /// Returns whether the attempt's epoch has ended. The next attempt then starts, unless the remaining
+    /// answers are optional: a completed quorum stands, and nothing adds to it.
+    fn follow_epoch(&mut self) -> bool {
+        let (epoch, latest_epoch) = (self.network().epoch(), self.context.client.network.epoch());
+        if epoch == latest_epoch {
+            return false;
+        }
+        if self.attempt.ends_at.is_some() {
+            self.start_next_attempt();
+        } else {
+            let cause = format!("epoch {epoch} has ended");
+            (self.collector()).end_requests(&CallError::Unreachable { cause });
+        }
+        true
     }
 
     async fn send_due_requests(&mut self) {
@@ -333,6 +369,13 @@ impl Exchange {
                     }
                 }
                 Err(error) => {
+                    context.client.handle_call_error(tag.validator, &error);
+                    if matches!(error, CallError::Refused(Refusal::WrongEpoch { .. }))
+                        && self.epoch_end.is_terminated()
+                    {
+                        let epoch_end = context.client.wait_for_epoch_end(self.network().epoch());
+                        self.epoch_end = epoch_end.boxed().fuse();
+                    }
                     if let CallError::Refused(refusal) = &error {
                         self.handle_refusal(tag.validator, refusal)?;
                     }
@@ -423,9 +466,11 @@ impl Exchange {
                 sleep(FIRST_BACKOFF).await;
                 let network = client.network.get_latest();
                 let verify = move || {
-                    claims
+                    // More than `f` refusals lead to a takeover, which can confirm an old head (H5).
+                    (claims
                         .into_values()
-                        .find_map(|head| head.verify(&network).ok())
+                        .filter(|head| !network.is_old_epoch(head.epoch)))
+                    .find_map(|head| head.verify(&network).ok())
                 };
                 client.environment.run_job(JobClass::Compute, verify).await
             };
@@ -483,8 +528,12 @@ impl Exchange {
         self.clock_report_timeout = MAX_BACKOFF.min(2 * self.clock_report_timeout);
         let vote_window = context.client.network.parameters().vote_window;
         self.outdated_timeout = vote_window.min(2 * self.outdated_timeout);
+        let epoch = attempt.network.epoch();
         self.attempt = Attempt::new(context, &self.create_request, attempt.index.wrapping_add(1));
-        self.collector().restart_count(Instant::now());
+        match self.network().epoch() == epoch {
+            true => self.collector().restart_count(Instant::now()),
+            false => self.collector().restart_in_epoch(Instant::now()),
+        }
     }
 }
 

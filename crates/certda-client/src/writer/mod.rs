@@ -16,6 +16,7 @@ mod clock_offset;
 mod collector;
 mod congestion_window;
 mod context;
+mod deferred_promises;
 mod driver;
 mod error;
 mod exchange;
@@ -56,6 +57,10 @@ use exchange::Fragments;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+/// How long [`Writer::open`] looks for the epoch of a grant's admin key.
+const GRANT_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One app's writer. Cheap to clone; blobs are dispersed concurrently, and states are pipelined in
 /// call order.
@@ -77,6 +82,11 @@ impl Writer {
             Ok((seed, read_grant_file(&directory.join(APP_GRANT_FILE))?))
         };
         let (seed, grant) = (client.environment.run_job(JobClass::Commit, read_files)).await?;
+        // A later epoch may have another admin key. Without a quorum, the grant's error stands.
+        if grant.verify(&client.network).is_err() {
+            let timeout = client.timeout.min(GRANT_UPDATE_TIMEOUT);
+            let _ = client.clone().with_timeout(timeout).update_network().await;
+        }
         let writer = Self::new(client, Ed25519SecretKey::from_seed(seed), grant)?;
         let _ = writer.context.app_directory.set(app_directory.to_owned());
         Ok(writer)

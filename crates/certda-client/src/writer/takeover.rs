@@ -3,6 +3,7 @@
 use super::announcement::create_storage_exchange;
 use super::chain::{Event, MarkPlan};
 use super::context::Context;
+use super::deferred_promises::DeferredPromises;
 use super::error::{Interruption, WriteError};
 use super::exchange::{Exchange, Fragments};
 use super::legacy_log::read_pending_blocks;
@@ -30,6 +31,7 @@ pub(super) async fn collect_promises(
     let mut exchange = Exchange::from_request(context, request).in_chain(0, Some(round));
     let create_promises = || Promises::new(context.app_id, thresholds, head.clone());
     let (mut promises, mut attempt_index, mut report_at) = (create_promises(), 0, None);
+    let mut deferred = DeferredPromises::default();
     let (mut has_reported, mut _logged_blocks) = (false, None);
     loop {
         let deadline = report_at.filter(|_| !has_reported);
@@ -37,6 +39,7 @@ pub(super) async fn collect_promises(
         // The round survives the loss of a disk only once a quorum has promised it in one attempt.
         if report_at.is_none() && attempt_index != exchange.attempt_index() {
             (promises, attempt_index) = (create_promises(), exchange.attempt_index());
+            deferred = DeferredPromises::default();
         }
         let has_news = !responses.is_empty();
         let mut reports = Vec::new();
@@ -50,22 +53,24 @@ pub(super) async fn collect_promises(
         if has_news {
             let job_context = context.clone();
             let merge_reports = move || {
-                for (validator, promise) in reports {
-                    promise
-                        .grant
-                        .iter()
-                        .for_each(|own| job_context.apply_grant(own));
-                    let promise =
-                        promises.verify_promise(&job_context.client.network.get_latest(), promise);
-                    promises.add_promise(validator, promise);
+                for grant in reports.iter().flat_map(|(_, promise)| &promise.grant) {
+                    job_context.apply_grant(grant);
                 }
-                promises
+                let network = job_context.client.network.get_latest();
+                deferred.merge_reports(&network, &mut promises, reports);
+                (promises, deferred)
             };
-            promises = (context
+            (promises, deferred) = (context
                 .client
                 .environment
                 .run_job(JobClass::Compute, merge_reports))
             .await;
+            // The deferred promises count once their head is certified again.
+            if promises.promise_count() < thresholds.quorum()
+                && exchange.collector().accepted_count() >= thresholds.quorum()
+            {
+                exchange.repeat_soon();
+            }
         }
         if promises.promise_count() < thresholds.quorum() || (has_reported && !has_news) {
             continue;

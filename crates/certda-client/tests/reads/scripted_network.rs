@@ -52,6 +52,7 @@ impl ScriptedNetwork {
             network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: self.clone(),
             environment: self.clone(),
+            follower: Default::default(),
             congestion_window: Default::default(),
             timeout: TIMEOUT,
         })

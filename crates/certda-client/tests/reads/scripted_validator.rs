@@ -348,6 +348,7 @@ impl ScriptedValidator {
                     1
                 },
             },
+            Request::GetAmendments { .. } => Response::Amendments(List(Vec::new())),
             _ => panic!("a reader sent {request:?}"),
         }
     }

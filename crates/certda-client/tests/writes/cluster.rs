@@ -127,6 +127,7 @@ impl Cluster {
             network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: connection,
             environment: self.clone(),
+            follower: Default::default(),
             congestion_window: Default::default(),
             timeout: TIMEOUT,
         }

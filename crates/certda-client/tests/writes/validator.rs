@@ -181,6 +181,9 @@ impl Validator {
                 status.time = now;
                 Ok(Response::Status(Box::new(status)))
             }
+            (_, Request::GetAmendments { after_epoch }) => Ok(Response::Amendments(List(
+                network.create_amendment_page(*after_epoch),
+            ))),
             _ => panic!("a writer sent {request:?}"),
         })
     }

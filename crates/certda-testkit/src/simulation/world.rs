@@ -292,6 +292,7 @@ impl World {
             network: certda_core::SharedNetwork::new(self.network.clone()),
             transport: SimulatedTransport::new(process, reachable_validators),
             environment: process.clone(),
+            follower: certda_client::EpochFollower::disabled(),
             congestion_window: Default::default(),
             timeout: CLIENT_TIMEOUT,
         }

@@ -1,0 +1,44 @@
+//! Shows that a client's epoch is the validators' (H4 of journal/epochs.md).
+
+use super::poll::Poll;
+use super::retry::retry_read;
+use super::{ReadError, Reader};
+use crate::Client;
+use certda_core::{Certificate, CertificateError, Network, Request, Verified};
+use std::sync::Arc;
+
+impl Client {
+    /// See [`Reader::update_network`].
+    pub async fn update_network(&self) -> Result<Arc<Network>, ReadError> {
+        Reader::new(self.clone()).update_network().await
+    }
+}
+
+impl Reader {
+    /// Follows the amendments until a quorum answers in one epoch, and returns the network of that
+    /// epoch. No certificate of a later one existed when this call began.
+    pub async fn update_network(&self) -> Result<Arc<Network>, ReadError> {
+        let confirm_epoch = |attempt| async move {
+            let mut poll = Poll::new_broadcast(self, Request::GetStatus, attempt);
+            for answer_count in 0..poll.network().thresholds().quorum() {
+                if poll.receive_answer().await.is_none() {
+                    return Err(poll.describe_missing_quorum(answer_count));
+                }
+            }
+            Ok(poll.network().clone())
+        };
+        retry_read(self.client.timeout, confirm_epoch).await
+    }
+
+    /// Verifies a certificate from outside, such as a file. For an unknown epoch it first calls
+    /// [`Self::update_network`], so [`CertificateError::UnknownEpoch`] proves the certificate invalid.
+    pub async fn verify_certificate(
+        &self,
+        certificate: Certificate,
+    ) -> Result<Result<Verified<Certificate>, CertificateError>, ReadError> {
+        if certificate.epoch > self.client.network.epoch() {
+            self.update_network().await?;
+        }
+        Ok((self.run_compute_job(|network| certificate.verify(network))).await)
+    }
+}
