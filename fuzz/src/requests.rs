@@ -4,6 +4,7 @@ use crate::disk_fixture::{open_store, reset_disk};
 use crate::fixture::{CHANNEL_BINDING, FIXTURE, START, VALIDATOR, decode_canonical};
 use certda_core::*;
 use certda_store::Store;
+use std::num::NonZeroU64;
 use std::sync::LazyLock;
 
 static STORE: LazyLock<Store> = LazyLock::new(|| open_store(&reset_disk()).unwrap().store);
@@ -22,6 +23,12 @@ pub fn check_input(input: &[u8]) {
         }
         Some(Request::Complete(completion)) => {
             check_proposal(completion.timestamp, completion.proposal)
+        }
+        Some(Request::SubmitDelegation { delegation, .. }) => {
+            let is_valid = delegation
+                .verify(FIXTURE.grant.app_id, network.id())
+                .is_ok();
+            assert_eq!(is_valid, *delegation == create_delegation());
         }
         Some(Request::PromiseRound(round)) => {
             let round = Some(round);
@@ -72,6 +79,16 @@ pub fn check_input(input: &[u8]) {
         }
         _ => {}
     }
+}
+
+fn create_delegation() -> Delegation {
+    let writer_key = Ed25519SecretKey::from_seed([9; 32]).public_key();
+    Delegation::sign(
+        &FIXTURE.app_key,
+        FIXTURE.network.id(),
+        NonZeroU64::MIN,
+        writer_key,
+    )
 }
 
 /// A head and one vote above it.
@@ -137,7 +154,19 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
             hash_hint: None,
         }
     };
+    let (grant, delegation) = (FIXTURE.grant.clone(), Box::new(create_delegation()));
+    // The app's key has signed this, so the delegation makes it invalid.
+    let mut delegated_header = FIXTURE.blocks[2].signed_header;
+    delegated_header.signature.delegation = Some(*delegation);
     let requests = [
+        authenticate(Principal::Writer(grant.clone(), delegation.clone())),
+        Request::Propose(create_proposal(ProposalBody::State(
+            delegated_header.into(),
+        ))),
+        Request::SubmitDelegation {
+            grant: Box::new(grant),
+            delegation,
+        },
         authenticate(Principal::App(FIXTURE.grant.clone())),
         authenticate(Principal::Validator(VALIDATOR)),
         Request::Propose(create_proposal(ProposalBody::Blob(

@@ -53,6 +53,8 @@ pub enum KeyRole {
     App,
     /// Signs votes, and identifies a validator on its connections.
     Validator,
+    /// Signs an app's blobs and headers in place of its own key, under a delegation.
+    Writer,
 }
 
 impl std::fmt::Display for KeyRole {
@@ -87,8 +89,8 @@ pub const APP_TOKEN_FILE: &str = "gateway.token";
 /// The text of the [`APP_TOKEN_FILE`] of an app without a token.
 pub const NO_TOKEN: &str = "none";
 
-/// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's key
-/// gets an [`APP_TOKEN_FILE`] beside it, unless there is one.
+/// Generates a seed and writes it durably with mode 0600. Never overwrites a file. An app's or
+/// a writer's key gets an [`APP_TOKEN_FILE`] beside it, unless there is one.
 pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError> {
     let seed = get_system_environment().generate_seed();
     let secret_seed = hex::encode(seed);
@@ -96,7 +98,9 @@ pub fn create_key_file(path: &Path, role: KeyRole) -> Result<[u8; 32], FileError
     write_temporary_file(path, text.as_bytes(), SECRET_FILE_MODE)
         .and_then(|file| Ok(file.persist_noclobber(path)?))
         .and_then(|_| match role {
-            KeyRole::App => create_token_file(&path.with_file_name(APP_TOKEN_FILE)),
+            KeyRole::App | KeyRole::Writer => {
+                create_token_file(&path.with_file_name(APP_TOKEN_FILE))
+            }
             _ => Ok(()),
         })
         .and_then(|()| sync_parent_directory(path))
@@ -220,12 +224,18 @@ fn write_temporary_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<Name
     Ok(file)
 }
 
-fn format_versioned_file(path: &Path, content: impl Serialize) -> Result<String, FileError> {
+pub(crate) fn format_versioned_file(
+    path: &Path,
+    content: impl Serialize,
+) -> Result<String, FileError> {
     let version = FILE_VERSION;
     toml::to_string(&Versioned { version, content }).map_err(|error| FileError::new(path, error))
 }
 
-fn read_versioned_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
+pub(crate) fn read_versioned_file<T: DeserializeOwned>(
+    path: &Path,
+    kind: &str,
+) -> Result<T, FileError> {
     let text = read_text_file(path)?;
     let describe_error = |cause| FileError::new(path, format!("not a {kind} file: {cause}"));
     let Versioned::<toml::Table> { version, content } =

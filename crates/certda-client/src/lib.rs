@@ -11,6 +11,7 @@ mod network_cache;
 mod old_certificates;
 mod reader;
 mod writer;
+mod writer_key_files;
 
 pub use audit::*;
 pub use certda_core as core;
@@ -20,6 +21,7 @@ pub use files::*;
 pub use network_cache::NetworkCache;
 pub use reader::*;
 pub use writer::*;
+pub use writer_key_files::*;
 
 /// Compiles the examples of the SDK reference.
 #[cfg(doctest)]

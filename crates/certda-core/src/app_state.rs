@@ -1,9 +1,10 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, AttestedHeaders, Certificate, Debt, EquivocationProof, Intent, Intents,
-    LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, Refusal, RoundPromise,
-    StateHeader, StateProposal, StateRenewal, Timestamp, UnresolvedVotes, ValidatorIndex, Verified,
+    AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof, Intent,
+    Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, Refusal,
+    RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp, UnresolvedVotes,
+    ValidatorIndex, Verified, WriterSignature,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::borrow::BorrowMut;
@@ -17,10 +18,12 @@ pub struct AppState {
     /// The state certificate with the highest sequence.
     pub head: Option<Certificate>,
     pub locks: Locks,
-    /// The first equivocation seen.
+    /// The first equivocation seen of the key in force.
     pub equivocation: Option<EquivocationProof>,
     /// From format versions 2 and 3. Only headers signed later get a vote.
     pub fence: Option<Timestamp>,
+    /// The highest one, which is at least that of every lock, round and intent.
+    pub delegation: Option<Delegation>,
     /// Never sent. The store encodes it after the other fields.
     #[borsh(skip)]
     pub unresolved: UnresolvedVotes,
@@ -59,6 +62,7 @@ impl AppState {
         locks: Locks::EMPTY,
         equivocation: None,
         fence: None,
+        delegation: None,
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
         debt: None,
@@ -101,14 +105,32 @@ impl AppState {
         (sequence.checked_sub(self.next_sequence())).is_some_and(|offset| offset < LOCK_WINDOW)
     }
 
-    /// Whether the app's key may start nothing new (S19). This is the only test of that.
-    pub fn is_key_ended(&self) -> bool {
+    /// That of the key in force.
+    pub fn get_key_rank(&self) -> KeyRank {
+        KeyRank::from_delegation(self.delegation.as_ref())
+    }
+
+    /// Whether the admin has ended all of the app's keys (S19).
+    fn is_revoked(&self) -> bool {
         self.grant.as_ref().is_some_and(AppGrant::is_revocation)
     }
 
-    /// Refuses a request of the app itself if its key is ended.
-    pub fn check_key(&self) -> Result<(), Refusal> {
-        (!self.is_key_ended()).then_some(()).ok_or(Refusal::Revoked)
+    /// Refuses a request of the key with `rank` if that may start nothing new (S19, S22). This is the
+    /// only test of that.
+    pub fn check_key(&self, rank: KeyRank) -> Result<(), Refusal> {
+        if self.is_revoked() {
+            return Err(Refusal::Revoked);
+        }
+        rank.check_against(self.get_key_rank())
+    }
+
+    pub fn is_key_ended(&self, rank: KeyRank) -> bool {
+        self.check_key(rank).is_err()
+    }
+
+    /// [`Self::is_key_ended`] for the key of a proposal. An unsigned one counts as the key's in force.
+    pub fn is_signer_ended(&self, signature: Option<&WriterSignature>) -> bool {
+        self.is_key_ended(signature.map_or(self.get_key_rank(), WriterSignature::get_key_rank))
     }
 
     /// The latest timestamp with which this validator has voted for `header`, or stores it as its
@@ -124,9 +146,9 @@ impl AppState {
 
     /// The headers of an ended key's adopted binding locks, which a liar may have supplied (S21).
     pub fn list_omissible_locks(&self) -> Vec<StateHeader> {
-        let locks = self.is_key_ended().then(|| self.locks.iter());
-        (locks.into_iter().flatten())
+        (self.locks.iter())
             .filter(|lock| lock.kind == LockKind::Loss)
+            .filter(|lock| self.is_key_ended(lock.proposal.get_key_rank()))
             .map(|lock| *lock.header())
             .collect()
     }
@@ -142,7 +164,7 @@ impl AppState {
 
     /// Whether [`Self::apply_record`] would add `lock`, or strengthen the one on its header.
     pub fn is_new_lock(&self, lock: &Lock) -> bool {
-        if lock.kind == LockKind::Restart && self.is_key_ended() {
+        if lock.kind == LockKind::Restart && self.is_key_ended(lock.proposal.get_key_rank()) {
             return false;
         }
         self.is_in_window(lock.header().sequence) && self.locks.is_new_lock(lock)
@@ -258,6 +280,16 @@ impl AppState {
             .is_none_or(|current| current.compare_rank(grant).is_lt())
     }
 
+    /// Whether [`Self::apply_record`] would replace the delegation.
+    pub fn is_new_delegation(&self, delegation: &Delegation) -> bool {
+        self.get_key_rank() < KeyRank::from_delegation(Some(delegation))
+    }
+
+    /// Whether [`Self::apply_record`] would keep `proof`. A replaced key can sign one at any time.
+    pub fn is_new_equivocation(&self, proof: &EquivocationProof) -> bool {
+        self.equivocation.is_none() && proof.get_key_rank() >= Some(self.get_key_rank())
+    }
+
     /// Whether `certificate` holds a vote of `validator` that this state has no record of, which
     /// proves that the validator lost locks.
     pub fn is_unrecorded_vote(
@@ -274,17 +306,25 @@ impl AppState {
     pub fn find_equivocation(&self, proposal: &StateProposal) -> Option<EquivocationProof> {
         let rivals = self.locks.list_rivals(proposal.header());
         rivals
-            .filter(|_| self.equivocation.is_none() && !proposal.is_replacement())
+            .filter(|_| !proposal.is_replacement())
             .filter(|rival| !rival.proposal.is_replacement())
             .map(|rival| EquivocationProof {
                 first: rival.proposal.signed_header,
                 second: proposal.signed_header,
             })
-            .find(EquivocationProof::is_fork_attempt)
+            .find(|proof| proof.is_fork_attempt() && self.is_new_equivocation(proof))
     }
 
     /// Applies a verified record of this app. Idempotent, so a log may be replayed twice.
     pub fn apply_record(&mut self, record: &Record) {
+        if let Some(delegation) =
+            (record.get_delegation()).filter(|own| self.is_new_delegation(own))
+        {
+            self.delegation = Some(*delegation);
+            let key_rank = Some(self.get_key_rank());
+            (self.equivocation).take_if(|proof| proof.get_key_rank() < key_rank);
+            self.remove_ended_restart_locks();
+        }
         match record {
             Record::Lock(lock) => self.apply_lock(lock.clone()),
             Record::LockV1(signed_header) => self.apply_lock(Lock {
@@ -293,7 +333,9 @@ impl AppState {
             }),
             Record::Certificate(certificate) => self.apply_certificate(certificate),
             Record::Grant(grant) if self.is_new_grant(grant) => self.apply_grant(grant),
-            Record::Equivocation(proof) => self.equivocation = self.equivocation.or(Some(*proof)),
+            Record::Equivocation(proof) if self.is_new_equivocation(proof) => {
+                self.equivocation = Some(*proof);
+            }
             Record::Fence { timestamp, .. } => {
                 self.fence = self.fence.max(Some(*timestamp));
             }
@@ -322,12 +364,18 @@ impl AppState {
         }
     }
 
-    /// A restarting validator may hear a liar before it learns of the revocation.
     fn apply_grant(&mut self, grant: &AppGrant) {
         self.grant = Some(grant.clone());
-        if self.is_key_ended() {
-            self.locks.remove_locks(|lock| !lock.is_binding());
-        }
+        self.remove_ended_restart_locks();
+    }
+
+    /// A restarting validator may hear a liar before it learns that a key has ended.
+    fn remove_ended_restart_locks(&mut self) {
+        let mut locks = std::mem::take(&mut self.locks);
+        locks.remove_locks(|lock| {
+            !lock.is_binding() && self.is_key_ended(lock.proposal.get_key_rank())
+        });
+        self.locks = locks;
     }
 
     fn apply_lock(&mut self, lock: Lock) {

@@ -4,17 +4,18 @@
 //! certificate ends. So a validator that already votes compares summaries in its full pass (S9), and
 //! downloads only the states that it has not overtaken.
 
-use crate::{AppId, AppState, BootId, List, RoundNonce, WriterRound};
+use crate::{AppId, AppState, BootId, KeyRank, List, RoundNonce, WriterRound};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The number and the nonce of a [`WriterRound`], which order the rounds of one app.
-pub type RoundRank = (u64, RoundNonce);
+/// The key, the number and the nonce of a [`WriterRound`], which order the rounds of one app.
+pub type RoundRank = (KeyRank, u64, RoundNonce);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AppSummary {
     /// The highest sequence of the head, the locks and the confirmed intents.
     pub last_sequence: Option<u64>,
     pub grant_serial_number: Option<u64>,
+    pub key_rank: KeyRank,
     pub round: Option<RoundRank>,
     pub mark_round: Option<RoundRank>,
     pub has_equivocation: bool,
@@ -30,7 +31,7 @@ pub struct AppSummariesPage {
 }
 
 fn get_round_rank(round: WriterRound) -> RoundRank {
-    (round.number, round.nonce)
+    (round.get_key_rank(), round.number, round.nonce)
 }
 
 impl AppSummary {
@@ -42,6 +43,7 @@ impl AppSummary {
         Self {
             last_sequence: headers.map(|header| header.sequence).max(),
             grant_serial_number: state.grant.as_ref().map(|grant| grant.serial_number),
+            key_rank: state.get_key_rank(),
             round: state.intents.round.map(get_round_rank),
             mark_round: (state.intents.mark).map(|mark| get_round_rank(mark.round)),
             has_equivocation: state.equivocation.is_some(),
@@ -53,6 +55,7 @@ impl AppSummary {
         let own_summary = Self::from_state(own);
         self.last_sequence <= own.head_header().map(|header| header.sequence)
             && self.grant_serial_number <= own_summary.grant_serial_number
+            && self.key_rank <= own_summary.key_rank
             && self.round <= own_summary.round
             && self.mark_round <= own_summary.mark_round
             && (own_summary.has_equivocation || !self.has_equivocation)

@@ -2,8 +2,8 @@
 
 use crate::{
     BlobId, Certificate, CertificateError, CodecError, DecodeError, Epoch, EquivocationProof,
-    EquivocationProofError, HexError, InvalidEncodingProof, Network, NetworkId, RangeProof,
-    RangeProofError, Verified, VerifiedRange, decode, encode, parse_hex,
+    EquivocationProofError, HexError, InvalidEncodingProof, KeyRank, Network, NetworkId,
+    RangeProof, RangeProofError, Verified, VerifiedRange, decode, encode, parse_hex,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io::Read;
@@ -12,11 +12,12 @@ use std::io::Read;
 const MAGIC: [u8; 6] = *b"certda";
 /// Has no epoch, and is written whenever that is 0, so that released verifiers read the file.
 const FIRST_FORMAT_VERSION: u8 = 1;
-/// For a certificate of a later epoch, and only for that: each artifact has one encoding.
+/// For a certificate of a later epoch or a writer key's signature, and only for those: each artifact has one encoding.
 const FORMAT_VERSION: u8 = 2;
 
 /// The variant's index is the file's kind byte.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "one is decoded for each file")]
 pub enum Artifact {
     Certificate(Certificate),
     InvalidEncodingProof(InvalidEncodingProof),
@@ -25,6 +26,7 @@ pub enum Artifact {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "one is decoded for each file")]
 pub enum VerifiedArtifact {
     Certificate(Verified<Certificate>),
     InvalidEncodingProof(BlobId, Verified<InvalidEncodingProof>),
@@ -108,6 +110,11 @@ impl Artifact {
     }
 
     fn get_format_version(&self) -> u8 {
+        if let Self::EquivocationProof(proof) = self
+            && proof.get_key_rank() != Some(KeyRank::APP_KEY)
+        {
+            return FORMAT_VERSION;
+        }
         match self.get_epoch() {
             None | Some(Epoch::FIRST) => FIRST_FORMAT_VERSION,
             Some(_) => FORMAT_VERSION,

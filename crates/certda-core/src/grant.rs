@@ -1,8 +1,8 @@
 //! Admission of apps, and proof of identity on a connection.
 
 use crate::{
-    AppId, Ed25519SecretKey, Ed25519Signature, Network, NetworkId, Refusal, ValidatorIndex, encode,
-    hash_with_domain,
+    AppId, AppSigner, Delegation, Ed25519SecretKey, Ed25519Signature, KeyRank, Network, NetworkId,
+    Refusal, ValidatorIndex, WriterKey, encode, encode_into, hash_with_domain,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Ordering;
@@ -140,6 +140,37 @@ pub type ChannelBinding = [u8; 32];
 pub enum Principal {
     App(AppGrant),
     Validator(ValidatorIndex),
+    /// The app of the grant, by its writer key.
+    Writer(AppGrant, Box<Delegation>),
+}
+
+impl Principal {
+    /// `None` for a validator.
+    pub fn get_app_id(&self) -> Option<AppId> {
+        match self {
+            Self::App(grant) | Self::Writer(grant, _) => Some(grant.app_id),
+            Self::Validator(_) => None,
+        }
+    }
+
+    pub fn get_delegation(&self) -> Option<&Delegation> {
+        match self {
+            Self::Writer(_, delegation) => Some(delegation),
+            Self::App(_) | Self::Validator(_) => None,
+        }
+    }
+
+    pub fn get_key_rank(&self) -> KeyRank {
+        KeyRank::from_delegation(self.get_delegation())
+    }
+
+    fn encode_message(&self, network_id: NetworkId, binding: &ChannelBinding) -> Vec<u8> {
+        let mut message = encode(&("certda/v1/authentication", network_id, binding));
+        if let Some(delegation) = self.get_delegation() {
+            encode_into(&delegation.serial_number, &mut message);
+        }
+        message
+    }
 }
 
 /// A principal with its secret key.
@@ -150,12 +181,21 @@ pub struct Credential {
 }
 
 impl Credential {
+    pub fn from_writer_key(key: &WriterKey, grant: AppGrant) -> Self {
+        let principal = match key.get_delegation() {
+            Some(delegation) => Principal::Writer(grant, Box::new(*delegation)),
+            None => Principal::App(grant),
+        };
+        let key = key.get_secret_key().clone();
+        Self { principal, key }
+    }
+
     pub fn authenticate(&self, network_id: NetworkId, binding: &ChannelBinding) -> Authentication {
         Authentication {
             principal: self.principal.clone(),
             signature: self
                 .key
-                .sign(&encode_authentication_message(network_id, binding)),
+                .sign(&self.principal.encode_message(network_id, binding)),
         }
     }
 }
@@ -168,25 +208,28 @@ pub struct Authentication {
 }
 
 impl Authentication {
-    /// Checks the proof of the key. An app's grant is checked by [`AppGrant::verify`].
+    /// Checks the proof of the key, and its delegation. An app's grant is checked by [`AppGrant::verify`].
     pub fn verify(&self, network: &Network, binding: &ChannelBinding) -> Result<(), Refusal> {
         let key = match &self.principal {
             // Anyone can forge the grant.
-            Principal::App(_) if network.admin_key().check_order().is_err() => None,
+            Principal::App(_) | Principal::Writer(..)
+                if network.admin_key().check_order().is_err() =>
+            {
+                None
+            }
             Principal::App(grant) => Some(grant.app_id.public_key()),
+            Principal::Writer(grant, delegation) => (delegation.verify(grant.app_id, network.id()))
+                .ok()
+                .map(|()| delegation.writer_key),
             Principal::Validator(index) => network
                 .validators()
                 .get(index.to_usize())
                 .map(|validator| validator.identity_key),
         };
-        let message = encode_authentication_message(network.id(), binding);
+        let message = self.principal.encode_message(network.id(), binding);
         key.filter(|key| key.check_order().is_ok())
             .filter(|key| key.is_valid_signature(&message, &self.signature))
             .map(drop)
             .ok_or(Refusal::InvalidAuthentication)
     }
-}
-
-fn encode_authentication_message(network_id: NetworkId, binding: &ChannelBinding) -> Vec<u8> {
-    encode(&("certda/v1/authentication", network_id, binding))
 }

@@ -9,8 +9,8 @@
 
 use crate::encoding::deserialize_list;
 use crate::{
-    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, LOCK_WINDOW, Locks,
-    Mark, NetworkId, StateHeader, StateRoot, StoredDenials, SubjectHash, Thresholds, Timestamp,
+    AppGrant, AppId, AppSigner, BlobId, Certificate, Ed25519Signature, LOCK_WINDOW, Locks, Mark,
+    NetworkId, StateHeader, StateRoot, StoredDenials, SubjectHash, Thresholds, Timestamp,
     WriterRound, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,7 +50,7 @@ pub struct Intent {
 
 impl Intent {
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         round: WriterRound,
         header: StateHeader,
@@ -62,7 +62,7 @@ impl Intent {
             kind,
             signature: Ed25519Signature::ZERO,
         };
-        intent.signature = key.sign(&intent.encode_message(network_id));
+        intent.signature = (key.get_secret_key()).sign(&intent.encode_message(network_id));
         intent
     }
 
@@ -123,7 +123,7 @@ impl Intent {
         encode(&("certda/v1/intent", network_id, fields))
     }
 
-    /// Checks the signature of the round too, unless it is `verified_round`.
+    /// Checks the signature and the delegation of the round too, unless it is `verified_round`.
     pub fn is_signed_by(
         &self,
         app_id: AppId,
@@ -133,7 +133,8 @@ impl Intent {
         let message = self.encode_message(network_id);
         self.header.app_id == app_id
             && (verified_round == Some(self.round) || self.round.is_signed_by(app_id, network_id))
-            && (app_id.public_key()).is_valid_signature(&message, &self.signature)
+            && (self.round.signature.get_public_key(app_id))
+                .is_valid_signature(&message, &self.signature)
     }
 }
 

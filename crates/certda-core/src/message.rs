@@ -4,9 +4,9 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
-    CertifiedAmendment, Codec, Completion, Epoch, Fragment, Intent, Intents, Mark, Proposal,
-    Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp, ValidatorStatus, Vote,
-    WriterRound,
+    CertifiedAmendment, Codec, Completion, Delegation, Epoch, Fragment, Intent, Intents, Mark,
+    Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp,
+    ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -164,10 +164,18 @@ pub enum Request {
     /// authentication, and is answered in any epoch.
     GetAmendments { after_epoch: Epoch },
     /// `Promises`, with the timestamp of the validator's own vote for a state, or of its promise for
-    /// a blob. It first stores `grant`, which ends the app's key. Needs a validator's authentication.
+    /// a blob. It first stores `grant` and `delegation`, one of which ends the signer's key. Needs a
+    /// validator's authentication.
     GetClaim {
         grant: Box<AppGrant>,
+        delegation: Option<Box<Delegation>>,
         subject: Box<Subject>,
+    },
+    /// `Done` once the delegation is in force and synced. `grant` admits its app, unless one is stored.
+    /// Needs no authentication.
+    SubmitDelegation {
+        grant: Box<AppGrant>,
+        delegation: Box<Delegation>,
     },
 }
 
@@ -219,7 +227,7 @@ pub enum Response {
     Receipt(Vote),
     AttestedHeaders(List<AttestedHeader>),
     UncertifiedBlobs(UncertifiedPage),
-    BlobProposal(BlobProposal),
+    BlobProposal(Box<BlobProposal>),
     RoundPromise(Box<RoundPromise>),
     /// `intents` has an item for each app of `page`.
     AppsWithIntents {

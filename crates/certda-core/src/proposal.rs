@@ -1,9 +1,9 @@
 //! An app's requests for votes.
 
 use crate::{
-    AppGrant, AppId, BlobId, Certificate, Ed25519SecretKey, Ed25519Signature, Fragment, HashHint,
-    Intent, KeyTable, Network, NetworkId, Receipts, Refusal, StateHeader, Subject, Timestamp,
-    Verified,
+    AppGrant, AppId, AppSigner, BlobId, Certificate, Fragment, HashHint, Intent, KeyRank, Network,
+    NetworkId, Receipts, Refusal, SignerTable, StateHeader, Subject, Timestamp, Verified,
+    WriterSignature,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,22 +11,30 @@ const PROPOSAL_DOMAIN: &str = "certda/v1/proposal";
 /// A domain of its own, so that a replacement is never half of an equivocation proof.
 const REPLACEMENT_DOMAIN: &str = "certda/v1/replacement";
 
+fn sign_subject(
+    key: &impl AppSigner,
+    domain: &str,
+    network_id: NetworkId,
+    (subject, timestamp): (Subject, Timestamp),
+) -> WriterSignature {
+    let serial_number = key.get_key_rank().get_serial_number();
+    let message = subject.encode_message(domain, network_id, serial_number, timestamp);
+    WriterSignature::sign(key, &message)
+}
+
 fn check_app_signature(
     domain: &str,
     network_id: NetworkId,
     (subject, timestamp): (Subject, Timestamp),
-    signature: &Ed25519Signature,
-    table: Option<&KeyTable>,
+    signature: &WriterSignature,
+    table: Option<&SignerTable>,
 ) -> Result<(), Refusal> {
-    let (app_id, message) = (
+    let (app_id, serial_number) = (
         subject.app_id(),
-        subject.encode_message(domain, network_id, 0, timestamp),
+        signature.get_key_rank().get_serial_number(),
     );
-    let is_valid = match table.filter(|table| table.key() == app_id.public_key()) {
-        Some(table) => table.is_valid_signature(&message, signature),
-        None => app_id.public_key().is_valid_signature(&message, signature),
-    };
-    is_valid
+    let message = subject.encode_message(domain, network_id, serial_number, timestamp);
+    (signature.is_valid(app_id, network_id, &message, table))
         .then_some(())
         .ok_or(Refusal::InvalidAppSignature { app_id })
 }
@@ -36,12 +44,12 @@ fn check_app_signature(
 pub struct SignedHeader {
     pub header: StateHeader,
     pub timestamp: Timestamp,
-    pub signature: Ed25519Signature,
+    pub signature: WriterSignature,
 }
 
 impl SignedHeader {
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         header: StateHeader,
         timestamp: Timestamp,
@@ -58,7 +66,7 @@ impl SignedHeader {
         &self,
         domain: &str,
         network_id: NetworkId,
-        table: Option<&KeyTable>,
+        table: Option<&SignerTable>,
     ) -> Result<(), Refusal> {
         let signed = (Subject::State(self.header), self.timestamp);
         check_app_signature(domain, network_id, signed, &self.signature, table)
@@ -105,7 +113,7 @@ impl From<SignedHeader> for StateProposal {
 
 impl StateProposal {
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         header: StateHeader,
         timestamp: Timestamp,
@@ -115,13 +123,12 @@ impl StateProposal {
             true => ProposalKind::Replacement,
             false => ProposalKind::Ordinary,
         };
-        let message =
-            Subject::State(header).encode_message(kind.get_domain(), network_id, 0, timestamp);
+        let signed = (Subject::State(header), timestamp);
         Self {
             signed_header: SignedHeader {
                 header,
                 timestamp,
-                signature: key.sign(&message),
+                signature: sign_subject(key, kind.get_domain(), network_id, signed),
             },
             kind,
         }
@@ -135,6 +142,10 @@ impl StateProposal {
         self.signed_header.timestamp
     }
 
+    pub fn get_key_rank(&self) -> KeyRank {
+        self.signed_header.signature.get_key_rank()
+    }
+
     pub fn is_replacement(&self) -> bool {
         self.kind != ProposalKind::Ordinary
     }
@@ -143,11 +154,11 @@ impl StateProposal {
         self.verify_with_table(network, None)
     }
 
-    /// [`Self::verify`], which is faster with the `table` of the app's key. Another key's is ignored.
+    /// [`Self::verify`], which is faster with the `table` of its signer. Another key's is ignored.
     pub fn verify_with_table(
         self,
         network: &Network,
-        table: Option<&KeyTable>,
+        table: Option<&SignerTable>,
     ) -> Result<Verified<Self>, Refusal> {
         (self.signed_header).check_signature(self.kind.get_domain(), network.id(), table)?;
         Ok(Verified::new_unchecked(self))
@@ -160,7 +171,7 @@ pub enum Authorization {
     /// For the blob of a proof or of a state's late completion, or a promise in a data directory of
     /// format version 1. Only the validators' own unsigned votes show it.
     Unsigned,
-    Blob(Ed25519Signature),
+    Blob(WriterSignature),
     /// A header that names the blob.
     State(Box<StateProposal>),
     /// An intent for a header that names the blob.
@@ -198,19 +209,19 @@ impl BlobProposal {
     }
 
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         blob_id: BlobId,
         timestamp: Timestamp,
     ) -> Self {
-        let app_id = key.app_id();
-        let subject = Subject::Blob { app_id, blob_id };
-        let message = subject.encode_message(PROPOSAL_DOMAIN, network_id, 0, timestamp);
+        let app_id = key.get_app_id();
+        let signed = (Subject::Blob { app_id, blob_id }, timestamp);
+        let signature = sign_subject(key, PROPOSAL_DOMAIN, network_id, signed);
         Self {
             app_id,
             blob_id,
             timestamp,
-            authorization: Authorization::Blob(key.sign(&message)),
+            authorization: Authorization::Blob(signature),
         }
     }
 
@@ -218,6 +229,16 @@ impl BlobProposal {
         Subject::Blob {
             app_id: self.app_id,
             blob_id: self.blob_id,
+        }
+    }
+
+    /// The signature, or that of the intent's round, which names the key that has signed.
+    pub fn get_signature(&self) -> Option<&WriterSignature> {
+        match &self.authorization {
+            Authorization::Unsigned => None,
+            Authorization::Blob(signature) => Some(signature),
+            Authorization::State(state) => Some(&state.signed_header.signature),
+            Authorization::Intent(intent) => Some(&intent.round.signature),
         }
     }
 
@@ -230,7 +251,7 @@ impl BlobProposal {
     pub fn verify_with_table(
         self,
         network: &Network,
-        table: Option<&KeyTable>,
+        table: Option<&SignerTable>,
     ) -> Result<Verified<Self>, Refusal> {
         match &self.authorization {
             Authorization::Blob(signature) => {
@@ -240,10 +261,15 @@ impl BlobProposal {
             Authorization::State(state) if self == Self::from(StateProposal::clone(state)) => {
                 state.clone().verify_with_table(network, table)?;
             }
-            // Only the blob and the timestamp are relied on, so the round's signature does not matter.
+            // Only the blob, the timestamp and the key are relied on, so the round's signature does not matter.
             Authorization::Intent(intent)
                 if Self::from_intent(intent).as_ref() == Some(&self)
-                    && intent.is_signed_by(self.app_id, network.id(), Some(intent.round)) => {}
+                    && intent.is_signed_by(self.app_id, network.id(), Some(intent.round)) =>
+            {
+                if let Some(delegation) = &intent.round.signature.delegation {
+                    delegation.verify(self.app_id, network.id())?;
+                }
+            }
             _ => {
                 let app_id = self.app_id;
                 return Err(Refusal::InvalidAppSignature { app_id });
@@ -262,6 +288,14 @@ pub enum ProposalBody {
 impl ProposalBody {
     pub fn is_unsigned(&self) -> bool {
         matches!(self, Self::Blob(blob) if blob.authorization == Authorization::Unsigned)
+    }
+
+    /// `None` for an unsigned vote.
+    pub fn get_signature(&self) -> Option<&WriterSignature> {
+        match self {
+            Self::Blob(blob) => blob.get_signature(),
+            Self::State(state) => Some(&state.signed_header.signature),
+        }
     }
 
     pub fn subject(&self) -> Subject {
@@ -304,6 +338,7 @@ pub struct Completion {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Ed25519SecretKey;
     use crate::key_table::tests::TEST_LOCK;
 
     #[test]
@@ -314,9 +349,9 @@ mod tests {
         let (subject, timestamp) = (Subject::Blob { app_id, blob_id }, Timestamp(0));
         let message = subject.encode_message(PROPOSAL_DOMAIN, NetworkId::ZERO, 0, timestamp);
         for table_key in [&key, &other_key] {
-            let table = KeyTable::new(table_key.public_key()).unwrap();
+            let table = SignerTable::from_app_key(table_key.app_id());
             let results = [&key, &other_key].map(|signer| {
-                let (signed, signature) = ((subject, timestamp), signer.sign(&message));
+                let (signed, signature) = ((subject, timestamp), signer.sign(&message).into());
                 check_app_signature(
                     PROPOSAL_DOMAIN,
                     NetworkId::ZERO,

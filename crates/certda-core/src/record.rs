@@ -1,9 +1,9 @@
 //! The facts that a validator writes to its log.
 
 use crate::{
-    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, EquivocationProof,
-    Fragment, Intent, Lock, Mark, SignedHeader, StateHeader, StateRenewal, Subject, Timestamp,
-    WriterRound,
+    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, Delegation,
+    EquivocationProof, Fragment, Intent, Lock, Mark, SignedHeader, StateHeader, StateRenewal,
+    Subject, Timestamp, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -55,6 +55,11 @@ pub enum Record {
     IntentOmission(Intent),
     /// Removes the adopted binding lock on this header, which stands for no certified vote (S21).
     LockOmission(StateHeader),
+    /// Ends the app's keys of a lower rank (S22).
+    Delegation {
+        app_id: AppId,
+        delegation: Delegation,
+    },
 }
 
 impl Record {
@@ -75,8 +80,23 @@ impl Record {
             Self::StateRenewal(renewal) => Some(renewal.proposal.header().app_id),
             Self::BlobVote(proposal) => Some(proposal.app_id),
             Self::Fence { app_id, .. } | Self::Debt { app_id, .. } => Some(*app_id),
+            Self::Delegation { app_id, .. } => Some(*app_id),
             Self::Settlement { subject, .. } => Some(subject.app_id()),
         }
+    }
+
+    /// The delegation that this record puts in force: its own, or that of its signature.
+    pub fn get_delegation(&self) -> Option<&Delegation> {
+        let signature = match self {
+            Self::Delegation { delegation, .. } => return Some(delegation),
+            Self::Lock(lock) => &lock.proposal.signed_header.signature,
+            Self::BlobVote(proposal) => proposal.get_signature()?,
+            Self::Round(round) => &round.signature,
+            Self::Intent(intent) => &intent.round.signature,
+            Self::Mark(mark) => &mark.round.signature,
+            _ => return None,
+        };
+        signature.delegation.as_ref()
     }
 
     /// Whether the loss of this record is a loss of locks (S10).
@@ -84,7 +104,7 @@ impl Record {
         match self {
             Self::Certificate(certificate) => certificate.subject.state_header().is_some(),
             Self::LockV1(_) | Self::Lock(_) | Self::Grant(_) | Self::Equivocation(_) => true,
-            Self::Round(_) | Self::Intent(_) | Self::Mark(_) => true,
+            Self::Round(_) | Self::Intent(_) | Self::Mark(_) | Self::Delegation { .. } => true,
             _ => false,
         }
     }

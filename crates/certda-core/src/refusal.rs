@@ -72,6 +72,8 @@ pub enum Refusal {
     },
     #[error("the network's admin has revoked the app's grant")]
     Revoked,
+    #[error("the app has replaced this key, by the delegation with serial number {serial_number}")]
+    KeyReplaced { serial_number: u64 },
 }
 
 /// In bytes. Holds the message of an I/O error with its path.
@@ -93,7 +95,7 @@ impl Refusal {
     }
 
     /// A stable name for metrics and machine-readable output.
-    pub fn reason_code(&self) -> &'static str {
+    pub const fn reason_code(&self) -> &'static str {
         match self {
             Self::MalformedRequest { .. } => "malformed_request",
             Self::FrameTooLarge { .. } => "frame_too_large",
@@ -123,6 +125,7 @@ impl Refusal {
             Self::Replaced => "replaced",
             Self::WrongEpoch { .. } => "wrong_epoch",
             Self::Revoked => "revoked",
+            Self::KeyReplaced { .. } => "key_replaced",
         }
     }
 }

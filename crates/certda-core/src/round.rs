@@ -1,47 +1,81 @@
 //! Rounds and marks: the order of an app's writers, and the end of a takeover (S18).
 
-use crate::{AppId, Ed25519SecretKey, Ed25519Signature, NetworkId, encode};
+use crate::{
+    AppId, AppSigner, Delegation, Ed25519Signature, KeyRank, NetworkId, WriterSignature, encode,
+    encode_into,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::Ordering;
 
 /// Distinguishes two writers that take the same round number.
 pub type RoundNonce = (u64, [u8; 16]);
 
-/// One writer's turn. The rounds of an app are ordered by their fields.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+/// One writer's turn. The rounds of an app are ordered by their [`KeyRank`], and then by their fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct WriterRound {
     pub app_id: AppId,
     pub number: u64,
     pub nonce: RoundNonce,
-    pub signature: Ed25519Signature,
+    /// Its key also signs the round's intents and its mark.
+    pub signature: WriterSignature,
+}
+
+impl Ord for WriterRound {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.app_id.cmp(&other.app_id))
+            .then_with(|| self.get_key_rank().cmp(&other.get_key_rank()))
+            .then_with(|| (self.number, self.nonce).cmp(&(other.number, other.nonce)))
+            .then_with(|| self.signature.cmp(&other.signature))
+    }
+}
+
+impl PartialOrd for WriterRound {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Covers the whole delegation. With a second signature of that, a liar could otherwise derive a
+/// higher round from each of the writer's own.
+fn encode_round_message(
+    network_id: NetworkId,
+    fields: (AppId, u64, RoundNonce),
+    delegation: Option<&Delegation>,
+) -> Vec<u8> {
+    let mut message = encode(&("certda/v1/round", network_id, fields));
+    if let Some(delegation) = delegation {
+        encode_into(delegation, &mut message);
+    }
+    message
 }
 
 impl WriterRound {
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         number: u64,
         nonce: RoundNonce,
     ) -> Self {
-        let mut round = Self {
-            app_id: key.app_id(),
+        let app_id = key.get_app_id();
+        let message =
+            encode_round_message(network_id, (app_id, number, nonce), key.get_delegation());
+        Self {
+            app_id,
             number,
             nonce,
-            signature: Ed25519Signature::ZERO,
-        };
-        round.signature = key.sign(&round.encode_message(network_id));
-        round
+            signature: WriterSignature::sign(key, &message),
+        }
     }
 
-    fn encode_message(&self, network_id: NetworkId) -> Vec<u8> {
-        let fields = (self.app_id, self.number, self.nonce);
-        encode(&("certda/v1/round", network_id, fields))
+    pub fn get_key_rank(&self) -> KeyRank {
+        self.signature.get_key_rank()
     }
 
+    /// Checks the delegation too.
     pub fn is_signed_by(&self, app_id: AppId, network_id: NetworkId) -> bool {
-        let message = self.encode_message(network_id);
-        self.app_id == app_id && (app_id.public_key()).is_valid_signature(&message, &self.signature)
+        let fields = (self.app_id, self.number, self.nonce);
+        let message = encode_round_message(network_id, fields, self.signature.delegation.as_ref());
+        self.app_id == app_id && (self.signature).is_valid(app_id, network_id, &message, None)
     }
 }
 
@@ -58,7 +92,7 @@ pub struct Mark {
 
 impl Mark {
     pub fn sign(
-        key: &Ed25519SecretKey,
+        key: &impl AppSigner,
         network_id: NetworkId,
         round: WriterRound,
         next_sequence: u64,
@@ -70,7 +104,7 @@ impl Mark {
             replacement_end,
             signature: Ed25519Signature::ZERO,
         };
-        mark.signature = key.sign(&mark.encode_message(network_id));
+        mark.signature = (key.get_secret_key()).sign(&mark.encode_message(network_id));
         mark
     }
 
@@ -83,6 +117,7 @@ impl Mark {
     pub fn is_signed_by(&self, app_id: AppId, network_id: NetworkId) -> bool {
         let message = self.encode_message(network_id);
         self.round.is_signed_by(app_id, network_id)
-            && (app_id.public_key()).is_valid_signature(&message, &self.signature)
+            && (self.round.signature.get_public_key(app_id))
+                .is_valid_signature(&message, &self.signature)
     }
 }

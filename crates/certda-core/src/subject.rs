@@ -142,7 +142,7 @@ impl Subject {
         SubjectHash(hash_with_domain("certda/v1/subject", self))
     }
 
-    /// `signer_number` is the epoch in a vote, and 0 in an app's proposal.
+    /// `signer_number` is the epoch in a vote, and the serial number of the delegation, or 0, in an app's proposal.
     pub(crate) fn encode_message(
         &self,
         domain: &str,

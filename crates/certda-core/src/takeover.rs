@@ -230,10 +230,16 @@ impl Promises {
         promising.count() >= self.thresholds.loss_threshold() && !self.may_be_certified(header)
     }
 
-    /// For the round's mark. `has_lost_header` is whether the writer drops one that [`Self::is_lost`].
-    pub fn compute_replacement_end(&self, next_sequence: u64, has_lost_header: bool) -> u64 {
+    /// For the mark of `round`. `has_lost_header` is whether the writer drops one that [`Self::is_lost`].
+    /// An earlier key may have signed anything, including an end that is never reached.
+    pub fn compute_replacement_end(
+        &self,
+        round: &WriterRound,
+        next_sequence: u64,
+        has_lost_header: bool,
+    ) -> u64 {
         let new_end = next_sequence.saturating_add(LOCK_WINDOW);
-        match self.intents.mark {
+        match (self.intents.mark).filter(|mark| mark.round.get_key_rank() == round.get_key_rank()) {
             Some(mark) if !has_lost_header => mark.replacement_end,
             mark => mark.map_or(new_end, |mark| mark.replacement_end.max(new_end)),
         }

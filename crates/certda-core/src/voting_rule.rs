@@ -91,7 +91,7 @@ impl AppState {
     }
 
     fn check_round(&self, round: WriterRound) -> Result<(), Refusal> {
-        self.check_key()?;
+        self.check_key(round.get_key_rank())?;
         match (self.intents.round).filter(|promised| *promised > round) {
             Some(promised) => Err(Refusal::StaleRound {
                 promised: Box::new(promised),

@@ -38,6 +38,7 @@ pub enum Reason {
     Preempted,
     RefusedByValidators,
     Revoked,
+    KeyReplaced,
 }
 
 impl Reason {
@@ -60,7 +61,9 @@ impl Reason {
         match self {
             Self::InvalidRequest | Self::InvalidCertificate => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::ForbiddenOrigin | Self::AppNotHeld | Self::Revoked => StatusCode::FORBIDDEN,
+            Self::ForbiddenOrigin | Self::AppNotHeld | Self::Revoked | Self::KeyReplaced => {
+                StatusCode::FORBIDDEN
+            }
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -191,6 +194,7 @@ impl From<WriteError> for ApiError {
             }
             WriteError::Preempted => Reason::Preempted.with_message(error),
             WriteError::Refused { .. } => Reason::RefusedByValidators.with_message(error),
+            WriteError::KeyReplaced => Reason::KeyReplaced.with_message(error),
             WriteError::Revoked => Reason::Revoked.with_message(error),
             WriteError::Conflict { .. } => Reason::Conflict.with_message(error),
             WriteError::WrongPredecessor { .. } => Reason::WrongPredecessor.with_message(error),

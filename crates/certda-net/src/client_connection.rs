@@ -90,10 +90,7 @@ pub(crate) struct IndexedCredential {
 
 /// A new credential replaces one with the same key. `None` is the validator identity.
 pub(crate) fn get_principal_key(principal: &Principal) -> Option<AppId> {
-    match principal {
-        Principal::App(grant) => Some(grant.app_id),
-        Principal::Validator(_) => None,
-    }
+    principal.get_app_id()
 }
 
 pub(crate) struct ClientConnection {

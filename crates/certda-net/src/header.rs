@@ -2,7 +2,7 @@
 
 use crate::FrameHeader;
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{AppId, Principal, ProposalBody, Request};
+use certda_core::{AppId, ProposalBody, Request};
 
 /// What a request is for. A validator learns it before it reads the payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,11 +26,8 @@ pub enum RequestClass {
 pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
     use RequestClass::{Control, FinishWrite, Peer, Read, StartWrite};
     match request {
-        Request::Authenticate(authentication) => match &authentication.principal {
-            Principal::App(grant) => (Control, Some(grant.app_id)),
-            Principal::Validator(_) => (Control, None),
-        },
-        Request::SubmitGrant(_) => (Control, None),
+        Request::Authenticate(authentication) => (Control, authentication.principal.get_app_id()),
+        Request::SubmitGrant(_) | Request::SubmitDelegation { .. } => (Control, None),
         Request::PromiseRound(round) => (Control, Some(round.app_id)),
         Request::AcceptMark { mark, .. } => (Control, Some(mark.round.app_id)),
         Request::Prepare { intent, .. } => (StartWrite, Some(intent.header.app_id)),

@@ -4,23 +4,23 @@
 //! reference never misses. The substitution is on bytes, so it is lossless for any payload.
 
 use crate::AppIndex;
+use certda_core::{DELEGATION_BYTES, DELEGATION_MARKER};
 use std::borrow::Cow;
-use std::ops::Range;
 
 /// The tags of `Prepare` and `ConfirmIntent`, which a round and a header follow.
 const INTENT_TAGS: [u8; 2] = [28, 29];
 const ROUND_BYTES: usize = 128;
-const ENTRY_BYTES: usize = ROUND_BYTES + 136;
+const HEADER_BYTES: usize = 136;
 /// Apps whose indexes are congruent modulo this share an entry.
 const ENTRY_COUNT: usize = 64;
 /// A larger payload omits nothing, since both ends would have to copy its fragment.
 const MAX_PAYLOAD_BYTES: usize = 1024;
 
-/// A payload that starts with `marker` lacks `range` of the entry at `offset`.
+/// A payload that starts with `marker` lacks `select_bytes` of the entry at `offset`.
 struct Omission {
     marker: u8,
     offset: usize,
-    range: Range<usize>,
+    select_bytes: fn(&[u8]) -> &[u8],
 }
 
 /// The longest comes first.
@@ -28,21 +28,22 @@ const OMISSIONS: [Omission; 3] = [
     Omission {
         marker: 255,
         offset: 1,
-        range: 0..ENTRY_BYTES,
+        select_bytes: |entry| entry,
     },
     Omission {
         marker: 254,
         offset: 2,
-        range: ROUND_BYTES..ENTRY_BYTES,
+        select_bytes: |entry| &entry[entry.len() - HEADER_BYTES..],
     },
     Omission {
         marker: 253,
         offset: 1,
-        range: 0..ROUND_BYTES,
+        select_bytes: |entry| &entry[..entry.len() - HEADER_BYTES],
     },
 ];
 
-type Entry = [u8; ENTRY_BYTES];
+/// A round and a header.
+type Entry = [u8];
 
 /// The start of each app's last intent on one connection.
 #[derive(Default)]
@@ -58,15 +59,15 @@ impl IntentCache {
             .get_entry(app_index)
             .filter(|_| payload.len() <= MAX_PAYLOAD_BYTES);
         let omission = entry.and_then(|entry| {
-            OMISSIONS.iter().find(|own| {
-                (payload.get(own.offset..))
-                    .is_some_and(|rest| rest.starts_with(&entry[own.range.clone()]))
+            OMISSIONS.iter().find_map(|own| {
+                let omitted = (own.select_bytes)(entry);
+                (payload.get(own.offset..)?.starts_with(omitted)).then_some((own, omitted.len()))
             })
         });
         self.record_payload(app_index, payload);
-        if let Some(omission) = omission {
+        if let Some((omission, length)) = omission {
             let end = start + omission.offset;
-            frame.drain(end + 1..end + omission.range.len());
+            frame.drain(end + 1..end + length);
             frame.copy_within(start..end, start + 1);
             frame[start] = omission.marker;
         }
@@ -82,7 +83,7 @@ impl IntentCache {
         let expanded = payload.split_first().and_then(|(marker, rest)| {
             let omission = OMISSIONS.iter().find(|own| own.marker == *marker)?;
             let (prefix, suffix) = rest.split_at_checked(omission.offset)?;
-            let omitted = &self.get_entry(app_index)?[omission.range.clone()];
+            let omitted = (omission.select_bytes)(self.get_entry(app_index)?);
             (payload.len() <= MAX_PAYLOAD_BYTES).then(|| [prefix, omitted, suffix].concat())
         });
         let payload = expanded.map_or(payload, Cow::Owned);
@@ -97,11 +98,16 @@ impl IntentCache {
     fn record_payload(&mut self, app_index: AppIndex, payload: &[u8]) {
         if let Some((tag, rest)) = payload.split_first()
             && INTENT_TAGS.contains(tag)
-            && let Some(bytes) = rest.first_chunk()
+            && let Some(round) = rest.get(..ROUND_BYTES)
+            && let extra_bytes = DELEGATION_BYTES * usize::from(round.ends_with(&DELEGATION_MARKER))
+            && let Some(bytes) = rest.get(..ROUND_BYTES + extra_bytes + HEADER_BYTES)
         {
             let index = usize::from(app_index.0) % ENTRY_COUNT;
             (self.entries).resize(self.entries.len().max(index + 1), None);
-            **self.entries[index].get_or_insert_with(|| Box::new(*bytes)) = *bytes;
+            match &mut self.entries[index] {
+                Some(entry) if entry.len() == bytes.len() => entry.copy_from_slice(bytes),
+                entry => *entry = Some(bytes.into()),
+            }
         }
     }
 }
@@ -112,6 +118,11 @@ mod tests {
 
     fn create_intent(tag: u8, round: u8, header: u8) -> Vec<u8> {
         [&[tag][..], &[round; 128], &[header; 136], &[9; 74]].concat()
+    }
+
+    fn create_delegated_intent(tag: u8, header: u8) -> Vec<u8> {
+        let round = [&[1; 104][..], &DELEGATION_MARKER, &[2; DELEGATION_BYTES]].concat();
+        [&[tag][..], &round, &[header; 136], &[9; 74]].concat()
     }
 
     fn create_proposal(header: u8) -> Vec<u8> {
@@ -135,6 +146,12 @@ mod tests {
             (1, create_proposal(5), 135),
             (65, create_intent(28, 6, 7), 0),
             (1, create_proposal(5), 0),
+            (2, create_proposal(4), 135),
+            (2, create_delegated_intent(28, 8), 0),
+            (2, create_delegated_intent(29, 8), 391),
+            (2, create_proposal(8), 135),
+            (2, create_delegated_intent(28, 9), 255),
+            (2, create_intent(28, 3, 4), 0),
             (2, create_proposal(4), 135),
             (2, vec![29], 0),
             (2, Vec::new(), 0),

@@ -7,6 +7,7 @@
 mod accounts;
 mod admission;
 mod answers;
+mod app_keys;
 mod app_states;
 mod app_summaries;
 mod app_usage;
@@ -17,6 +18,7 @@ mod certificates;
 mod clock_monitor;
 mod completion;
 mod config;
+mod delegations;
 mod deletion_limit;
 mod disk_monitor;
 mod expiry;

@@ -1,8 +1,8 @@
 //! Removes an ended key's adopted binding locks that stand for no certified vote (S21).
 //!
 //! A recovery adopts every signed header that a peer reports, so a liar can plant what a thief
-//! signed after the revocation. Readers would report it as pending, and the app would have to
-//! finish it after its next grant.
+//! signed after its end. Readers would report it as pending, and the app would have to
+//! finish it.
 
 use crate::validator::Validator;
 use certda_core::{

@@ -109,7 +109,7 @@ impl Validator {
                     .head
                     .as_ref()
                     .is_some_and(|head| own.is_new_head(head))
-                    || !list_new_records(own, state, kind).is_empty()
+                    || !list_new_records(*app_id, own, state, kind).is_empty()
             })
         });
         drop(own_apps);
@@ -138,7 +138,7 @@ impl Validator {
             let own_apps = self.log.lock_apps();
             for (app_id, state) in apps {
                 let own = own_apps.get_state(*app_id);
-                let added = list_new_records(own, state, kind);
+                let added = list_new_records(*app_id, own, state, kind);
                 // Only admitted apps count, which bounds the length of an answer.
                 let is_admitted = own_apps.find_state(*app_id).is_some() || state.grant.is_some();
                 if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
@@ -174,6 +174,9 @@ fn verify_app_records(
         is_honest = is_honest
             && match record {
                 Record::Grant(grant) => grant.verify(network).is_ok(),
+                Record::Delegation { app_id, delegation } => {
+                    delegation.verify(*app_id, network.id()).is_ok()
+                }
                 Record::Lock(lock) => lock.proposal.clone().verify(network).is_ok(),
                 Record::Equivocation(proof) => proof.verify(network.id()).is_ok(),
                 Record::Round(round) => {
@@ -193,22 +196,29 @@ fn verify_app_records(
     is_honest.then_some(records)
 }
 
-/// The unverified grant, locks, intents and equivocation proof that `reported` adds to `own`.
+/// The unverified grant, delegation, locks, intents and equivocation proof that `reported` adds to `own`.
 /// A prepared intent without its fragment helps no takeover, so it is adopted only after a loss.
-fn list_new_records(own: &AppState, reported: &AppState, kind: LockKind) -> Vec<Record> {
+fn list_new_records(
+    app_id: AppId,
+    own: &AppState,
+    reported: &AppState,
+    kind: LockKind,
+) -> Vec<Record> {
     let grant = reported
         .grant
         .iter()
         .filter(|grant| own.is_new_grant(grant));
+    let delegation = (reported.delegation).filter(|delegation| own.is_new_delegation(delegation));
     let locks = own.list_adoptable_locks(&reported.locks, kind);
     let equivocation = (reported.equivocation)
-        .filter(|proof| own.equivocation.is_none() && proof.is_fork_attempt());
+        .filter(|proof| own.is_new_equivocation(proof) && proof.is_fork_attempt());
     let intent_records = own.list_intent_records(&reported.intents);
     let is_adoptable = |record: &Record| match record {
         Record::Intent(intent) => kind != LockKind::Restart || intent.is_confirmed(),
         _ => true,
     };
     (grant.cloned().map(Record::Grant))
+        .chain(delegation.map(|delegation| Record::Delegation { app_id, delegation }))
         .chain(locks.into_iter().map(Record::Lock))
         .chain(intent_records.into_iter().filter(is_adoptable))
         .chain(equivocation.map(Record::Equivocation))

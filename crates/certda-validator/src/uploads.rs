@@ -225,7 +225,8 @@ impl Validator {
         }
         // A revocation's zero quota refuses the upload before it costs anything.
         (account.reserve_upload(upload.kind, size)).or_else(|refusal| {
-            self.log.lock_app(account.app_id).check_key()?;
+            let state = self.log.lock_app(account.app_id);
+            state.check_key(state.get_key_rank())?;
             Err(refusal)
         })
     }
@@ -259,7 +260,7 @@ impl Validator {
                 VerifiedRequest::Intent(intent)
             }
             UploadBody::Proposal(body) => {
-                let body = self.verify_body(body, account.get_key_table())?;
+                let body = self.verify_app_body(account, body)?;
                 VerifiedRequest::Proposal(body, upload.timestamp)
             }
         };

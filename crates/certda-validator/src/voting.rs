@@ -5,8 +5,8 @@ use crate::answers::AnswerKind;
 use crate::tuning::PREDECESSOR_TIMEOUT;
 use crate::validator::Validator;
 use certda_core::{
-    AppState, BlobProposal, Intent, KeyTable, ProposalBody, Record, Refusal, StateProposal,
-    Timestamp, Verified,
+    AppState, BlobProposal, Intent, KeyRank, ProposalBody, Record, Refusal, SignerTable,
+    StateProposal, Timestamp, Verified, WriterSignature,
 };
 use certda_store::LogPosition;
 use futures::future::BoxFuture;
@@ -24,6 +24,18 @@ pub(crate) enum VerifiedRequest {
     Intent(Intent),
     /// With the timestamp of the vote.
     Proposal(VerifiedBody, Timestamp),
+}
+
+impl VerifiedRequest {
+    fn get_key_rank(&self) -> KeyRank {
+        match self {
+            Self::Intent(intent) => intent.round.get_key_rank(),
+            Self::Proposal(VerifiedBody::State(proposal), _) => proposal.get_key_rank(),
+            Self::Proposal(VerifiedBody::Blob(proposal), _) => {
+                (proposal.get_signature()).map_or(KeyRank::APP_KEY, WriterSignature::get_key_rank)
+            }
+        }
+    }
 }
 
 /// A request that is not refused so far.
@@ -49,7 +61,7 @@ impl Validator {
     pub(crate) fn verify_body(
         &self,
         body: ProposalBody,
-        table: Option<&KeyTable>,
+        table: Option<&SignerTable>,
     ) -> Result<VerifiedBody, Refusal> {
         match body {
             ProposalBody::Blob(blob) => {
@@ -57,6 +69,22 @@ impl Validator {
             }
             ProposalBody::State(state) => {
                 (state.verify_with_table(&self.network, table)).map(VerifiedBody::State)
+            }
+        }
+    }
+
+    /// [`Self::verify_body`] with the tables of `account`.
+    pub(crate) fn verify_app_body(
+        &self,
+        account: &AppAccount,
+        body: ProposalBody,
+    ) -> Result<VerifiedBody, Refusal> {
+        let (app_id, keys) = (account.app_id, &account.keys);
+        match body.get_signature().and_then(|own| own.delegation.as_ref()) {
+            None => self.verify_body(body, Some(keys.get_app_table(app_id))),
+            Some(delegation) => {
+                let table = keys.get_writer_table(app_id, self.network.id(), delegation)?;
+                self.verify_body(body, Some(&table))
             }
         }
     }
@@ -87,15 +115,19 @@ impl Validator {
         promise: Option<Record>,
         find_refusal: impl FnOnce() -> Option<Refusal>,
     ) -> Result<LogPosition, Refusal> {
-        let position = self.record_decision(account, promise, |state, records| match request {
-            _ if state.is_key_ended() => Err(Refusal::Revoked),
-            VerifiedRequest::Intent(intent) => {
-                find_refusal().map_or(Ok(()), Err)?;
-                records.extend(state.handle_intent(intent)?.record);
-                Ok(())
-            }
-            VerifiedRequest::Proposal(body, timestamp) => {
-                self.apply_voting_rule(state, records, body, *timestamp, find_refusal())
+        let key_rank = request.get_key_rank();
+        let promise = promise.map(|record| (record, key_rank));
+        let position = self.record_decision(account, promise, |state, records| {
+            state.check_key(key_rank)?;
+            match request {
+                VerifiedRequest::Intent(intent) => {
+                    find_refusal().map_or(Ok(()), Err)?;
+                    records.extend(state.handle_intent(intent)?.record);
+                    Ok(())
+                }
+                VerifiedRequest::Proposal(body, timestamp) => {
+                    self.apply_voting_rule(state, records, body, *timestamp, find_refusal())
+                }
             }
         })?;
         account.has_new_predecessor.notify_waiters();
@@ -128,19 +160,21 @@ impl Validator {
     }
 
     /// Runs `decide` and appends its records, as one step. `promise` is kept even if the vote is
-    /// refused: the others may certify the blob, and repair would cost `k` times more. That of an
-    /// ended key is not, since it would be a claim (S20).
+    /// refused: the others may certify the blob, and repair would cost `k` times more. It comes with
+    /// the rank of its key. That of an ended key is not kept, since it would be a claim (S20).
     pub(crate) fn record_decision(
         &self,
         account: &AppAccount,
-        promise: Option<Record>,
+        promise: Option<(Record, KeyRank)>,
         decide: impl FnOnce(&AppState, &mut Vec<Record>) -> Result<(), Refusal>,
     ) -> Result<LogPosition, Refusal> {
+        let (promise, key_rank) = promise.unzip();
         let (mut encoded, mut records) =
             (self.store.encode_records(promise.as_slice()), Vec::new());
         let mut guard = self.log.lock_app(account.app_id);
         let state = &*guard;
-        if state.is_key_ended() {
+        account.keys.raise_rank(state.get_key_rank());
+        if key_rank.is_some_and(|rank| state.is_key_ended(rank)) {
             encoded.clear();
         }
         if state.grant.is_none() {

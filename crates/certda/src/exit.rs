@@ -73,7 +73,7 @@ impl ExitReason {
             | WriteError::WrongPredecessor { .. }
             | WriteError::Equivocated { .. } => Self::Conflict,
             WriteError::WrongBlobCertificate { .. } => Self::Invalid,
-            WriteError::Revoked => Self::Revoked,
+            WriteError::Revoked | WriteError::KeyReplaced => Self::Revoked,
             WriteError::Read(error) => Self::from_read_error(error),
             _ => Self::Other,
         }

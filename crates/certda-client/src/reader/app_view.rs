@@ -4,8 +4,8 @@ use super::claims::{Claim, ClaimVerifier};
 use super::head::find_highest_lock;
 use crate::old_certificates::{OldClaims, find_unaccepted_sequence};
 use certda_core::{
-    AppGrant, AppId, AppState, Certificate, EquivocationProof, LOCK_WINDOW, Lock, Network,
-    StateHeader, StateProposal, SubjectHash, Verified,
+    AppGrant, AppId, AppState, Certificate, Delegation, EquivocationProof, KeyRank, LOCK_WINDOW,
+    Lock, Network, StateHeader, StateProposal, SubjectHash, Verified,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,6 +19,8 @@ const MAX_PENDING_PER_SEQUENCE: usize = 5;
 pub struct AppView {
     /// The app's latest grant, or `None` if no answer has one.
     pub grant: Option<AppGrant>,
+    /// The app's latest delegation, or `None` if its own key signs.
+    pub delegation: Option<Delegation>,
     /// The highest certificate in the answers. A header of `pending` may have one too.
     pub head: Option<Verified<Certificate>>,
     /// The latest proposal of each locked header that descends from `head`, ascending by sequence.
@@ -26,7 +28,7 @@ pub struct AppView {
     pub pending: Vec<Verified<StateProposal>>,
     /// No state above this sequence, or above `head` if it is `None`, was certified before the read began.
     pub highest_locked_sequence: Option<u64>,
-    /// Two headers with one predecessor, neither of which is a replacement.
+    /// Two headers with one predecessor, neither of which is a replacement, by the key in force.
     pub equivocation: Option<Verified<EquivocationProof>>,
 }
 
@@ -59,9 +61,15 @@ impl AppView {
         let grant = verifier.find_valid(&grants, |network, grant| {
             (grant.app_id == app_id && grant.verify(network).is_ok()).then(|| grant.clone())
         });
+        let mut delegations = select_claims(states, |state| &state.delegation);
+        delegations.sort_by_key(|(_, delegation)| Reverse(**delegation));
+        let delegation = verifier.find_valid(&delegations, |network, delegation| {
+            (delegation.verify(app_id, network.id()).ok()).map(|()| *delegation)
+        });
         let head = verifier.find_accepted_state(app_id, select_claims(states, |state| &state.head));
         let mut view = Self {
             grant,
+            delegation,
             head,
             ..Self::default()
         };
@@ -122,18 +130,23 @@ impl AppView {
         app_id: AppId,
         states: &[Claim<AppState>],
     ) -> Option<Verified<EquivocationProof>> {
+        // A thief can sign a proof with a replaced key at any time.
+        let key_rank = KeyRank::from_delegation(self.delegation.as_ref());
         let mut proofs = select_claims(states, |state| &state.equivocation);
-        proofs.retain(|(_, proof)| proof.is_fork_attempt());
+        proofs
+            .retain(|(_, proof)| proof.is_fork_attempt() && proof.get_key_rank() >= Some(key_rank));
         let reported_proof = verifier.find_valid(&proofs, |network, proof| {
             let proof = proof.verify(network.id()).ok()?;
             (proof.first.header.app_id == app_id).then_some(proof)
         });
         reported_proof.or_else(|| {
             let mut by_predecessor = BTreeMap::new();
-            let mut originals = (self.pending.iter()).filter(|pending| !pending.is_replacement());
+            let mut originals = (self.pending.iter())
+                .filter(|pending| !pending.is_replacement() && pending.get_key_rank() >= key_rank);
             originals.find_map(|pending| {
                 let second = pending.signed_header;
-                let first = by_predecessor.insert(second.header.previous_header_hash, second)?;
+                let group = (second.header.previous_header_hash, pending.get_key_rank());
+                let first = by_predecessor.insert(group, second)?;
                 // `list_pending` verified both signatures, and equal predecessors imply equal sequences.
                 Some(Verified::new_unchecked(EquivocationProof { first, second }))
             })

@@ -64,7 +64,7 @@ pub(super) enum Step {
         announcement: Announcement,
         timestamp: Timestamp,
         /// That of the intent which made it a candidate.
-        earlier_round: Option<WriterRound>,
+        earlier_round: Option<Box<WriterRound>>,
     },
     /// Cancel the takeover's remaining steps. Every header below `next_sequence` is certified.
     EndTakeover {
@@ -426,7 +426,7 @@ impl Chain {
                     (self.steps).push_back(Step::ConfirmCandidate {
                         announcement,
                         timestamp,
-                        earlier_round,
+                        earlier_round: earlier_round.map(Box::new),
                     });
                 }
                 None if self.window.is_empty()
@@ -446,7 +446,11 @@ impl Chain {
             round: takeover.round,
             head: self.head.clone(),
             next_sequence,
-            replacement_end: promises.compute_replacement_end(next_sequence, has_lost_header),
+            replacement_end: promises.compute_replacement_end(
+                &takeover.round,
+                next_sequence,
+                has_lost_header,
+            ),
         });
         self.steps.push_back(Step::EndTakeover {
             next_sequence,

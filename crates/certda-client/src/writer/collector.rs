@@ -21,6 +21,8 @@ const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the uploads that a validator can cause once its answer is not needed.
 const MAX_RETRIES_AFTER_QUORUM: u8 = 2;
 
+const KEY_REPLACED_REASON_CODE: &str = Refusal::KeyReplaced { serial_number: 0 }.reason_code();
+
 /// What accompanies a request.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Attachments {
@@ -181,6 +183,7 @@ impl QuorumCollector {
         });
         match self.find_permanent_refusal() {
             Some(code) if code == Refusal::Revoked.reason_code() => WriteError::Revoked,
+            Some(KEY_REPLACED_REASON_CODE) => WriteError::KeyReplaced,
             Some(reason_code) => WriteError::Refused {
                 reason_code,
                 vote_count,
@@ -355,6 +358,7 @@ fn get_permanent_reason(refusal: &Refusal) -> Option<&'static str> {
         Refusal::MalformedRequest { .. }
         | Refusal::InvalidGrant { .. }
         | Refusal::Revoked
+        | Refusal::KeyReplaced { .. }
         | Refusal::InvalidAuthentication
         | Refusal::UnknownApp { .. }
         | Refusal::InvalidAppSignature { .. }

@@ -10,7 +10,7 @@ use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, Ed25519SecretKey, EncodedBlob, NetworkId, Quota, Thresholds, Timestamp,
+    AppGrant, AppId, AppSigner, EncodedBlob, NetworkId, Quota, Thresholds, Timestamp, WriterKey,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
@@ -28,12 +28,12 @@ const GRANT_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Context {
     pub client: Client,
-    pub key: Ed25519SecretKey,
+    pub key: WriterKey,
     pub app_id: AppId,
     pub fast_quorum: AtomicUsize,
     /// The serial number of the grant that `admission` follows, and when that was last read.
     applied_grant: Mutex<(u64, Instant)>,
-    /// A blob post has failed with [`WriteError::Revoked`], and none has succeeded since.
+    /// A blob post has failed with [`WriteError::Revoked`] or [`WriteError::KeyReplaced`], and none has succeeded since.
     pub was_revoked: AtomicBool,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
@@ -50,18 +50,18 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(client: Client, key: Ed25519SecretKey, grant: &AppGrant) -> Self {
+    pub fn new(client: Client, key: WriterKey, grant: &AppGrant) -> Self {
         // A zero quota would report overload, where the validators report the revocation.
         let quota = match grant.is_revocation() {
             true => Quota::default(),
             false => grant.quota,
         };
         Self {
-            app_id: key.app_id(),
+            app_id: key.get_app_id(),
             fast_quorum: client.network.thresholds().validator_count().into(),
             applied_grant: Mutex::new((grant.serial_number, Instant::now())),
             was_revoked: AtomicBool::new(grant.is_revocation()),
-            admission: Admission::new(key.app_id(), quota, client.congestion_window.clone()),
+            admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
             observations: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),

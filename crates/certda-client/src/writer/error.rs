@@ -147,6 +147,19 @@ pub enum WriteError {
          certified"
     )]
     Revoked,
+    /// The app has delegated to another key. Validators still complete a header that was in flight
+    /// then, and the next writer finishes it, so read the head.
+    #[error(
+        "the app has replaced this key by a later delegation; a write that was in flight may still \
+         be certified"
+    )]
+    KeyReplaced,
+    /// The app's key did not sign the delegation for this network.
+    #[error("the delegation is not signed by the key of app {app_id} for this network")]
+    InvalidDelegation {
+        /// The writer's app.
+        app_id: AppId,
+    },
     /// The value is below `q` or above `n`.
     #[error("fast_quorum is {fast_quorum}, expected {min} to {max} on this network")]
     InvalidFastQuorum {
@@ -200,7 +213,7 @@ impl WriteError {
     }
 
     /// Whether the same call may succeed later. If not, the call adds no state to the chain,
-    /// except for one that was in flight at a [revocation](Self::Revoked).
+    /// except for one that was in flight at a [revocation](Self::Revoked) or a [delegation](Self::KeyReplaced).
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,

@@ -423,6 +423,8 @@ impl Exchange {
         match refusal {
             Refusal::StaleRound { promised }
                 if self.round.is_some_and(|round| round < **promised)
+                    // No round of this key can outrank a later key's. Correct validators say so.
+                    && self.round.map(|round| round.get_key_rank()) == Some(promised.get_key_rank())
                     && promised.is_signed_by(context.app_id, context.network_id()) =>
             {
                 return Err(Interruption::Preempted(promised.clone()));

@@ -45,11 +45,11 @@ pub use legacy_log::{LOG_FILES, read_pending_blocks};
 pub use retrieval::{MemoryGuard, RetrievalBudget};
 pub use state_post::StatePost;
 
-use crate::{APP_GRANT_FILE, APP_KEY_FILE, Client, KeyRole, read_grant_file, read_key_file};
+use crate::{APP_GRANT_FILE, Client, read_grant_file, read_writer_key};
 use bytes::Bytes;
 use call_queue::CallQueue;
 use certda_core::{
-    AppGrant, AppId, Certificate, Credential, Ed25519SecretKey, Principal, StateRoot, Verified,
+    AppGrant, AppId, AppSigner, Certificate, Credential, KeyRank, StateRoot, Verified, WriterKey,
 };
 use certda_net::JobClass;
 use context::Context;
@@ -74,27 +74,37 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Reads the key and the grant in `app_directory`, which may be read-only, and starts to connect.
+    /// Reads the key, its delegation and the grant in `app_directory`, which may be read-only, and starts to connect.
     pub async fn open(client: Client, app_directory: &Path) -> Result<Self, WriteError> {
         let directory = app_directory.to_owned();
         let read_files = move || -> Result<_, WriteError> {
-            let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
-            Ok((seed, read_grant_file(&directory.join(APP_GRANT_FILE))?))
+            let key = read_writer_key(&directory)?;
+            Ok((key, read_grant_file(&directory.join(APP_GRANT_FILE))?))
         };
-        let (seed, grant) = (client.environment.run_job(JobClass::Commit, read_files)).await?;
+        let (key, grant) = (client.environment.run_job(JobClass::Commit, read_files)).await?;
         // A later epoch may have another admin key. Without a quorum, the grant's error stands.
         if grant.verify(&client.network).is_err() {
             let timeout = client.timeout.min(GRANT_UPDATE_TIMEOUT);
             let _ = client.clone().with_timeout(timeout).update_network().await;
         }
-        let writer = Self::new(client, Ed25519SecretKey::from_seed(seed), grant)?;
+        let writer = Self::new(client, key, grant)?;
         let _ = writer.context.app_directory.set(app_directory.to_owned());
         Ok(writer)
     }
 
-    /// Checks `grant`, and starts to connect. Other writers may hold the same key.
-    pub fn new(client: Client, key: Ed25519SecretKey, grant: AppGrant) -> Result<Self, WriteError> {
-        let app_id = key.app_id();
+    /// Checks `grant`, and starts to connect. `key` is the app's own or a [`WriterKey`], and other
+    /// writers may hold it too.
+    pub fn new(
+        client: Client,
+        key: impl Into<WriterKey>,
+        grant: AppGrant,
+    ) -> Result<Self, WriteError> {
+        let key: WriterKey = key.into();
+        let app_id = key.get_app_id();
+        if let Some(delegation) = key.get_delegation() {
+            (delegation.verify(app_id, client.network.id()))
+                .map_err(|_| WriteError::InvalidDelegation { app_id })?;
+        }
         if grant.app_id != app_id {
             let cause = format!("it is for app {}", grant.app_id);
             return Err(WriteError::InvalidGrant { app_id, cause });
@@ -104,8 +114,7 @@ impl Writer {
             return Err(WriteError::InvalidGrant { app_id, cause });
         }
         let context = Arc::new(Context::new(client, key.clone(), &grant));
-        let principal = Principal::App(grant);
-        (context.client.transport).add_credential(Credential { principal, key });
+        (context.client.transport).add_credential(Credential::from_writer_key(&key, grant));
         let queue = CallQueue::new(context.clone());
         Ok(Self { context, queue })
     }
@@ -142,6 +151,11 @@ impl Writer {
     /// The public key of the app that this writer signs for.
     pub fn app_id(&self) -> AppId {
         self.context.app_id
+    }
+
+    /// That of the key that this writer signs with.
+    pub fn get_key_rank(&self) -> KeyRank {
+        self.context.key.get_key_rank()
     }
 
     /// Takes over from every earlier writer, finishes or drops their blocks, and returns the next
@@ -185,7 +199,10 @@ impl Writer {
             false => Fragments::Upload,
         };
         let result = ballot::certify_blob(context, blob, create_fragments, deadline).await;
-        if matches!(result, Ok(_) | Err(WriteError::Revoked)) {
+        if matches!(
+            result,
+            Ok(_) | Err(WriteError::Revoked | WriteError::KeyReplaced)
+        ) {
             (context.was_revoked).store(result.is_err(), Ordering::Relaxed);
         }
         let certificate = result?;

@@ -253,7 +253,7 @@ impl ScriptedValidator {
                 let proposal = StateProposal::from(SignedHeader {
                     header: StateHeader::new_successor(app_id, head, BlobId::ZERO, StateRoot::ZERO),
                     timestamp: Timestamp(1),
-                    signature: Ed25519Signature::ZERO,
+                    signature: Ed25519Signature::ZERO.into(),
                 });
                 let kind = LockKind::Own;
                 answer.app_state.locks = Locks::from_iter([Lock { proposal, kind }]);

@@ -53,7 +53,7 @@ pub fn create_proposal(
         signed_header: SignedHeader {
             header,
             timestamp,
-            signature: Ed25519Signature::ZERO,
+            signature: Ed25519Signature::ZERO.into(),
         },
         kind: match is_replacement {
             true => ProposalKind::Replacement,
@@ -67,7 +67,7 @@ pub fn create_round(number: u8) -> WriterRound {
         app_id: AppId::ZERO,
         number: number.into(),
         nonce: (0, [0; 16]),
-        signature: Ed25519Signature::ZERO,
+        signature: Ed25519Signature::ZERO.into(),
     }
 }
 

@@ -38,6 +38,7 @@ pub fn get_error_code(error: &ArtifactError) -> &'static str {
         ArtifactError::EquivocationProof(EquivocationProofError::InvalidSignature) => {
             "invalid_app_signature"
         }
+        ArtifactError::EquivocationProof(EquivocationProofError::DifferentKeys) => "different_keys",
         ArtifactError::RangeProof(error) => crate::range_proofs::get_range_error_code(error),
     }
 }

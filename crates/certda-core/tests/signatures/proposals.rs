@@ -285,14 +285,14 @@ fn signatures_cover_the_documented_bytes() {
         "certda/v1/proposal",
         0,
         blob.subject(),
-        signature
+        signature.value
     ));
     let signature = fixture.sign_header(TIMESTAMP, true).signed_header.signature;
     assert!(is_signed(
         "certda/v1/replacement",
         1,
         Subject::State(header),
-        signature
+        signature.value
     ));
 }
 
@@ -326,7 +326,7 @@ fn rounds_intents_and_marks_are_signed_over_the_specified_bytes() {
     let round = WriterRound::sign(key, network_id, 7, (8, nonce));
     let round_fields = (header.app_id, 7_u64, 8_u64, nonce);
     let message = encode(&("certda/v1/round", network_id, round_fields));
-    assert_eq!(round.signature, key.sign(&message));
+    assert_eq!(round.signature, key.sign(&message).into());
     let (timestamp, is_replacement) = (TIMESTAMP, true);
     for (kind, kind_bytes) in [
         (IntentKind::OrdinaryV3, vec![0]),

@@ -17,7 +17,15 @@ pub const ROUND: WriterRound = WriterRound {
     app_id: APP_ID,
     number: 5,
     nonce: (321, [0xb3; 16]),
-    signature: Ed25519Signature([0xe5; 64]),
+    signature: WriterSignature {
+        value: Ed25519Signature([0xe5; 64]),
+        delegation: None,
+    },
+};
+pub const DELEGATION: Delegation = Delegation {
+    serial_number: std::num::NonZeroU64::MAX,
+    writer_key: Ed25519PublicKey([0xd4; 32]),
+    signature: Ed25519Signature([0xe8; 64]),
 };
 pub const MARK: Mark = Mark {
     round: ROUND,
@@ -58,7 +66,7 @@ pub fn create_signed_header(state_root_byte: u8) -> SignedHeader {
             state_root: StateRoot([state_root_byte; 32]),
         },
         timestamp: TIMESTAMP,
-        signature: Ed25519Signature([0xe1; 64]),
+        signature: Ed25519Signature([0xe1; 64]).into(),
     }
 }
 
@@ -175,6 +183,7 @@ pub fn create_app_state() -> AppState {
             kind: LockKind::Own,
         }]),
         fence: Some(LATER_TIMESTAMP),
+        delegation: Some(DELEGATION),
         unresolved: UnresolvedVotes::EMPTY,
         attested: AttestedHeaders::EMPTY,
         equivocation: Some(EquivocationProof {

@@ -156,10 +156,15 @@ pub fn list_requests() -> Vec<Request> {
         },
         Request::GetClaim {
             grant: Box::new(create_grant()),
+            delegation: Some(Box::new(DELEGATION)),
             subject: Box::new(Subject::Blob {
                 app_id: APP_ID,
                 blob_id: BLOB_ID,
             }),
+        },
+        Request::SubmitDelegation {
+            grant: Box::new(create_grant()),
+            delegation: Box::new(DELEGATION),
         },
     ]
 }
@@ -216,12 +221,12 @@ pub fn list_responses() -> Vec<Response> {
             promises: List(vec![(BLOB_ID, TIMESTAMP)]),
             next_start: Some(BLOB_ID),
         }),
-        Response::BlobProposal(BlobProposal {
+        Response::BlobProposal(Box::new(BlobProposal {
             app_id: APP_ID,
             blob_id: BLOB_ID,
             timestamp: TIMESTAMP,
-            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64])),
-        }),
+            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64]).into()),
+        })),
         Response::RoundPromise(Box::new(RoundPromise {
             head: Some(create_certificate()),
             intents: create_intents(),
@@ -303,13 +308,15 @@ pub fn list_refusals() -> Vec<Refusal> {
             validator_epoch: 258,
         },
         Refusal::Revoked,
+        Refusal::KeyReplaced { serial_number: 260 },
     ]
 }
 
-pub fn list_principals() -> [Principal; 2] {
+pub fn list_principals() -> [Principal; 3] {
     [
         Principal::App(create_grant()),
         Principal::Validator(ValidatorIndex(5)),
+        Principal::Writer(create_grant(), Box::new(DELEGATION)),
     ]
 }
 
@@ -319,16 +326,20 @@ pub fn list_proposal_bodies() -> [ProposalBody; 2] {
             app_id: APP_ID,
             blob_id: BLOB_ID,
             timestamp: TIMESTAMP,
-            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64])),
+            authorization: Authorization::Blob(Ed25519Signature([0xe4; 64]).into()),
         }),
         ProposalBody::State(create_signed_header(0x51).into()),
     ]
 }
 
-pub fn list_authorizations() -> [Authorization; 4] {
+pub fn list_authorizations() -> [Authorization; 5] {
     [
         Authorization::Unsigned,
-        Authorization::Blob(Ed25519Signature([0xe4; 64])),
+        Authorization::Blob(Ed25519Signature([0xe4; 64]).into()),
+        Authorization::Blob(WriterSignature {
+            value: Ed25519Signature([0xe4; 64]),
+            delegation: Some(DELEGATION),
+        }),
         Authorization::State(Box::new(create_replacement())),
         Authorization::Intent(Box::new(create_intent(CONFIRMED))),
     ]

@@ -57,7 +57,7 @@ impl Chains {
                 proposal: StateProposal::from(SignedHeader {
                     header,
                     timestamp,
-                    signature: Ed25519Signature([1; 64]),
+                    signature: Ed25519Signature([1; 64]).into(),
                 }),
                 kind: LockKind::Own,
             }),

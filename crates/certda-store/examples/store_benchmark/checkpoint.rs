@@ -37,7 +37,7 @@ fn create_state_records(app_id: AppId, lock_count: u64, vote_count: u64) -> Vec<
             proposal: StateProposal::from(SignedHeader {
                 header,
                 timestamp: START,
-                signature: Ed25519Signature(create_bytes((app_id, index, 2))),
+                signature: Ed25519Signature(create_bytes((app_id, index, 2))).into(),
             }),
             kind: LockKind::Own,
         })
@@ -47,7 +47,9 @@ fn create_state_records(app_id: AppId, lock_count: u64, vote_count: u64) -> Vec<
             app_id,
             blob_id: BlobId(create_bytes((app_id, index, 3))),
             timestamp: START,
-            authorization: Authorization::Blob(Ed25519Signature(create_bytes((app_id, index, 4)))),
+            authorization: Authorization::Blob(
+                Ed25519Signature(create_bytes((app_id, index, 4))).into(),
+            ),
         })
     });
     locks.chain(votes).collect()

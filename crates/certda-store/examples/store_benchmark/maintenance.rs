@@ -47,7 +47,8 @@ fn create_records(
             app_id: header.app_id,
             number: 1,
             nonce: (1, [1; 16]),
-            signature: Ed25519Signature(std::array::from_fn(|index| !header.app_id.0[index / 2])),
+            signature: Ed25519Signature(std::array::from_fn(|index| !header.app_id.0[index / 2]))
+                .into(),
         };
         Record::Intent(Intent {
             round,
@@ -74,7 +75,7 @@ fn create_records(
             proposal: StateProposal::from(SignedHeader {
                 header,
                 timestamp,
-                signature,
+                signature: signature.into(),
             }),
             kind: LockKind::Own,
         }),

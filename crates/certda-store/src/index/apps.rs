@@ -31,12 +31,25 @@ pub(super) fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
                         let first = unseal_entry(bytes, ENTRY_NAME)?;
                         (first, Default::default(), Default::default())
                     };
+                let (app_id, (grant, head, locks, equivocation, fence), unresolved) = first_fields;
+                let state = AppState {
+                    grant,
+                    head,
+                    locks,
+                    equivocation,
+                    fence,
+                    ..AppState::EMPTY
+                };
                 let intents = Intents {
                     round,
                     accepted,
                     mark: None,
                 };
-                (first_fields, (attested, debt, intents), later_votes)
+                (
+                    (app_id, state, unresolved),
+                    (attested, debt, intents),
+                    later_votes,
+                )
             }
             _ => unseal_entry(bytes, ENTRY_NAME)?,
         };

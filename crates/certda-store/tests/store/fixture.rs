@@ -69,7 +69,7 @@ impl Block {
         SignedHeader {
             header: self.header,
             timestamp: self.timestamp,
-            signature: Ed25519Signature([0xa1; 64]),
+            signature: Ed25519Signature([0xa1; 64]).into(),
         }
     }
 

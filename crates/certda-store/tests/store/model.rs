@@ -31,7 +31,7 @@ pub fn draw_record(chains: &[Vec<Block>], random: &mut Random) -> Record {
         6..11 => block.to_lock_record(),
         11..14 => certify(Subject::State(block.header)),
         14 => certify(Subject::Blob { app_id, blob_id }),
-        15 => block.to_blob_vote(Authorization::Blob(Ed25519Signature([0xa2; 64]))),
+        15 => block.to_blob_vote(Authorization::Blob(Ed25519Signature([0xa2; 64]).into())),
         16 => Record::Fence {
             app_id,
             timestamp: block.timestamp,

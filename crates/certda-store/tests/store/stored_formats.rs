@@ -97,7 +97,7 @@ pub fn create_records(chain: &[Block]) -> Vec<Record> {
             ..chain[3].header
         },
         timestamp: chain[3].timestamp,
-        signature: Ed25519Signature([byte; 64]),
+        signature: Ed25519Signature([byte; 64]).into(),
     });
     let mut records = vec![Record::Grant(AppGrant {
         app_id,

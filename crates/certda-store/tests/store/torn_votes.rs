@@ -14,7 +14,7 @@ fn a_vote_in_a_torn_group_promises_no_fragment_that_was_dropped() {
             blocks[0].to_fragment_record(),
             blocks[0].to_lock_record(),
             blocks[1].to_fragment_record(),
-            blocks[1].to_blob_vote(Authorization::Blob(Ed25519Signature::ZERO)),
+            blocks[1].to_blob_vote(Authorization::Blob(Ed25519Signature::ZERO.into())),
         ];
         store.append(&records).unwrap();
         disk.fail_writes_after(Some(seed % 4));

@@ -13,7 +13,7 @@ fn renewals_and_earlier_blob_votes_outlast_a_replay_and_a_checkpoint() {
     };
     let records = [
         block.to_fragment_record(),
-        block.to_blob_vote(Authorization::Blob(Ed25519Signature::ZERO)),
+        block.to_blob_vote(Authorization::Blob(Ed25519Signature::ZERO.into())),
         block.to_blob_vote(Authorization::Unsigned),
         Record::StateRenewal(renewal.clone()),
     ];

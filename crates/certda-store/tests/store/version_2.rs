@@ -40,7 +40,7 @@ pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
         })),
         ..create_proposal(9)
     };
-    let signature = Authorization::Blob(Ed25519Signature([0xa2; 64]));
+    let signature = Authorization::Blob(Ed25519Signature([0xa2; 64]).into());
     let mut records = create_records(chain);
     records.retain(|record| !matches!(record, Record::LockV1(_)));
     records.extend([

@@ -21,7 +21,7 @@ pub fn create_new_records(chain: &[Block]) -> Vec<Record> {
         app_id: header.app_id,
         number: 2,
         nonce: (3, [4; 16]),
-        signature: Ed25519Signature([0xe1; 64]),
+        signature: Ed25519Signature([0xe1; 64]).into(),
     };
     let mut records = version_2::create_new_records(chain);
     records.extend([

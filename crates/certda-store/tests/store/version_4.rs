@@ -22,7 +22,7 @@ fn create_mark(chain: &[Block]) -> Mark {
             app_id: chain[0].header.app_id,
             number: 10,
             nonce: (11, [12; 16]),
-            signature: Ed25519Signature([0xf1; 64]),
+            signature: Ed25519Signature([0xf1; 64]).into(),
         },
         next_sequence: 8,
         replacement_end: 136,
@@ -47,6 +47,26 @@ fn create_intents(chain: &[Block]) -> [Intent; 2] {
         is_replacement: true,
     };
     [create_intent(9, confirmed), create_intent(10, prepared)]
+}
+
+/// For an app of its own, since a delegation ends the equivocation proof of the earlier key.
+fn create_delegated_records(chain: &[Block]) -> Vec<Record> {
+    let mut signed_header = chain[0].to_signed_header();
+    let app_id = AppId([!signed_header.header.app_id.0[0]; 32]);
+    let create_delegation = |serial_number: u64| Delegation {
+        serial_number: serial_number.try_into().unwrap(),
+        writer_key: Ed25519PublicKey([0xf4; 32]),
+        signature: Ed25519Signature([0xf5; 64]),
+    };
+    signed_header.header.app_id = app_id;
+    signed_header.signature.delegation = Some(create_delegation(13));
+    let (proposal, kind) = (signed_header.into(), LockKind::Own);
+    let delegation = create_delegation(14);
+    vec![
+        Record::Lock(Lock { proposal, kind }),
+        Record::LockOmission(signed_header.header),
+        Record::Delegation { app_id, delegation },
+    ]
 }
 
 fn create_new_records(chain: &[Block]) -> Vec<Record> {
@@ -75,6 +95,7 @@ fn create_new_records(chain: &[Block]) -> Vec<Record> {
             certificate: Box::new(chain[7].to_certificate()),
         }),
     ]);
+    records.extend(create_delegated_records(chain));
     records
 }
 
@@ -101,7 +122,7 @@ fn the_fixture_has_every_record_kind_of_version_4() {
     let mut tags = BTreeSet::from_iter(records.iter().map(|record| encode(record)[0]));
     // `LockV1` is in the segments of version 1.
     tags.insert(2);
-    assert_eq!(tags, (0..=16).collect());
+    assert_eq!(tags, (0..=18).collect());
 }
 
 #[test]
@@ -129,6 +150,12 @@ fn the_fixture_opens_whole_with_its_index_and_without() {
                 |vote: &BlobProposal| matches!(vote.authorization, Authorization::Intent(_));
             assert!(app.unresolved.earlier_blobs.values().any(has_intent));
             assert_eq!(app.unresolved.renewals.len(), 1);
+            let delegated = &opened.apps[&create_delegated_records(chain)[0].app_id().unwrap()];
+            let ranks = [
+                delegated.locks[0].proposal.get_key_rank(),
+                delegated.get_key_rank(),
+            ];
+            assert_eq!(ranks.map(KeyRank::get_serial_number), [13, 14]);
         }
     }
 }

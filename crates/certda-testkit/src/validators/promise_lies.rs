@@ -142,6 +142,6 @@ fn forge_mark(intents: &Intents, next_sequence: u64) -> Option<Mark> {
         round,
         next_sequence,
         replacement_end: 0,
-        signature: round.signature,
+        signature: round.signature.value,
     })
 }

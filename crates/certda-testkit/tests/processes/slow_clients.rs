@@ -121,7 +121,7 @@ pub(crate) async fn open_authenticated_stream(
     let authentication = credential.authenticate(network.id(), &binding);
     let mut bytes = encode_raw_request(0, true, &Request::Authenticate(authentication));
     let (class, app_index) = match credential.principal {
-        Principal::App(_) => (RequestClass::StartWrite, AppIndex(1)),
+        Principal::App(_) | Principal::Writer(..) => (RequestClass::StartWrite, AppIndex(1)),
         Principal::Validator(_) => (RequestClass::Peer, AppIndex::NONE),
     };
     let header = RequestHeader {

@@ -3,14 +3,15 @@
 use super::allowance::Allowance;
 use super::budget::ByteBudget;
 use super::memory::APP_LARGE_FRAME_BYTES;
+use crate::app_keys::AppKeys;
 use certda_core::{
-    AppGrant, AppId, BatchItem, Certificate, Debt, KeyTable, LOCK_WINDOW, NetworkId, Quota,
-    Refusal, SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
+    AppGrant, AppId, BatchItem, Certificate, Debt, LOCK_WINDOW, NetworkId, Quota, Refusal,
+    SignatureHint, Subject, Timestamp, VoteMessage, WriterRound, to_milliseconds,
 };
 use certda_net::RateLimiter;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -69,7 +70,7 @@ pub(crate) struct AppAccount {
     pub(super) large_frames: ByteBudget,
     /// Each connection that the app owns holds a clone.
     connection_token: Arc<()>,
-    key_table: OnceLock<Option<KeyTable>>,
+    pub keys: AppKeys,
     state: Mutex<AccountState>,
 }
 
@@ -173,7 +174,7 @@ impl AppAccount {
             has_new_predecessor: Notify::new(),
             connection_token: Arc::default(),
             large_frames: ByteBudget::new(APP_LARGE_FRAME_BYTES),
-            key_table: OnceLock::new(),
+            keys: AppKeys::default(),
             state: Mutex::new(state),
         }
     }
@@ -210,14 +211,6 @@ impl AppAccount {
             quota,
             durations_ms: durations.map(to_milliseconds),
         })
-    }
-
-    /// Builds the table at the first call, so that an app that only connects takes none.
-    pub fn get_key_table(&self) -> Option<&KeyTable> {
-        (self
-            .key_table
-            .get_or_init(|| KeyTable::new(self.app_id.public_key())))
-        .as_ref()
     }
 
     pub fn get_quota(&self) -> Quota {

@@ -313,7 +313,8 @@ impl Validator {
     /// earlier votes too, so every promise counts that the stored certificate does not cover.
     async fn find_min_claim(&self, task: &Task) -> Option<Timestamp> {
         // Voters count only these claims (S20), and an intent hides no certificate.
-        if task.goal.is_intent() && self.is_key_ended(task.body.subject().app_id()) {
+        let app_id = task.body.subject().app_id();
+        if task.goal.is_intent() && self.is_signer_ended(app_id, task.body.get_signature()) {
             return Some(task.body.timestamp());
         }
         if !task.body.is_unsigned() {

@@ -6,22 +6,35 @@
 use super::{Completer, is_covered, is_kept_from};
 use crate::tuning::{COMPLETION_CALL_TIMEOUT, POLL_COST};
 use crate::validator::Validator;
-use certda_core::{AppGrant, AppId, List, Refusal, Request, Response, Subject, Timestamp};
+use certda_core::{
+    AppGrant, AppId, Delegation, List, Refusal, Request, Response, Subject, Timestamp,
+    WriterSignature,
+};
 use certda_store::BlobStatus;
 use futures::stream::{FuturesUnordered, StreamExt};
 
 impl Validator {
-    pub(crate) fn is_key_ended(&self, app_id: AppId) -> bool {
-        self.log.lock_app(app_id).is_key_ended()
+    pub(crate) fn is_signer_ended(
+        &self,
+        app_id: AppId,
+        signature: Option<&WriterSignature>,
+    ) -> bool {
+        self.log.lock_app(app_id).is_signer_ended(signature)
     }
 
-    /// Stores `grant` first, so that a validator which had missed it supplies no further claims.
+    /// Stores `grant` and `delegation` first, so that a validator which had missed one supplies no further claims.
     pub(crate) async fn read_claim(
         &self,
         grant: &AppGrant,
+        delegation: Option<&Delegation>,
         subject: &Subject,
     ) -> Result<Response, Refusal> {
-        self.open_account(grant.clone())?;
+        let account = self.open_account(grant.clone())?;
+        match delegation.map(|own| self.store_delegation(&account, *own)) {
+            // A validator with a full disk accepts no new write either.
+            None | Some(Ok(_) | Err(Refusal::DiskFull)) => {}
+            Some(Err(refusal)) => return Err(refusal),
+        }
         let Some(header) = subject.state_header() else {
             return self.read_promises(vec![subject.blob_id()]).await;
         };
@@ -44,13 +57,13 @@ impl Validator {
             Subject::State(_) => claim >= Some(signed_at),
             _ => is_kept_from(parameters, claim, signed_at),
         };
-        let (grant, is_claimed) = {
+        let (grant, delegation, is_claimed) = {
             let state = self.log.lock_app(app_id);
             let is_claimed = match subject.state_header() {
                 Some(header) => is_claim(state.find_claim(header)),
                 None => is_claim(status.promised) || is_covered(parameters, status, signed_at),
             };
-            (state.grant.clone(), is_claimed)
+            (state.grant.clone(), state.delegation, is_claimed)
         };
         if is_claimed {
             return Ok(());
@@ -58,6 +71,7 @@ impl Validator {
         completer.charge_cost(POLL_COST);
         let request = Request::GetClaim {
             grant: Box::new(grant.ok_or(Refusal::UnknownApp { app_id })?),
+            delegation: delegation.map(Box::new),
             subject: Box::new(subject),
         };
         let mut responses: FuturesUnordered<_> = (self.shuffle_peers().into_iter())
@@ -71,7 +85,7 @@ impl Validator {
         }
         (missing_count == 0).then_some(()).ok_or_else(|| {
             let cause = format!(
-                "app {app_id} is revoked, and too few validators claim its proposal from {signed_at}"
+                "the key of app {app_id} has ended, and too few validators claim its proposal from {signed_at}"
             );
             Refusal::InvalidFragment { cause }
         })

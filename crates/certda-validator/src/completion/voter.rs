@@ -121,7 +121,8 @@ impl Validator {
             self.wait_for_ancestors(&account, &body, header).await?;
         }
         // Claims replace the checks of the quota, and the app is not charged.
-        let is_ended = self.is_key_ended(account.app_id);
+        let signature = body.get_signature().copied();
+        let is_ended = self.is_signer_ended(account.app_id, signature.as_ref());
         let is_unsigned = body.is_unsigned();
         let size = (fragment.as_ref().filter(|_| status.promised.is_none()))
             .map_or(0, |fragment| fragment.header.size);
@@ -186,8 +187,8 @@ impl Validator {
         }
         let mut is_new_vote = false;
         let position = self.record_decision(&account, None, |state, records| {
-            if state.is_key_ended() && !is_ended {
-                // The revocation arrived during the checks. The completer's retry is polled for.
+            if state.is_signer_ended(signature.as_ref()) && !is_ended {
+                // The key has ended during the checks. The completer's retry is polled for.
                 return Err(Refusal::Overloaded);
             }
             // `status` does not show a concurrent copy of this request, which must not be charged again.

@@ -60,7 +60,7 @@ impl Validator {
             return Ok(false);
         }
         let account = self.open_missing_account(app_id).await?;
-        let proposal = proposal.filter(|_| !self.is_key_ended(app_id));
+        let proposal = proposal.filter(|own| !self.is_signer_ended(app_id, own.get_signature()));
         let is_signed = match proposal.filter(|_| account.get_debt() <= MAX_UNCHECKED_DEBT) {
             Some(proposal) => self.verify_body(ProposalBody::Blob(proposal), None).is_ok(),
             None => false,
@@ -92,6 +92,7 @@ impl Validator {
         let Ok(Response::BlobProposal(proposal)) = self.call_peer(proposer, &request).await else {
             return None;
         };
+        let proposal = *proposal;
         let is_expected = proposal.subject() == Subject::Blob { app_id, blob_id };
         (is_expected && !self.is_expired(proposal.timestamp)).then_some(proposal)
     }
@@ -122,7 +123,7 @@ impl Validator {
             })
             .and_then(|intent| Some(intent.verify(&self.network).ok()?.into_inner()));
         (intent.or(vote))
-            .map(Response::BlobProposal)
+            .map(|proposal| Response::BlobProposal(Box::new(proposal)))
             .ok_or(Refusal::MissingFragment { blob_id })
     }
 

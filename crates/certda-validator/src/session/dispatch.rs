@@ -63,6 +63,10 @@ impl ValidatorSession {
                 validator.admission.wait_for_penalty(&self.connection).await;
                 validator.accept_grant(grant).await
             }
+            Request::SubmitDelegation { grant, delegation } => {
+                validator.admission.wait_for_penalty(&self.connection).await;
+                validator.accept_delegation(*grant, *delegation).await
+            }
             Request::RelayState(certificate) => {
                 (validator.accept_relayed_state(&self.connection, certificate)).await?;
                 Ok(Response::Done)
@@ -236,8 +240,9 @@ impl ValidatorSession {
                     }
                     Request::GetClaim {
                         ref grant,
+                        ref delegation,
                         ref subject,
-                    } => validator.read_claim(grant, subject).await,
+                    } => (validator.read_claim(grant, delegation.as_deref(), subject)).await,
                     Request::GetAdmission { blob_id } => validator.read_admission(blob_id).await,
                     Request::GetUnsignedVote { app_id, blob_id } => {
                         let timestamp = validator.find_unsigned_vote(app_id, blob_id);

@@ -1,36 +1,53 @@
 //! Which account pays for a connection's frames and refused requests.
 
+use super::authentication::AuthenticatedApp;
 use super::{SessionState, ValidatorSession};
 use crate::admission::{AppAccount, ConnectionAccount, Reservation};
 use certda_core::Refusal;
 use certda_net::{ConnectionOwner, RequestMetadata};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 impl SessionState {
-    pub(super) fn set_owner(&mut self, connection: &ConnectionAccount, app: Arc<AppAccount>) {
-        connection.set_owner(ConnectionOwner::App(app.app_id));
-        let token = app.track_connection();
+    pub(super) fn set_owner(&mut self, connection: &ConnectionAccount, app: AuthenticatedApp) {
+        connection.set_owner(ConnectionOwner::App(app.account.app_id));
+        let token = app.account.track_connection();
         self.owner = Some((app, token));
     }
 
+    /// The apps whose keys no delegation has replaced.
+    fn list_current_apps(&self) -> impl Iterator<Item = &AuthenticatedApp> {
+        self.apps.values().filter(|app| app.check_key().is_ok())
+    }
+
     /// An owner's connections divide its share, so a shared one moves to its app with the fewest others.
-    /// Returns `None` for a peer and for an anonymous client.
-    fn select_owner(&mut self, connection: &ConnectionAccount) -> Option<&Arc<AppAccount>> {
+    /// Returns `None` for a peer and for an anonymous client, which one with only replaced keys becomes.
+    fn select_owner(
+        &mut self,
+        connection: &ConnectionAccount,
+        source: IpAddr,
+    ) -> Option<&Arc<AppAccount>> {
         let (owner, _) = self.owner.as_ref().filter(|_| self.peer.is_none())?;
-        let other_count = owner.count_connections() - 1;
-        if other_count > 0
-            && let Some(app) = self.apps.values().min_by_key(|app| app.count_connections())
-            && app.count_connections() < other_count
-        {
-            self.set_owner(connection, app.clone());
+        let (other_count, key_check) = (owner.account.count_connections() - 1, owner.check_key());
+        if other_count > 0 || key_check.is_err() {
+            let count_connections = |app: &AuthenticatedApp| app.account.count_connections();
+            let best = (self.list_current_apps()).min_by_key(|app| count_connections(app));
+            match (best, key_check) {
+                (Some(app), Ok(())) if count_connections(app) >= other_count => {}
+                (Some(app), _) => self.set_owner(connection, app.clone()),
+                (None, key_check) => {
+                    connection.set_owner(ConnectionOwner::from_source(source));
+                    (self.owner, self.authentication_refusal) = (None, key_check.err());
+                }
+            }
         }
-        self.owner.as_ref().map(|(app, _)| app)
+        self.owner.as_ref().map(|(app, _)| &app.account)
     }
 
     /// Charges a refused frame to the connection's app with the least debt for refusals, and pauses the
     /// connection for that debt. So only a holder of all its apps' keys can lengthen the pause.
     pub(super) fn charge_wasted_frame(&self, connection: &ConnectionAccount, frame_bytes: usize) {
-        let apps = || self.apps.values();
+        let apps = || self.list_current_apps().map(|app| &app.account);
         let payer = (apps().find(|app| app.get_refusal_delay().is_zero()))
             .or_else(|| apps().min_by_key(|app| app.get_refusal_delay()));
         if let Some(payer) = payer {
@@ -56,13 +73,16 @@ fn is_avoidable(refusal: &Refusal) -> bool {
             | UnknownApp { .. }
             | NotAValidator
             | Revoked
+            | KeyReplaced { .. }
     )
 }
 
 impl ValidatorSession {
     /// Admits an app's frame that has nothing to wait for. After `None`, call `wait_for_admission`.
     pub(super) fn try_admit_frame(&self, metadata: &RequestMetadata) -> Option<Reservation> {
-        self.state.lock().select_owner(&self.connection)?;
+        self.state
+            .lock()
+            .select_owner(&self.connection, self.source)?;
         let reservation =
             (self.validator.admission).try_admit_app_frame(&self.connection, metadata)?;
         (self.validator.metrics.client_request_bytes).inc_by(metadata.payload_bytes as u64);
@@ -78,7 +98,7 @@ impl ValidatorSession {
         let (connection, frame_bytes) = (&self.connection, metadata.payload_bytes);
         let (peer, owner, authentication_refusal) = {
             let mut state = self.state.lock();
-            let owner = state.select_owner(connection).cloned();
+            let owner = state.select_owner(connection, self.source).cloned();
             (state.peer, owner, state.authentication_refusal.clone())
         };
         match peer {

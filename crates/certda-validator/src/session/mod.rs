@@ -5,8 +5,9 @@ mod dispatch;
 mod frames;
 mod writes;
 
-use crate::admission::{AppAccount, ConnectionAccount, Reservation};
+use crate::admission::{ConnectionAccount, Reservation};
 use crate::validator::Validator;
+use authentication::AuthenticatedApp;
 use certda_core::{AppId, ChannelBinding, Refusal, Request, Response, ValidatorIndex};
 use certda_net::{
     ClientProgress, ConnectionOwner, Eviction, Permit, RequestMetadata, Responder, Service,
@@ -23,6 +24,7 @@ use writes::find_writing_app;
 struct ValidatorSession {
     validator: Arc<Validator>,
     connection: Arc<ConnectionAccount>,
+    source: IpAddr,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
     /// Makes a repairer's `GetNeeds` see the effect of its earlier `StoreFragments`.
@@ -31,9 +33,9 @@ struct ValidatorSession {
 
 #[derive(Default)]
 struct SessionState {
-    apps: BTreeMap<AppId, Arc<AppAccount>>,
+    apps: BTreeMap<AppId, AuthenticatedApp>,
     /// The app of `ConnectionOwner::App`, and the result of its `track_connection`.
-    owner: Option<(Arc<AppAccount>, Arc<()>)>,
+    owner: Option<(AuthenticatedApp, Arc<()>)>,
     peer: Option<ValidatorIndex>,
     /// Explains later refusals better than "unknown app" does.
     authentication_refusal: Option<Refusal>,
@@ -48,6 +50,7 @@ impl Service for Validator {
         Arc::new(ValidatorSession {
             connection: (self.admission).open_connection(ConnectionOwner::from_source(source)),
             validator: self,
+            source,
             binding,
             state: Mutex::default(),
             repair_order: tokio::sync::Mutex::default(),
@@ -100,23 +103,23 @@ impl Session for ValidatorSession {
         request: Request,
         responder: Responder,
     ) -> Option<BoxFuture<'static, ()>> {
-        let (reservation, peer, account) = {
+        let (reservation, peer, app) = {
             let state = self.state.lock();
-            let account = find_writing_app(&request).and_then(|app_id| state.apps.get(&app_id));
+            let app = find_writing_app(&request).and_then(|app_id| state.apps.get(&app_id));
             (
                 state.reservation.upgrade().unwrap_or_default(),
                 state.peer,
-                account.cloned(),
+                app.filter(|app| app.check_key().is_ok()).cloned(),
             )
         };
         if let Some(peer) = peer {
             self.validator.links.record_request(peer);
         }
         let is_submission = matches!(request, Request::SubmitCertificate { .. });
-        if let Some(account) =
-            account.filter(|_| !is_submission || (peer.is_none() && responder.is_one_way()))
+        if let Some(app) =
+            app.filter(|_| !is_submission || (peer.is_none() && responder.is_one_way()))
         {
-            return self.start_write(account, request, responder, reservation.frame_bytes);
+            return self.start_write(app, request, responder, reservation.frame_bytes);
         }
         // Completions have a budget of their own, so that their refusals cannot slow a peer's repair.
         let is_completion = is_submission
@@ -146,8 +149,8 @@ impl Session for ValidatorSession {
 
     fn prefetch_state(&self) {
         prefetch_value(&*self.connection);
-        if let Some((account, token)) = &self.state.lock().owner {
-            prefetch_value(&**account);
+        if let Some((app, token)) = &self.state.lock().owner {
+            prefetch_value(&*app.account);
             prefetch_value(&**token);
         }
     }
@@ -199,7 +202,7 @@ impl ValidatorSession {
                 Ok(Response::Done)
             }
             request => match find_writing_app(&request) {
-                // `start_request` has found no account. The app may have proved its key since.
+                // `start_request` has found no account with a key in force. The app may have proved one since.
                 Some(app_id) => {
                     (self.get_account(app_id).await).and(Err(Refusal::UnknownApp { app_id }))
                 }

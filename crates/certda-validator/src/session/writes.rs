@@ -1,7 +1,7 @@
 //! The requests of an ordinary write. They need no future, unless they have to wait.
 
 use super::ValidatorSession;
-use crate::admission::AppAccount;
+use super::authentication::AuthenticatedApp;
 use crate::answers::AppRequest;
 use crate::voting::Decision;
 use certda_core::{AppId, Refusal, Request, Response};
@@ -25,10 +25,10 @@ pub(super) fn find_writing_app(request: &Request) -> Option<AppId> {
 }
 
 impl ValidatorSession {
-    /// `account` is that of [`find_writing_app`], and a submission is one-way.
+    /// The app is that of [`find_writing_app`], and a submission is one-way.
     pub(super) fn start_write(
         self: Arc<Self>,
-        account: Arc<AppAccount>,
+        AuthenticatedApp { account, key_rank }: AuthenticatedApp,
         request: Request,
         responder: Responder,
         frame_bytes: usize,
@@ -36,6 +36,13 @@ impl ValidatorSession {
         let (validator, connection) = (&self.validator, &self.connection);
         let arrived_at = Instant::now();
         let started = match request {
+            // Only the connection's key vouches for an intent, and a later key's round is no secret.
+            Request::Prepare { intent, .. } | Request::ConfirmIntent(intent)
+                if intent.round.get_key_rank() > key_rank =>
+            {
+                let app_id = account.app_id;
+                Err(Refusal::InvalidAppSignature { app_id })
+            }
             Request::Prepare { intent, fragment } => {
                 validator.start_preparation(connection, &account, *intent, fragment)
             }

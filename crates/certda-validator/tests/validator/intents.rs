@@ -133,7 +133,7 @@ async fn a_prepare_stores_its_unverified_intent_and_displaces_no_blob_vote() {
         Some(now)
     );
     let request = Request::GetBlobProposal { app_id, blob_id };
-    let expected = Response::BlobProposal(unresolved.blobs[&blob_id].clone());
+    let expected = Response::BlobProposal(unresolved.blobs[&blob_id].clone().into());
     assert_eq!(
         call(&fixture.connect_peer(1).await, request).await,
         expected

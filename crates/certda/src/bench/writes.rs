@@ -132,6 +132,7 @@ fn describe_write_error(error: &WriteError) -> Failure {
         WriteError::NoQuorum { .. } => "no_quorum",
         WriteError::Timeout { .. } => "timeout",
         WriteError::Revoked => "revoked",
+        WriteError::KeyReplaced => "key_replaced",
         WriteError::Refused { reason_code, .. } => reason_code,
         WriteError::Preempted => "preempted",
         WriteError::Conflict { .. } => "conflict",

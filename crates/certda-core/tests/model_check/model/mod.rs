@@ -110,7 +110,7 @@ fn create_proposal(header: u8, timestamp: u8) -> StateProposal {
             StateRoot([header; 32]),
         ),
         timestamp: to_timestamp(timestamp),
-        signature: Ed25519Signature::ZERO,
+        signature: Ed25519Signature::ZERO.into(),
     })
 }
 

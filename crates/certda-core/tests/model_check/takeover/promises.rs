@@ -2,6 +2,7 @@
 
 use super::state::{IndexSet, list_index_sets, list_indexes};
 use super::*;
+use crate::fixtures::create_round;
 use certda_core::{AppId, Candidate, Promises, RoundPromise, Successor, ValidatorIndex, Verified};
 use rustc_hash::FxBuildHasher;
 use std::rc::Rc;
@@ -86,7 +87,7 @@ impl PromiseTable {
             successors,
             promise_count: (self.scenario.has_late_promises).then(|| promises.promise_count()),
             replacement_ends: [false, true]
-                .map(|is_lost| promises.compute_replacement_end(0, is_lost)),
+                .map(|is_lost| promises.compute_replacement_end(&create_round(0), 0, is_lost)),
         }
     }
 

@@ -306,7 +306,10 @@ async fn a_question_for_claims_delivers_the_revocation() {
     assert!(presenter.collect_promises(0, &[TARGET]).await.is_empty());
     let count_revocations = async || {
         let states = list_app_states(&world, app_id).await;
-        states.iter().filter(|state| state.is_key_ended()).count()
+        states
+            .iter()
+            .filter(|state| state.is_signer_ended(None))
+            .count()
     };
     assert_eq!(count_revocations().await, 1);
     let (body, now) = (
@@ -483,7 +486,7 @@ async fn a_liar_stores_no_proof_about_a_blob_that_the_thief_made_up() {
         panic!("expected a blob's proposal");
     };
     script_responses(&world, LIAR, move |request| match request {
-        Request::GetBlobProposal { .. } => Some(Response::BlobProposal(proposal.clone())),
+        Request::GetBlobProposal { .. } => Some(Response::BlobProposal(proposal.clone().into())),
         Request::GetProofFragments { .. } => {
             let answers = served.iter().cloned().map(FragmentAnswer::Found);
             Some(Response::Fragments(List(answers.collect())))

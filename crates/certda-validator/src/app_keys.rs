@@ -1,0 +1,91 @@
+//! What an app's account keeps about its keys, so that no request needs the app's state for that.
+
+use certda_core::{AppId, Delegation, KeyRank, NetworkId, Refusal, SignerTable, to_milliseconds};
+use certda_net::RateLimiter;
+use parking_lot::Mutex;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// No quota pays for the sync and the forwarding of a delegation.
+const DELEGATIONS_PER_SECOND: u64 = 1;
+const DELEGATION_BURST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct AppKeys {
+    app_table: OnceLock<Box<SignerTable>>,
+    /// Empty for an app that has never delegated, whose requests therefore take no lock here.
+    writer_keys: OnceLock<Box<Mutex<WriterKeys>>>,
+}
+
+struct WriterKeys {
+    /// May lag the app's state, which has the last word.
+    current_rank: KeyRank,
+    table: Option<Arc<SignerTable>>,
+    delegations: RateLimiter,
+}
+
+impl AppKeys {
+    fn get_writer_keys(&self) -> &Mutex<WriterKeys> {
+        self.writer_keys.get_or_init(|| {
+            Box::new(Mutex::new(WriterKeys {
+                current_rank: KeyRank::APP_KEY,
+                table: None,
+                delegations: RateLimiter::new(DELEGATIONS_PER_SECOND, DELEGATION_BURST),
+            }))
+        })
+    }
+
+    /// `rank` is that of the app's state.
+    pub fn raise_rank(&self, rank: KeyRank) {
+        if rank != KeyRank::APP_KEY {
+            let mut keys = self.get_writer_keys().lock();
+            keys.current_rank = keys.current_rank.max(rank);
+        }
+    }
+
+    /// Refuses a key that a delegation has replaced.
+    pub fn check_rank(&self, rank: KeyRank) -> Result<(), Refusal> {
+        (self.writer_keys.get()).map_or(Ok(()), |keys| rank.check_against(keys.lock().current_rank))
+    }
+
+    /// Charges a verified delegation that outranks the stored one.
+    pub fn reserve_delegation(&self) -> Result<(), Refusal> {
+        let (limiter, now) = (
+            &mut self.get_writer_keys().lock().delegations,
+            Instant::now(),
+        );
+        let delay = limiter.get_delay(now);
+        if !delay.is_zero() {
+            let retry_after_ms = to_milliseconds(delay);
+            return Err(Refusal::QuotaExceeded { retry_after_ms });
+        }
+        limiter.charge(1, now);
+        Ok(())
+    }
+
+    /// Builds the table at the first call, so that an app that only connects takes none.
+    pub fn get_app_table(&self, app_id: AppId) -> &SignerTable {
+        (self.app_table).get_or_init(|| Box::new(SignerTable::from_app_key(app_id)))
+    }
+
+    /// Verifies `delegation`, unless it is the last one that was verified.
+    pub fn get_writer_table(
+        &self,
+        app_id: AppId,
+        network_id: NetworkId,
+        delegation: &Delegation,
+    ) -> Result<Arc<SignerTable>, Refusal> {
+        let cached = self.get_writer_keys().lock().table.clone();
+        if let Some(table) = cached.filter(|table| table.get_delegation() == Some(delegation)) {
+            return Ok(table);
+        }
+        let table = Arc::new(SignerTable::from_delegation(
+            app_id,
+            network_id,
+            *delegation,
+        )?);
+        self.get_writer_keys().lock().table = Some(table.clone());
+        Ok(table)
+    }
+}
