@@ -1,7 +1,7 @@
 //! Ed25519 keys: apps, the admin, and validators' connection identities.
 
+use crate::ed25519_backend::{self, KeyPair};
 use crate::{AppId, encoding::define_byte_array};
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
 define_byte_array!(Ed25519PublicKey, 32);
 define_byte_array!(Ed25519Signature, 64);
@@ -24,13 +24,12 @@ pub struct SmallOrderKeyError(pub Ed25519PublicKey);
 
 pub struct Ed25519SecretKey {
     seed: [u8; 32],
-    key_pair: Ed25519KeyPair,
+    key_pair: KeyPair,
 }
 
 impl Ed25519SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let key_pair =
-            Ed25519KeyPair::from_seed_unchecked(&seed).expect("every 32-byte seed is a valid key");
+        let key_pair = KeyPair::from_seed(&seed);
         Self { seed, key_pair }
     }
 
@@ -39,9 +38,7 @@ impl Ed25519SecretKey {
     }
 
     pub fn public_key(&self) -> Ed25519PublicKey {
-        let mut bytes = [0; 32];
-        bytes.copy_from_slice(self.key_pair.public_key().as_ref());
-        Ed25519PublicKey(bytes)
+        Ed25519PublicKey(self.key_pair.get_public_key())
     }
 
     pub fn app_id(&self) -> AppId {
@@ -49,9 +46,7 @@ impl Ed25519SecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Ed25519Signature {
-        let mut bytes = [0; 64];
-        bytes.copy_from_slice(self.key_pair.sign(message).as_ref());
-        Ed25519Signature(bytes)
+        Ed25519Signature(self.key_pair.sign_message(message))
     }
 }
 
@@ -74,9 +69,7 @@ impl Ed25519PublicKey {
 
     /// Omits [`Self::check_order`], so that peers still accept the stored headers of such an app.
     pub fn is_valid_signature(&self, message: &[u8], signature: &Ed25519Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(message, &signature.0)
-            .is_ok()
+        ed25519_backend::is_valid_signature(&self.0, message, &signature.0)
     }
 }
 

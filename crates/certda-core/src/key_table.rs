@@ -3,8 +3,8 @@
 //! The result equals that of [`Ed25519PublicKey::is_valid_signature`] for every input: both require
 //! a reduced `s`, and compare the encoding of `sB - hA` with the bytes of `R`. All inputs are public.
 
+use crate::ed25519_backend::hash_sha512;
 use crate::{Ed25519PublicKey, Ed25519Signature};
-use aws_lc_rs::digest::{Context, SHA512};
 use certda_lanes::{EdwardsBackend, EdwardsTable};
 use curve25519_dalek::Scalar;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -55,12 +55,7 @@ impl Drop for KeyTable {
 }
 
 fn compute_challenge(r: &[u8; 32], key: Ed25519PublicKey, message: &[u8]) -> Scalar {
-    let (mut hasher, mut digest) = (Context::new(&SHA512), [0; 64]);
-    for part in [r, &key.0, message] {
-        hasher.update(part);
-    }
-    digest.copy_from_slice(hasher.finish().as_ref());
-    Scalar::from_bytes_mod_order_wide(&digest)
+    Scalar::from_bytes_mod_order_wide(&hash_sha512([r, &key.0, message]))
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ mod delegation;
 mod draft;
 mod duration_text;
 mod ed25519;
+mod ed25519_backend;
 mod encoding;
 mod equivocation;
 mod fragment;
