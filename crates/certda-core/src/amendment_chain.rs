@@ -45,6 +45,20 @@ impl Network {
         Ok(network)
     }
 
+    /// Fails unless the amendments of one network are a prefix of the other's.
+    pub fn check_history(&self, other: &Self) -> Result<(), AmendmentError> {
+        let epoch = self.epoch().min(other.epoch());
+        let [known_hash, hash] =
+            [self, other].map(|network| network.committees[usize::from(epoch.0)].hash());
+        (known_hash == hash)
+            .then_some(())
+            .ok_or(AmendmentError::Conflict {
+                epoch,
+                known_hash,
+                hash,
+            })
+    }
+
     /// The certified amendments that define the epochs after `after_epoch`, ascending.
     pub fn list_amendments(&self, after_epoch: Epoch) -> impl Iterator<Item = &CertifiedAmendment> {
         let committees = self.committees.iter().skip(usize::from(after_epoch.0) + 1);

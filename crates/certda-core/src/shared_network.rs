@@ -80,18 +80,8 @@ impl SharedNetwork {
     /// it before (H1, H4). A network with another history is an error, whatever its epoch.
     pub fn publish_network(&self, network: Arc<Network>) -> Result<bool, AmendmentError> {
         let _publication = self.0.publication.lock();
-        let latest = self.get_latest();
-        let epoch = latest.epoch().min(network.epoch());
-        let [known_hash, hash] =
-            [&latest, &network].map(|network| network.committees[usize::from(epoch.0)].hash());
-        if known_hash != hash {
-            return Err(AmendmentError::Conflict {
-                epoch,
-                known_hash,
-                hash,
-            });
-        }
-        let is_later = network.epoch() > epoch;
+        self.check_history(&network)?;
+        let is_later = network.epoch() > self.epoch();
         if is_later {
             self.0.insert_latest(network);
         }

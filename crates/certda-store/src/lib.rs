@@ -9,6 +9,7 @@ mod commit_marker;
 mod disk;
 mod early_expiry;
 mod envelope;
+mod epoch_file;
 mod error;
 mod expired_ranges;
 mod index;
@@ -36,6 +37,7 @@ pub use disk::{
     KeyValueIndex, MemoryDisk, open_directory,
 };
 pub use early_expiry::EarlyExpiredCertificate;
+pub use epoch_file::EpochFile;
 pub use error::StoreError;
 pub use log::encoded_record::EncodedRecord;
 pub use phase::Phase;

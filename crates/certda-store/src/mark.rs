@@ -8,7 +8,7 @@ use crate::disk::{BLOCK_BYTES, Disk, FileIdentity};
 use crate::envelope::{seal_value, unseal_value};
 use crate::error::{allow_missing, is_disk_full};
 use borsh::{BorshDeserialize, BorshSerialize};
-use certda_core::{NetworkId, Timestamp, ValidatorIndex};
+use certda_core::{Epoch, NetworkId, Timestamp, ValidatorIndex};
 use std::io;
 
 const MARK_FILE: &str = "format";
@@ -51,6 +51,9 @@ pub(crate) struct Mark {
     /// See [`crate::Store::get_upgrade_time`].
     #[borsh(skip)]
     pub upgraded_at: Option<Timestamp>,
+    /// See [`crate::Store::get_marked_epoch`].
+    #[borsh(skip)]
+    pub epoch: Epoch,
     #[borsh(skip)]
     pub is_saved: bool,
     /// The previous process could read birth times, and this one cannot.
@@ -71,6 +74,7 @@ impl Mark {
             is_index_corrupt: false,
             recovered_until: Timestamp(0),
             upgraded_at: None,
+            epoch: Epoch::FIRST,
             is_saved: false,
             has_lost_birth_times: false,
             has_new_change_time: false,
@@ -78,7 +82,8 @@ impl Mark {
     }
 
     /// The payload ends with the anchor's `has_reserved_blocks`, which release 0.1.0 did not write,
-    /// then with `recovered_until`, which format version 3 wrote only after a recovery, and `upgraded_at`.
+    /// then with `recovered_until`, which format version 3 wrote only after a recovery, `upgraded_at`,
+    /// and `epoch` unless that is 0.
     fn decode_payload(bytes: &[u8]) -> io::Result<Option<Self>> {
         let earlier_payload = match unseal_value::<(Self, bool)>(bytes, MARK_FILE)? {
             Some(earlier_payload) => Some((earlier_payload, Timestamp(0))),
@@ -88,11 +93,17 @@ impl Mark {
             Some(earlier_payload) => Some((earlier_payload, None)),
             None => unseal_value(bytes, MARK_FILE)?,
         };
-        let Some((((mut mark, has_reserved_blocks), recovered_until), upgraded_at)) = payload
+        let payload = match payload {
+            Some(payload) => Some((payload, Epoch::FIRST)),
+            None => unseal_value(bytes, MARK_FILE)?,
+        };
+        let Some(((((mut mark, has_reserved_blocks), recovered_until), upgraded_at), epoch)) =
+            payload
         else {
             return unseal_value(bytes, MARK_FILE);
         };
-        (mark.recovered_until, mark.upgraded_at) = (recovered_until, upgraded_at);
+        (mark.recovered_until, mark.upgraded_at, mark.epoch) =
+            (recovered_until, upgraded_at, epoch);
         mark.anchor_identity.has_reserved_blocks = has_reserved_blocks;
         Ok(Some(mark))
     }
@@ -157,7 +168,11 @@ impl Mark {
         anchor.sync_all()?;
         self.anchor_identity = anchor.get_identity()?;
         let payload = (&*self, self.anchor_identity.has_reserved_blocks);
-        let bytes = seal_value(&(payload, self.recovered_until, self.upgraded_at));
+        let payload = (payload, self.recovered_until, self.upgraded_at);
+        let bytes = match self.epoch {
+            Epoch::FIRST => seal_value(&payload),
+            epoch => seal_value(&(payload, epoch)),
+        };
         file.write_blocks(0, &[&bytes])?;
         file.sync_all()?;
         disk.sync_directory()?;

@@ -142,7 +142,7 @@ impl Validator {
         if !votes.is_empty() {
             self.metrics.signing_batches.inc();
             let messages = Vec::from_iter(votes.iter().map(|vote| (&vote.message, vote.hint)));
-            signed_votes = sign_votes(&self.vote_key, &messages);
+            signed_votes = sign_votes(&self.get_keys().vote_key, &messages);
         }
         (votes.into_iter().zip(signed_votes)).map(|(unsigned, signed)| Answer {
             vote: Some(signed),

@@ -37,7 +37,7 @@ impl Validator {
         if let Some(proposal) = own_vote {
             remove_attestations(&mut headers, self.index);
             headers.push(AttestedHeader::sign(
-                &self.identity_key,
+                &self.get_keys().identity_key,
                 &self.network,
                 self.index,
                 proposal,

@@ -91,6 +91,14 @@ impl Validator {
         Ok(())
     }
 
+    /// Ends the votes, and the answers that count, of a validator that has lost its seat.
+    pub(crate) fn stop_voting(&self) {
+        self.catch_up.send_modify(|status| {
+            status.loss_count += 1;
+            (status.has_lost_locks, status.can_vote) = (true, false);
+        });
+    }
+
     /// Handles a certificate at `timestamp` that holds a vote of which the log has no record. After a
     /// forced recovery no peer may have known of it, so a vote from before the last recovery is no new loss.
     pub(crate) async fn report_unrecorded_vote(&self, timestamp: Timestamp) -> Result<(), Refusal> {
@@ -118,6 +126,9 @@ impl Validator {
         let mut statuses = self.catch_up.subscribe();
         loop {
             let initial = *statuses.borrow_and_update();
+            if self.is_retired() {
+                return;
+            }
             let catch_up = async {
                 self.complete_full_pass(initial).await;
                 std::future::pending::<()>().await;
@@ -132,11 +143,9 @@ impl Validator {
 
     async fn complete_full_pass(&self, initial: CatchUpStatus) {
         let started_at = Instant::now();
-        let mut rules = CatchUp::new(
-            self.network.thresholds(),
-            self.network.parameters(),
-            initial.has_lost_locks,
-        );
+        let (thresholds, parameters) = (self.network.thresholds(), self.network.parameters());
+        let initial_rules = CatchUp::new(thresholds, parameters, initial.has_lost_locks);
+        let (mut rules, mut epoch) = (initial_rules.clone(), self.network.epoch());
         let full_pass_at = started_at + rules.full_pass_delay() + Duration::from_millis(1);
         let kind = match initial.has_lost_locks {
             true => LockKind::Loss,
@@ -151,9 +160,17 @@ impl Validator {
             self.health.record_catch_up(&rules, started_at);
             tokio::select! {
                 biased;
+                // Only peers in the own epoch count (H3). The delay is for lost votes, and continues.
+                () = self.wait_for_later_epoch(epoch) => {
+                    (rules, epoch) = (initial_rules.clone(), self.network.epoch());
+                    (next_round_at, round_pause) = (Instant::now(), RESTART_ROUND_INTERVAL);
+                    queries.clear();
+                    queried_peers.clear();
+                }
                 Some((round, peer, result)) = queries.next() => {
                     queried_peers.remove(&peer);
                     match result {
+                        Ok(_) if self.network.epoch() != epoch => {}
                         Ok(boot_id) => rules.handle_answer(round, peer, boot_id, started_at.elapsed()),
                         Err(error) => tracing::debug!(%peer, %error, "catch-up query failed"),
                     }
@@ -206,7 +223,7 @@ impl Validator {
         drop(queries);
         self.store_upgrade_time().await;
         if initial.has_lost_locks {
-            let peer_count = self.network.thresholds().full_pass_peer_count();
+            let peer_count = thresholds.full_pass_peer_count();
             let mut sequences = self.list_bound_sequences();
             loop {
                 sequences = self.collect_attestations(sequences, peer_count).await;

@@ -238,8 +238,9 @@ impl Validator {
         certificates: Vec<Verified<Certificate>>,
     ) -> Result<(), Refusal> {
         let unrecorded = certificates.iter().filter(|certificate| {
-            (self.log.lock_app(certificate.subject.app_id()))
-                .is_unrecorded_vote(certificate, self.index)
+            self.is_own_epoch(certificate.epoch)
+                && (self.log.lock_app(certificate.subject.app_id()))
+                    .is_unrecorded_vote(certificate, self.index)
         });
         if let Some(timestamp) = unrecorded.map(|certificate| certificate.timestamp).max() {
             // Marked first, because the certificate, once it is the head, hides the evidence.

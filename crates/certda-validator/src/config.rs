@@ -37,6 +37,11 @@ pub struct ValidatorConfig {
 }
 
 impl ValidatorConfig {
+    /// The second seed of a key rotation: `key` with `.next` appended. It need not exist.
+    pub fn get_next_key_path(&self) -> PathBuf {
+        self.key.with_added_extension("next")
+    }
+
     /// Reads a TOML file. Relative paths in it start at the file's directory.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let text = read_text_file(path)?;

@@ -1,23 +1,29 @@
 //! A validator as an operating-system process: files, sockets, threads and signals.
 
 use crate::config::ValidatorConfig;
+use crate::epochs::{NextKeySource, find_seat, load_stored_amendments, wait_for_seat};
+use crate::key_files::KeyFiles;
+use crate::listener::{bind_server, get_listen_address, serve_own_address};
 use crate::monitoring::serve_monitoring;
-use crate::validator::{StartError, Validator, ValidatorSetup, find_own_index};
-use certda_client::{KeyRole, read_key_file, read_network_file};
-use certda_core::{Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
+use crate::validator::{StartError, Validator, ValidatorSetup};
+use certda_client::read_network_file;
+use certda_core::{Epoch, Network, SharedNetwork, ValidatorIndex, ValidatorKeys};
 use certda_net::{
-    JobClass, Server, ServerLimits, Service, SharedEnvironment, create_following_pool,
-    get_aborting_environment, limit_retained_memory, release_free_memory, wait_before_polling,
+    JobClass, Service, SharedEnvironment, create_following_pool, get_aborting_environment,
+    limit_retained_memory, release_free_memory, wait_before_polling,
 };
-use certda_store::{Store, open_directory};
+use certda_store::{Disk, Store, open_directory};
+use futures::FutureExt;
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
 
+/// How long a key without a seat is looked up in the peers' amendments, if the directory is not empty.
+const SEAT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Above what nominal load needs, because a release costs page faults afterwards.
 const MAX_UNRELEASED_BYTES: u64 = 96 << 20;
@@ -26,6 +32,9 @@ const MAX_UNRELEASED_BYTES: u64 = 96 << 20;
 /// a new network: on a replacement disk it would skip the recovery of lost locks.
 pub fn initialize_validator(config: &ValidatorConfig) -> Result<(), StartError> {
     let (network, _, index) = read_identity(config)?;
+    if network.epoch() != Epoch::FIRST {
+        return Err(StartError::LateInitialization(network.epoch()));
+    }
     Ok(Store::initialize(
         &*open_directory(&config.data_directory)?,
         &network,
@@ -44,11 +53,9 @@ pub fn run_wrapped_validator(
     recover: bool,
     wrap: impl FnOnce(Arc<Validator>) -> Arc<dyn Service>,
 ) -> Result<(), StartError> {
-    let (network, keys, index) = read_identity(config)?;
-    let address = config.listen.map_or_else(
-        || get_default_address(&network.validators()[index.to_usize()].address),
-        Ok,
-    )?;
+    let network = SharedNetwork::new(read_network_file(&config.network)?);
+    let key_files = Arc::new(KeyFiles::new(config));
+    let keys = key_files.read_current_keys()?;
     limit_retained_memory();
     let disk = open_directory(&config.data_directory)?;
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
@@ -61,19 +68,31 @@ pub fn run_wrapped_validator(
     let file_size_signal = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
     let _file_size_handler = signal(file_size_signal).map_err(StartError::Runtime)?;
 
-    let (shared_network, identity_key) = (
-        SharedNetwork::new(network.clone()),
-        keys.identity_key.clone(),
-    );
-    let server = Server::bind(address, network.id(), &keys.identity_key)
-        .map_err(|cause| StartError::Listen { address, cause })?
-        .with_network(shared_network.clone(), move |_| Some(identity_key.clone()))
-        .with_limits(ServerLimits::new(config.limits.max_connections.get()));
+    let shutdown = async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("shutting down");
+    };
+    let shutdown = shutdown.shared();
+    let Some(index) = runtime.block_on(async {
+        tokio::select! {
+            index = resolve_seat(&network, &*disk, &key_files) => index.map(Some),
+            () = shutdown.clone() => Ok(None),
+        }
+    })?
+    else {
+        return Ok(());
+    };
+    let address = get_listen_address(config, &network, index)?;
+    let server = bind_server(config, &network, address, &keys)?;
     let validator = Validator::start(ValidatorSetup {
-        transport: create_following_pool(shared_network.clone(), None),
+        transport: create_following_pool(network.clone(), None),
         environment: get_aborting_environment(),
         limits: config.limits,
-        network: shared_network,
+        next_keys: Some(key_files),
+        network,
         keys,
         disk,
         recover,
@@ -89,14 +108,16 @@ pub fn run_wrapped_validator(
         tokio::spawn(run_reloads(hangup, config.path.clone(), validator.clone()));
         tokio::spawn(run_memory_release(validator.environment.clone()));
         tracing::info!(%index, %address, network_id = %validator.network.id(), "listening");
-        let shutdown = async move {
+        let shutdown = async {
             tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                () = shutdown => {}
+                () = validator.wait_for_retirement() => {
+                    tracing::warn!("an amendment has given this validator's seat to another key; stopping");
+                }
             }
-            tracing::info!("shutting down");
         };
-        server.serve(wrap(validator.clone()), shutdown).await;
+        let service = wrap(validator.clone());
+        serve_own_address(config, &validator, (server, address), service, shutdown).await;
         if let Err(refusal) = validator.flush().await {
             tracing::warn!(%refusal, "final checkpoint failed; the next start replays the log");
         }
@@ -109,7 +130,7 @@ pub fn force_recovery(
     config: &ValidatorConfig,
     skipped_peers: &BTreeSet<ValidatorIndex>,
 ) -> Result<Vec<ValidatorIndex>, StartError> {
-    let (network, keys, _) = read_identity(config)?;
+    let (network, key_files) = (read_network_file(&config.network)?, KeyFiles::new(config));
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
     let _context = runtime.enter();
     let network = SharedNetwork::new(network);
@@ -119,8 +140,9 @@ pub fn force_recovery(
         limits: config.limits,
         disk: open_directory(&config.data_directory)?,
         recover: false,
+        keys: key_files.read_current_keys()?,
+        next_keys: Some(Arc::new(key_files)),
         network,
-        keys,
     })?;
     Ok(runtime.block_on(validator.force_recovery(skipped_peers))?)
 }
@@ -157,27 +179,33 @@ fn read_identity(
     config: &ValidatorConfig,
 ) -> Result<(Arc<Network>, ValidatorKeys, ValidatorIndex), StartError> {
     let network = read_network_file(&config.network)?;
-    let keys = ValidatorKeys::from_seed(read_key_file(&config.key, KeyRole::Validator)?);
-    let index = find_own_index(&network, &keys)?;
-    Ok((network, keys, index))
+    let keys = KeyFiles::new(config).read_current_keys()?;
+    let seat = find_seat(&network, &[keys]).ok_or(StartError::UnknownKey)?;
+    Ok((network, seat.keys, seat.index))
 }
 
-/// A name may resolve to either family, now or later, and an IPv6 listener accepts both.
-fn get_default_address(advertised_address: &str) -> Result<SocketAddr, StartError> {
-    let port = advertised_address
-        .rsplit_once(':')
-        .and_then(|(_, port)| port.parse().ok());
-    let port = port.ok_or_else(|| StartError::MissingPort {
-        address: advertised_address.to_owned(),
-    })?;
-    let is_ipv6 = match advertised_address.parse::<SocketAddr>() {
-        Ok(address) => address.is_ipv6(),
-        Err(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok(),
-    };
-    Ok(match is_ipv6 {
-        true => (Ipv6Addr::UNSPECIFIED, port).into(),
-        false => (Ipv4Addr::UNSPECIFIED, port).into(),
-    })
+/// With an empty `disk`, waits for the amendment that gives the key a seat.
+async fn resolve_seat(
+    network: &SharedNetwork,
+    disk: &dyn Disk,
+    key_files: &KeyFiles,
+) -> Result<ValidatorIndex, StartError> {
+    load_stored_amendments(disk, network)?;
+    let keys = key_files.read_current_keys()?;
+    let held_keys = Vec::from_iter([keys.clone()].into_iter().chain(key_files.read_next_keys()));
+    if find_seat(network, &held_keys).is_none() {
+        let (identity_key, epoch) = (keys.identity_key.public_key(), network.epoch());
+        tracing::warn!(%identity_key, %epoch, "the key has no seat; waiting for an amendment that gives it one");
+        let is_empty = disk.list_files().is_ok_and(|names| names.is_empty());
+        let limit = if is_empty {
+            Duration::MAX
+        } else {
+            SEAT_LOOKUP_TIMEOUT
+        };
+        let transport = create_following_pool(network.clone(), None);
+        let _ = timeout(limit, wait_for_seat(network, &*transport, &keys)).await;
+    }
+    (find_seat(network, &held_keys).map(|seat| seat.index)).ok_or(StartError::UnknownKey)
 }
 
 fn build_runtime(worker_threads: Option<usize>) -> std::io::Result<Runtime> {

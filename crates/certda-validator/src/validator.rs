@@ -5,6 +5,7 @@ use crate::catch_up::CatchUpStatus;
 use crate::certificates::CertificateQueue;
 use crate::completion::CompletionState;
 use crate::config::Limits;
+use crate::epochs::{Epochs, NextKeySource, PeerTransport, find_seat, load_stored_amendments};
 use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
 use crate::grant_forwarding::UnsentGrants;
@@ -16,8 +17,8 @@ use crate::status::Health;
 use crate::upgrade_time::UpgradeTime;
 use certda_client::{Client, FileError, Reader};
 use certda_core::{
-    BlsSecretKey, BootId, Credential, Ed25519SecretKey, FallbackReason, Network, Principal,
-    Refusal, SharedNetwork, ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
+    AmendmentError, BootId, Credential, Epoch, FallbackReason, Principal, Refusal, SharedNetwork,
+    ValidatorIndex, ValidatorKeys, get_backend, get_fallback_reason,
 };
 use certda_net::{JobClass, SharedEnvironment, SharedTransport};
 use certda_store::{Disk, Store, StoreError};
@@ -35,6 +36,12 @@ pub enum StartError {
     File(#[from] FileError),
     #[error("the key file belongs to no validator of the network file")]
     UnknownKey,
+    #[error(
+        "--init is only for a new network, and this one is in epoch {0}; start with the empty directory"
+    )]
+    LateInitialization(Epoch),
+    #[error("the amendments in the data directory do not match the network file: {0}")]
+    StoredAmendment(#[from] AmendmentError),
     #[error("data directory: {0}")]
     Store(#[from] StoreError),
     #[error("address {address} in the network file has no port; set `listen`")]
@@ -55,6 +62,7 @@ pub struct ValidatorSetup {
     /// The handle that `transport` and the server follow.
     pub network: SharedNetwork,
     pub keys: ValidatorKeys,
+    pub next_keys: Option<Arc<dyn NextKeySource>>,
     pub disk: Arc<dyn Disk>,
     /// Connections to all validators, this one included.
     pub transport: SharedTransport,
@@ -75,8 +83,7 @@ pub struct Validator {
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
     pub(crate) log: Log,
-    pub(crate) vote_key: BlsSecretKey,
-    pub(crate) identity_key: Ed25519SecretKey,
+    pub(crate) epochs: Epochs,
     pub(crate) admission: Admission,
     pub(crate) certificates: CertificateQueue,
     pub(crate) catch_up: watch::Sender<CatchUpStatus>,
@@ -88,21 +95,6 @@ pub struct Validator {
     pub(crate) health: Health,
     pub(crate) links: LinkMonitor,
     pub(crate) metrics: Metrics,
-}
-
-pub(crate) fn find_own_index(
-    network: &Network,
-    keys: &ValidatorKeys,
-) -> Result<ValidatorIndex, StartError> {
-    let own_keys = (keys.identity_key.public_key(), keys.vote_key.public_key());
-    let mut validators = network
-        .thresholds()
-        .validator_indexes()
-        .zip(network.validators());
-    validators
-        .find(|(_, info)| (info.identity_key, info.vote_key) == own_keys)
-        .map(|(index, _)| index)
-        .ok_or(StartError::UnknownKey)
 }
 
 pub(crate) fn to_refusal(error: StoreError) -> Refusal {
@@ -121,13 +113,20 @@ impl Validator {
         let ValidatorSetup {
             network,
             keys,
+            next_keys,
             disk,
             transport,
             environment,
             limits,
             recover,
         } = setup;
-        let index = find_own_index(&network, &keys)?;
+        let stored_epochs = load_stored_amendments(&*disk, &network)?;
+        let second_keys = next_keys
+            .as_ref()
+            .and_then(|source| source.read_next_keys());
+        let held_keys = Vec::from_iter([keys].into_iter().chain(second_keys));
+        let seat = find_seat(&network, &held_keys).ok_or(StartError::UnknownKey)?;
+        let index = seat.index;
         if get_fallback_reason() == Some(FallbackReason::SelfTestFailed) {
             tracing::error!("the vector instructions failed their self-test");
         }
@@ -138,6 +137,9 @@ impl Validator {
         if recover && lock_loss.is_none() {
             store.mark_lock_loss(lock_loss.insert("the operator passed --recover".to_owned()))?;
         }
+        let source = next_keys.as_deref();
+        let epoch_file =
+            seat.update_directory(&store, &network, stored_epochs, source, &mut lock_loss)?;
         if let Some(reason) = &lock_loss {
             tracing::warn!(
                 reason,
@@ -146,8 +148,9 @@ impl Validator {
         }
         transport.add_credential(Credential {
             principal: Principal::Validator(index),
-            key: keys.identity_key.clone(),
+            key: seat.keys.identity_key.clone(),
         });
+        let epochs = Epochs::new(seat, epoch_file, next_keys);
         let mut boot_id = BootId::ZERO;
         boot_id
             .0
@@ -160,9 +163,13 @@ impl Validator {
             congestion_window: Default::default(),
             timeout: REPAIR_READ_TIMEOUT,
         };
+        let transport = Arc::new(PeerTransport {
+            transport,
+            network: network.clone(),
+            hints: epochs.hints.clone(),
+        });
         let validator = Arc::new(Self {
-            vote_key: keys.vote_key,
-            identity_key: keys.identity_key,
+            epochs,
             reader: Reader::new(client),
             log: Log::new(store.clone(), opened.apps),
             admission: Admission::new(&network, &limits),
@@ -191,6 +198,7 @@ impl Validator {
         let environment = &validator.environment;
         environment.spawn(validator.clone().run_group_commits());
         environment.spawn(validator.clone().run_catch_up());
+        environment.spawn(validator.clone().run_amendment_discovery());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_lock_omission());
         environment.spawn(validator.clone().run_background_verification());

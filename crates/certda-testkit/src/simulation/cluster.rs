@@ -182,6 +182,7 @@ pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     let result = Validator::start(ValidatorSetup {
         network: certda_core::SharedNetwork::new(world.network.clone()),
         keys: world.validator_keys[index.to_usize()].clone(),
+        next_keys: None,
         disk: Arc::new(disk),
         transport: SimulatedTransport::new(&process, None),
         environment: process.clone(),

@@ -423,11 +423,19 @@ impl Validator {
 
 /// Whether the validator would have refused any completion.
 fn is_unavailable(response: &Result<Response, CallError>) -> bool {
-    use Refusal::{CatchingUp, DiskFull, Overloaded, ShuttingDown, StorageFailed};
+    use Refusal::{
+        CatchingUp, DiskFull, NotAValidator, Overloaded, ShuttingDown, StorageFailed, WrongEpoch,
+    };
     match response {
         Err(CallError::Refused(refusal)) => matches!(
             refusal,
-            CatchingUp | DiskFull | Overloaded | ShuttingDown | StorageFailed { .. }
+            CatchingUp
+                | DiskFull
+                | Overloaded
+                | ShuttingDown
+                | StorageFailed { .. }
+                | WrongEpoch { .. }
+                | NotAValidator
         ),
         response => response.is_err(),
     }

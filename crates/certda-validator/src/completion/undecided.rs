@@ -79,7 +79,10 @@ impl Validator {
                 Instant::now() + SCAN_INTERVAL + closing_duration * includes_windows.into();
             latest.checked_sub(Duration::from_millis(max_age_ms))
         });
-        self.completion.record_awaited_instant(awaited_until);
+        // A new seat's predecessor may have voted until then, whenever the new seat started (H3).
+        let entered_at = max_age_ms.and(self.epochs.get_entry_time());
+        let earlier_epochs_until = entered_at.map(|entered_at| entered_at + SCAN_INTERVAL);
+        (self.completion).record_awaited_instant(awaited_until.max(earlier_epochs_until));
         let (age_ms, undecided_prefixes) = {
             let summary = self.completion.summary.lock();
             let resolved_until = match (includes_windows, max_age_ms) {
@@ -87,6 +90,7 @@ impl Validator {
                 (false, Some(_)) => summary.resolved_until,
                 (false, None) => summary.votes_resolved_until,
             };
+            let resolved_until = resolved_until.filter(|_| summary.resolved_until >= entered_at);
             let age = resolved_until.map_or(Duration::MAX, |until| until.elapsed());
             let age_ms = to_milliseconds(age).saturating_add(1);
             let listed = (max_age_ms >= Some(age_ms)).then_some(&summary.undecided_blobs);

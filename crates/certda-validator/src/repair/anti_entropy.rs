@@ -177,8 +177,29 @@ impl Validator {
         Ok(())
     }
 
-    /// A peer counts only once it has resolved its `awaited` votes.
+    /// Counts only peers in the own epoch (H3), and each once it has resolved its `awaited` votes.
     async fn compare_with_enough_peers(
+        &self,
+        comparison: Comparison,
+        is_final: bool,
+        awaited: Option<AwaitedVotes>,
+        is_background: bool,
+    ) {
+        loop {
+            let epoch = self.network.epoch();
+            tokio::select! {
+                biased;
+                () = self.wait_for_later_epoch(epoch) => {}
+                () = self.run_comparison_pass(comparison, is_final, awaited, is_background) => {
+                    if self.network.epoch() == epoch {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn run_comparison_pass(
         &self,
         comparison: Comparison,
         is_final: bool,

@@ -254,6 +254,7 @@ impl Fixture {
         let validator = Validator::start(ValidatorSetup {
             network: certda_core::SharedNetwork::new(network.clone()),
             keys: create_validator_keys(index),
+            next_keys: None,
             disk: Arc::new(disk.clone()),
             transport,
             environment: host.clone(),

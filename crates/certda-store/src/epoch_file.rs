@@ -1,0 +1,70 @@
+//! The file `epochs`: the certified amendments, and what else a validator must know of its epochs.
+//!
+//! It exists from epoch 1 on. The format mark has its epoch, so that a deleted or stale file is noticed.
+
+use crate::disk::{Disk, to_usize};
+use crate::envelope::{seal_value, unseal_value};
+use crate::error::allow_missing;
+use crate::{Store, StoreError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use certda_core::{AppId, CertifiedAmendment, Epoch, MAX_NETWORK_FILE_BYTES, NetworkId};
+use std::collections::BTreeSet;
+
+const EPOCH_FILE: &str = "epochs";
+const TEMPORARY_EPOCH_FILE: &str = "epochs.tmp";
+/// Bounds the read of a file with a damaged length.
+const MAX_EPOCH_FILE_BYTES: usize = 8 * MAX_NETWORK_FILE_BYTES;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochFile {
+    /// From epoch 1 on.
+    pub amendments: Vec<CertifiedAmendment>,
+    /// Since this epoch, every vote of the seat was cast from this directory, or before a known loss.
+    pub first_seat_epoch: Epoch,
+    /// The directory's validator has lost its seat.
+    pub is_retired: bool,
+    /// The apps whose locks the last recovery could not restore.
+    pub suspended_app_ids: BTreeSet<AppId>,
+}
+
+impl EpochFile {
+    /// Returns the default if there is no file, and `None` if it is damaged or of another network.
+    pub fn read(disk: &dyn Disk, network_id: NetworkId) -> Result<Option<Self>, StoreError> {
+        let Some(file) = allow_missing(disk.open_file(EPOCH_FILE))? else {
+            return Ok(Some(Self::default()));
+        };
+        let bytes = file.read_range(0, to_usize(file.get_length()?).min(MAX_EPOCH_FILE_BYTES))?;
+        let content: Option<(NetworkId, Self)> = unseal_value(&bytes, EPOCH_FILE)?;
+        Ok(content.and_then(|(found_id, content)| (found_id == network_id).then_some(content)))
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        (self.amendments.last()).map_or(Epoch::FIRST, |certified| certified.amendment.epoch)
+    }
+}
+
+impl Store {
+    /// Replaces the file atomically. Calls must not overlap.
+    pub fn write_epoch_file(&self, content: &EpochFile) -> Result<(), StoreError> {
+        let mut file = self.disk.create_file(TEMPORARY_EPOCH_FILE)?;
+        file.write_blocks(0, &[&seal_value(&(self.owner.network_id, content))])?;
+        file.sync_data()?;
+        self.disk.rename_file(TEMPORARY_EPOCH_FILE, EPOCH_FILE)?;
+        Ok(self.disk.sync_directory()?)
+    }
+
+    /// The epoch file has had at least this epoch.
+    pub fn get_marked_epoch(&self) -> Epoch {
+        self.mark.lock().epoch
+    }
+
+    /// Records that an epoch file with `epoch` is durable.
+    pub fn mark_epoch(&self, epoch: Epoch) -> Result<(), StoreError> {
+        let mut mark = self.mark.lock();
+        if mark.epoch != epoch {
+            (mark.epoch, mark.is_saved) = (epoch, false);
+            mark.save(&*self.disk)?;
+        }
+        Ok(())
+    }
+}

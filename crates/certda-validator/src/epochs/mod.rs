@@ -1,0 +1,206 @@
+//! How a running validator changes its epoch (H1 to H8 of journal/epochs.md).
+//!
+//! This file applies certified amendments. `seat` decides which keys have which seat, `discovery`
+//! fetches missed amendments, and `peer_transport` keeps the answers of two epochs apart. `confirmation`
+//! checks old certificates with the peers, and `suspension` handles the heads that they do not confirm.
+
+mod discovery;
+mod peer_transport;
+mod retirement;
+mod seat;
+
+pub use discovery::wait_for_seat;
+pub(crate) use peer_transport::PeerTransport;
+pub use seat::{NextKeySource, load_stored_amendments};
+pub(crate) use seat::{Seat, find_seat};
+
+use crate::validator::Validator;
+use certda_core::{
+    AmendmentError, CertifiedAmendment, Credential, Epoch, Network, Principal, Refusal,
+    ValidatorKeys,
+};
+use certda_net::JobClass;
+use certda_store::{EpochFile, Store};
+use discovery::EpochHints;
+use parking_lot::RwLock;
+use std::sync::Arc;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::Instant;
+
+pub(crate) struct Epochs {
+    /// Those of the latest epoch in which this validator had its seat. Locked during a publication.
+    keys: RwLock<Arc<ValidatorKeys>>,
+    next_keys: Option<Arc<dyn NextKeySource>>,
+    first_seat_epoch: Epoch,
+    /// What the epoch file must hold. Locked from before a write until its effect is published.
+    file: Arc<Mutex<EpochFile>>,
+    status: watch::Sender<EpochStatus>,
+    pub hints: Arc<EpochHints>,
+}
+
+#[derive(Clone, Copy)]
+struct EpochStatus {
+    epoch: Epoch,
+    /// `None` if the process started in `epoch`.
+    entered_at: Option<Instant>,
+    is_retired: bool,
+}
+
+impl Epochs {
+    pub fn new(seat: Seat, file: EpochFile, next_keys: Option<Arc<dyn NextKeySource>>) -> Self {
+        Self {
+            keys: RwLock::new(Arc::new(seat.keys)),
+            next_keys,
+            first_seat_epoch: file.first_seat_epoch,
+            status: watch::Sender::new(EpochStatus {
+                epoch: file.get_epoch(),
+                entered_at: None,
+                is_retired: file.is_retired,
+            }),
+            file: Arc::new(Mutex::new(file)),
+            hints: Arc::default(),
+        }
+    }
+
+    /// Every vote of an earlier epoch was cast before this. `None` is the start of the process.
+    pub fn get_entry_time(&self) -> Option<Instant> {
+        self.status.borrow().entered_at
+    }
+}
+
+fn to_refusal(error: AmendmentError) -> Refusal {
+    let cause = error.to_string();
+    Refusal::InvalidCertificate { cause }
+}
+
+impl Validator {
+    /// The keys of the current epoch. A retired validator keeps its last ones.
+    pub fn get_keys(&self) -> Arc<ValidatorKeys> {
+        self.epochs.keys.read().clone()
+    }
+
+    /// Whether an amendment has given this validator's seat to keys that it does not hold.
+    pub fn is_retired(&self) -> bool {
+        self.epochs.status.borrow().is_retired
+    }
+
+    /// The keys to which an amendment can rotate this validator's seat.
+    pub async fn read_next_keys(&self) -> Option<ValidatorKeys> {
+        let source = self.epochs.next_keys.clone()?;
+        let read = move || source.read_next_keys();
+        self.environment.run_job(JobClass::Commit, read).await
+    }
+
+    pub async fn wait_for_later_epoch(&self, epoch: Epoch) {
+        let mut statuses = self.epochs.status.subscribe();
+        let _ = statuses.wait_for(|status| status.epoch > epoch).await;
+    }
+
+    /// Whether this validator's bit among the signers of `epoch` is evidence of its own vote. Leaked
+    /// keys can forge an old certificate, and an earlier validator may have had the seat.
+    pub(crate) fn is_own_epoch(&self, epoch: Epoch) -> bool {
+        epoch >= self.epochs.first_seat_epoch && !self.network.is_old_epoch(epoch)
+    }
+
+    /// Enters the epoch of an amendment that this validator has just seen certified.
+    pub async fn adopt_certified_amendment(
+        self: &Arc<Self>,
+        certified: CertifiedAmendment,
+    ) -> Result<(), Refusal> {
+        self.enter_epoch(self.verify_amendments(vec![certified]).await?)
+            .await
+    }
+
+    /// The latest network, with `amendments` applied.
+    pub(crate) async fn verify_amendments(
+        &self,
+        amendments: Vec<CertifiedAmendment>,
+    ) -> Result<Arc<Network>, Refusal> {
+        let network = self.network.get_latest();
+        let verify = move || network.apply_amendments(amendments).map(Arc::new);
+        (self.environment.run_job(JobClass::Compute, verify).await).map_err(to_refusal)
+    }
+
+    /// The one way by which a running validator changes its epoch (H1). Returns once it is in the
+    /// latest epoch of `later`, or a later one.
+    pub(crate) async fn enter_epoch(self: &Arc<Self>, later: Arc<Network>) -> Result<(), Refusal> {
+        let file = self.epochs.file.clone().lock_owned().await;
+        // Another amendment may have been applied since `later` was verified.
+        let current = self.network.get_latest();
+        current.check_history(&later).map_err(to_refusal)?;
+        if later.epoch() <= current.epoch() {
+            return Ok(());
+        }
+        let current_keys = ValidatorKeys::clone(&self.get_keys());
+        let held_keys = Vec::from_iter(
+            [current_keys]
+                .into_iter()
+                .chain(self.read_next_keys().await),
+        );
+        let seat = find_seat(&later, &held_keys).filter(|seat| {
+            seat.index == self.index && seat.is_held_since(current.epoch()) && !file.is_retired
+        });
+        let content = EpochFile {
+            amendments: later.list_amendments(Epoch::FIRST).cloned().collect(),
+            is_retired: seat.is_none(),
+            ..file.clone()
+        };
+        let file = self.replace_epoch_file(file, content).await?;
+        let is_rotation = seat.as_ref().is_some_and(|seat| seat.uses_next_keys);
+        self.publish_epoch(later.clone(), seat)?;
+        let (validator, epoch) = (self.clone(), later.epoch());
+        self.environment.spawn(async move {
+            let next_keys = (validator.epochs.next_keys.clone()).filter(|_| is_rotation);
+            let finish = move |store: &Store| {
+                let _file = file;
+                next_keys.inspect(|source| source.erase_previous_keys());
+                store.mark_epoch(epoch)
+            };
+            if let Err(refusal) = validator.run_on_store(JobClass::Commit, finish).await {
+                tracing::warn!(%refusal, %epoch, "cannot record the epoch in the format mark");
+            }
+        });
+        Ok(())
+    }
+
+    /// The job holds the guard, so that no write overlaps one whose caller was cancelled.
+    async fn replace_epoch_file(
+        &self,
+        file: OwnedMutexGuard<EpochFile>,
+        content: EpochFile,
+    ) -> Result<OwnedMutexGuard<EpochFile>, Refusal> {
+        let write = move |store: &Store| store.write_epoch_file(&content).map(|()| (file, content));
+        let (mut file, content) = self.run_on_store(JobClass::Commit, write).await?;
+        *file = content;
+        Ok(file)
+    }
+
+    /// `seat` is `None` if this validator has lost it.
+    fn publish_epoch(&self, later: Arc<Network>, seat: Option<Seat>) -> Result<(), Refusal> {
+        let (epoch, is_retired) = (later.epoch(), seat.is_none());
+        if is_retired && !self.is_retired() {
+            self.epochs
+                .status
+                .send_modify(|status| status.is_retired = true);
+            self.stop_voting();
+        }
+        {
+            // No decision straddles the change, and no signature has the keys of the other epoch.
+            let (_apps, mut keys) = (self.log.lock_apps(), self.epochs.keys.write());
+            (self.epochs.status).send_modify(|status| status.entered_at = Some(Instant::now()));
+            self.network.publish_network(later).map_err(to_refusal)?;
+            if let Some(seat) = seat.filter(|seat| seat.uses_next_keys) {
+                self.transport.add_credential(Credential {
+                    principal: Principal::Validator(self.index),
+                    key: seat.keys.identity_key.clone(),
+                });
+                *keys = Arc::new(seat.keys);
+            }
+        }
+        self.epochs
+            .status
+            .send_modify(|status| status.epoch = epoch);
+        tracing::info!(%epoch, is_retired, "entered a new epoch");
+        Ok(())
+    }
+}
