@@ -14,6 +14,7 @@ mod merkle;
 mod range;
 mod reconstruct;
 mod reed_solomon;
+mod restore;
 mod verify;
 
 pub use encode::EncodedBlob;

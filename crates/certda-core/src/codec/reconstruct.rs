@@ -70,7 +70,7 @@ impl Codec {
     }
 
     /// Returns exactly `k` fragments of one blob of this codec, in strictly ascending index order.
-    fn select_fragments(
+    pub(super) fn select_fragments(
         &self,
         mut fragments: Vec<VerifiedFragment>,
     ) -> Result<Vec<VerifiedFragment>, CodecError> {
