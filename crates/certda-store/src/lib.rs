@@ -12,6 +12,7 @@ mod envelope;
 mod epoch_file;
 mod error;
 mod expired_ranges;
+mod fragment_lists;
 mod index;
 mod index_origin;
 mod log;
