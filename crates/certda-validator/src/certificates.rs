@@ -55,7 +55,6 @@ impl Validator {
         reply: Option<oneshot::Sender<Result<(), Refusal>>>,
     ) -> Result<(), Refusal> {
         account.reserve_certificate()?;
-        self.admission.load.record_submission();
         if self.log.lock_app(account.app_id).head.as_ref() == Some(&certificate) {
             let _ = reply.map(|reply| reply.send(Ok(())));
             return Ok(());

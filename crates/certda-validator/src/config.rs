@@ -91,8 +91,11 @@ pub struct Limits {
     /// is more. The default is a fifth of a 1 Gbit/s uplink.
     #[serde(alias = "read_bytes_per_second_beside_writes")]
     pub read_bytes_per_second_while_writing: ByteSize,
-    /// Blob bytes decoded for other validators.
+    /// The fragments fetched and sent as a repairer. Each counts 2 KiB more than its data.
     pub repair_bytes_per_second: ByteSize,
+    /// The same while apps write, or three times the fragment bytes written if that is more. The
+    /// default is 40% of a 1 Gbit/s link, and rebuilds one of 100 validators at 20 times the nominal load.
+    pub repair_bytes_per_second_while_writing: ByteSize,
     pub scrub_bytes_per_second: ByteSize,
     /// Decodes every missing blob here instead of asking repairers. It needs no help beyond
     /// fragment reads, but downloads `k` times as much, so it is off; turn it on to measure that
@@ -106,6 +109,10 @@ impl Limits {
         for (name, rate) in [
             ("read_bytes_per_second", self.read_bytes_per_second),
             ("repair_bytes_per_second", self.repair_bytes_per_second),
+            (
+                "repair_bytes_per_second_while_writing",
+                self.repair_bytes_per_second_while_writing,
+            ),
             ("scrub_bytes_per_second", self.scrub_bytes_per_second),
         ] {
             if rate.as_u64() == 0 {
@@ -125,6 +132,7 @@ impl Default for Limits {
             read_bytes_per_second: ByteSize::gib(2),
             read_bytes_per_second_while_writing: ByteSize::mib(24),
             repair_bytes_per_second: ByteSize::mib(256),
+            repair_bytes_per_second_while_writing: ByteSize::mib(48),
             scrub_bytes_per_second: ByteSize::mib(32),
             plain_repair: false,
         }

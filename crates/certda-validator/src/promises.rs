@@ -166,7 +166,7 @@ impl Validator {
     }
 }
 
-fn verify_assigned_fragment(
+pub(crate) fn verify_assigned_fragment(
     codec: Codec,
     validator: ValidatorIndex,
     blob_id: BlobId,

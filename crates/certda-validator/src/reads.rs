@@ -22,30 +22,36 @@ impl Validator {
     ) -> Result<ReadOutput, Refusal> {
         let validator = self.clone();
         let read = move |store: &Store| {
-            let mut answers = Vec::new();
-            let mut byte_count = 0;
-            for &blob_id in blob_ids.iter() {
-                match store.get_fragment_record_bytes(blob_id)? {
-                    Some(byte_count) if byte_count > limits.fragment_bytes => {
-                        if answers.is_empty() {
-                            return Ok(ReadOutput::Oversized { byte_count });
-                        }
+            let (mut answers, mut byte_count) = (Vec::new(), 0);
+            while answers.len() < blob_ids.len() && byte_count <= limits.list_bytes {
+                let remaining_ids = &blob_ids[answers.len()..];
+                let remaining_bytes = limits.list_bytes - byte_count;
+                let fragments = store.read_fragment_list(
+                    remaining_ids,
+                    remaining_bytes,
+                    limits.fragment_bytes,
+                )?;
+                if fragments.is_empty() {
+                    if !answers.is_empty() {
                         break;
                     }
-                    _ => {}
+                    let byte_count = store.get_fragment_record_bytes(blob_ids[0])?.unwrap_or(0);
+                    return Ok(ReadOutput::Oversized { byte_count });
                 }
-                let answer = validator.read_fragment_answer(store, blob_id)?;
-                if let FragmentAnswer::Found(fragment) = &answer {
-                    byte_count += fragment.data.len();
-                }
-                answers.push(answer);
-                if byte_count > limits.list_bytes {
-                    break;
+                for (fragment, blob_id) in fragments.into_iter().zip(remaining_ids) {
+                    let answer = match fragment {
+                        Some(fragment) => FragmentAnswer::Found(fragment),
+                        None => validator.read_fragment_answer(store, *blob_id)?,
+                    };
+                    if let FragmentAnswer::Found(fragment) = &answer {
+                        byte_count += fragment.data.len();
+                    }
+                    answers.push(answer);
                 }
             }
             Ok(ReadOutput::Response(Response::Fragments(List(answers))))
         };
-        self.run_on_store(JobClass::Read, read).await
+        self.run_on_store(limits.job_class, read).await
     }
 
     fn read_fragment_answer(

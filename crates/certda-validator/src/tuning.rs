@@ -33,13 +33,10 @@ pub const MAX_UNSAMPLED_IMPORT_LENGTH: usize = 32;
 
 /// How long after the last vote the validator counts as idle.
 pub const LOAD_SAMPLE_TTL: Duration = Duration::from_secs(2);
-/// How long after an app's last certificate repair yields to slow votes.
-pub const SUBMISSION_TTL: Duration = Duration::from_secs(5);
 /// Background work pauses for `PAUSE_FACTOR` times the vote delay beyond this.
 pub const SLOW_VOTE_DELAY: Duration = Duration::from_millis(6);
 pub const PAUSE_FACTOR: u32 = 50;
 pub const MAX_BACKGROUND_PAUSE: Duration = Duration::from_secs(1);
-pub const MAX_REPAIR_PAUSE: Duration = Duration::from_millis(100);
 /// Maintenance runs each second, or as soon as this many records have been appended since its last start.
 pub const RECORDS_PER_MAINTENANCE: u64 = 12_000;
 /// The apps or certificates that a background task handles while no vote can be decided.

@@ -58,26 +58,13 @@ pub(super) struct BlobFetch {
 }
 
 impl BlobFetch {
-    /// Prefers low `penalties`, then systematic fragments, which need no decoding. The order of
-    /// the parity fragments is random, which spreads the load and splits runs of faulty validators.
-    pub fn new(
-        network: &Network,
-        blob_id: BlobId,
-        penalties: &[u8],
-        random: &mut fastrand::Rng,
-    ) -> Self {
-        let (thresholds, codec) = (network.thresholds(), network.codec());
-        let mut candidates: Vec<_> = thresholds.validator_indexes().collect();
-        candidates.sort_by_cached_key(|&validator| {
-            let index = codec.assign_fragment(blob_id, validator).to_usize();
-            let is_parity = index >= thresholds.data_fragment_count();
-            std::cmp::Reverse((penalties[validator.to_usize()], is_parity, random.u16(..)))
-        });
+    /// `candidates` has every validator, the preferred one last.
+    pub fn new(network: &Network, blob_id: BlobId, candidates: Vec<ValidatorIndex>) -> Self {
         Self {
             blob_id,
             size: None,
             non_holders: Vec::new(),
-            thresholds,
+            thresholds: network.thresholds(),
             candidates,
             fragments: Vec::new(),
             invalid_encoding: None,

@@ -7,6 +7,7 @@ use super::Reader;
 use super::arrival::{Arrival, Call, CheckedArrival, is_check_inline, verify_arrivals};
 use super::blob_fetch::{BlobFetch, CheckedAnswer, FetchOutcome};
 use super::fragment_check::{count_fragment_bytes, is_full_response, parse_fragments_response};
+use super::holder_order::{HolderPreference, order_systematic_first};
 use super::ranking::{Failure, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 use super::retry::Attempt;
 use certda_core::{
@@ -41,7 +42,11 @@ impl Reader {
         max_bytes: usize,
         deprioritized: &[ValidatorIndex],
     ) -> Vec<FetchOutcome> {
-        (self.fetch_slow_fragments(blob_ids, max_bytes, deprioritized, 1)).await
+        let preference = HolderPreference {
+            preferred: &[],
+            deprioritized,
+        };
+        (self.fetch_slow_fragments(blob_ids, max_bytes, preference, 1)).await
     }
 
     /// [`Self::fetch_fragments`], with each of its timeouts multiplied by `timeout_factor`.
@@ -49,12 +54,12 @@ impl Reader {
         &self,
         blob_ids: &[BlobId],
         max_bytes: usize,
-        deprioritized: &[ValidatorIndex],
+        preference: HolderPreference<'_>,
         timeout_factor: u32,
     ) -> Vec<FetchOutcome> {
         let timeout = self.client.timeout.saturating_mul(timeout_factor);
         let attempt = Attempt::new(timeout, STRAGGLER_TIMEOUT * timeout_factor);
-        let mut fetch = Fetch::new(self, blob_ids, max_bytes, deprioritized, attempt);
+        let mut fetch = Fetch::new(self, blob_ids, max_bytes, preference, attempt);
         fetch.add_blobs();
         let blobs = fetch.run().await.into_iter();
         blobs.map(|blob| blob.into_outcome().0).collect()
@@ -69,7 +74,7 @@ impl Reader {
         attempt: Attempt,
     ) -> FetchOutcome {
         let blob_ids = [blob_id];
-        let mut fetch = Fetch::new(self, &blob_ids, 0, &[], attempt);
+        let mut fetch = Fetch::new(self, &blob_ids, 0, HolderPreference::default(), attempt);
         fetch.add_blobs();
         match partial.lock().take().filter(|own| own.blob_id == blob_id) {
             Some(earlier) if earlier.epoch == fetch.epoch => {
@@ -118,7 +123,7 @@ struct Fetch<'a> {
     blob_ids: &'a [BlobId],
     max_bytes: usize,
     attempt: Attempt,
-    deprioritized: &'a [ValidatorIndex],
+    preference: HolderPreference<'a>,
     random: fastrand::Rng,
     /// The prefix of `blob_ids` that has been requested.
     blobs: Vec<BlobFetch>,
@@ -138,7 +143,7 @@ impl<'a> Fetch<'a> {
         reader: &'a Reader,
         blob_ids: &'a [BlobId],
         max_bytes: usize,
-        deprioritized: &'a [ValidatorIndex],
+        preference: HolderPreference<'a>,
         attempt: Attempt,
     ) -> Self {
         let ranking = &reader.fragment_ranking;
@@ -148,7 +153,7 @@ impl<'a> Fetch<'a> {
             blob_ids: &blob_ids[..blob_ids.len().min(MAX_LIST_LENGTH)],
             max_bytes,
             attempt,
-            deprioritized,
+            preference,
             random: reader.create_random_generator(),
             blobs: Vec::new(),
             calls: BTreeMap::new(),
@@ -246,15 +251,19 @@ impl<'a> Fetch<'a> {
         };
         let added_count = added_count.max(usize::from(self.blobs.is_empty()));
         let mut penalties = self.reader.fragment_ranking.get_penalties();
-        for validator in self.deprioritized {
+        for validator in self.preference.deprioritized {
             if let Some(penalty) = penalties.get_mut(validator.to_usize()) {
                 *penalty = u8::MAX;
             }
         }
         let network = &self.reader.client.network.get_latest();
+        let shared_order = self.preference.order_candidates(network, &penalties);
         for &blob_id in self.blob_ids[self.blobs.len()..].iter().take(added_count) {
-            let blob = BlobFetch::new(network, blob_id, &penalties, &mut self.random);
-            self.blobs.push(blob);
+            let candidates = (shared_order.clone()).unwrap_or_else(|| {
+                order_systematic_first(network, blob_id, &penalties, &mut self.random)
+            });
+            self.blobs
+                .push(BlobFetch::new(network, blob_id, candidates));
         }
     }
 

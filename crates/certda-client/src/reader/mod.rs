@@ -26,6 +26,7 @@ mod expired_locks;
 mod fetch;
 mod fragment_check;
 mod head;
+mod holder_order;
 mod old_states;
 mod pending_headers;
 mod poll;
@@ -41,6 +42,7 @@ mod validator_clock;
 pub use app_usage::{AppSummary, AppSummaryPage};
 pub use app_view::AppView;
 pub use blob_fetch::FetchOutcome;
+pub use holder_order::HolderPreference;
 pub use range_proof::ProveError;
 
 pub(crate) use blob::decode_blob;

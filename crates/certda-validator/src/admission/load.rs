@@ -4,10 +4,7 @@
 //! The validator refuses no write because of it: a queue makes batches cheap, and writers limit what
 //! they keep in flight. Background work yields instead, by bounded amounts, so that it never starves.
 
-use crate::tuning::{
-    LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, MAX_REPAIR_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY,
-    SUBMISSION_TTL,
-};
+use crate::tuning::{LOAD_SAMPLE_TTL, MAX_BACKGROUND_PAUSE, PAUSE_FACTOR, SLOW_VOTE_DELAY};
 use certda_core::to_milliseconds;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -16,8 +13,6 @@ use tokio::time::Instant;
 #[derive(Default)]
 pub(crate) struct LoadMonitor {
     load: Mutex<Option<Load>>,
-    /// When an app last submitted a certificate.
-    submitted_at: Mutex<Option<Instant>>,
 }
 
 struct Load {
@@ -67,10 +62,6 @@ impl LoadMonitor {
         self.update_load(|load| load.vote_delay = (15 * load.vote_delay + delay) / 16);
     }
 
-    pub fn record_submission(&self) {
-        *self.submitted_at.lock() = Some(Instant::now());
-    }
-
     /// The fragment bytes written a second, or `None` if no app is writing.
     pub fn get_write_rate(&self) -> Option<u64> {
         self.read_load(|load| load.bytes_per_second)
@@ -84,23 +75,6 @@ impl LoadMonitor {
     pub fn compute_background_pause(&self) -> Duration {
         let excess = self.get_vote_delay().saturating_sub(SLOW_VOTE_DELAY);
         MAX_BACKGROUND_PAUSE.min(PAUSE_FACTOR * excess)
-    }
-
-    /// How long a repair batch waits. Votes can be slow for ever, and repair must still keep up with
-    /// the writes, so this stays below what a requester counts as a late or stalled batch.
-    /// Without a recent submission the slow votes are for abandoned uploads, and repair does not yield (S11).
-    pub fn compute_repair_pause(&self) -> Duration {
-        let submitted_at = *self.submitted_at.lock();
-        if submitted_at.is_none_or(|instant| instant.elapsed() >= SUBMISSION_TTL) {
-            return Duration::ZERO;
-        }
-        self.compute_background_pause().min(MAX_REPAIR_PAUSE)
-    }
-
-    /// How long a repairer's read waits here. Repairers then turn to holders whose votes are
-    /// prompt, and slow down if there are none.
-    pub fn compute_read_pause(&self) -> Duration {
-        self.compute_repair_pause() / 4
     }
 }
 

@@ -10,7 +10,7 @@ use super::read_rate::Cost;
 use super::scheduler::{ReadKind, WorkClass};
 use super::{Admission, PENALTY, Reservation};
 use certda_core::{FRAGMENT_LIST_BYTES, Refusal, Response};
-use certda_net::ConnectionOwner;
+use certda_net::{ConnectionOwner, JobClass};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -47,6 +47,8 @@ pub(crate) struct ReadLimits {
     pub list_bytes: usize,
     /// A list ends before a larger fragment.
     pub fragment_bytes: usize,
+    /// Peers read fragments for repair, which yields the CPU to writes.
+    pub job_class: JobClass,
 }
 
 pub(crate) enum ReadOutput {
@@ -118,6 +120,10 @@ impl Admission {
         let limits = ReadLimits {
             list_bytes,
             fragment_bytes: FRAGMENT_LIST_BYTES,
+            job_class: match class {
+                WorkClass::PeerRead(_) => JobClass::Background,
+                _ => JobClass::Read,
+            },
         };
         let byte_count = match read(limits).await? {
             ReadOutput::Oversized { byte_count } => {
@@ -163,6 +169,7 @@ impl Admission {
         let limits = ReadLimits {
             list_bytes: 0,
             fragment_bytes: max_bytes,
+            ..limits
         };
         match read(limits).await? {
             ReadOutput::Response(response) if measure_response(&response) <= max_bytes => {

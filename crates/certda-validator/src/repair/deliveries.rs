@@ -3,7 +3,7 @@
 //! Each recipient has its own task and its own record, so one that answers slowly or never delays
 //! only its own requests.
 
-use super::repairer::BATCH_BYTES;
+use super::share::compute_fragment_cost;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{BlobId, FRAGMENT_LIST_BYTES, Fragment, List, Request, Response, ValidatorIndex};
@@ -18,9 +18,10 @@ use tokio::time::Instant;
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
-/// A recipient with this many unfinished deliveries, or the fragments of as many full batches, gets only
-/// those that it requested.
+/// A recipient with this many unfinished deliveries, or with the fragments of blobs of this total size,
+/// gets only those that it requested.
 const MAX_PENDING_COUNT: usize = 8;
+const MAX_PENDING_BYTES: u64 = 40 << 20;
 /// A request for a blob that was delivered within this time crossed the delivery, or is a flood.
 const DELIVERY_MEMORY: Duration = Duration::from_secs(4);
 
@@ -31,7 +32,7 @@ pub(super) struct Deliveries {
 
 #[derive(Default)]
 struct Recipient {
-    /// The blobs of each unfinished delivery.
+    /// The blobs of each unfinished delivery, ascending.
     pending: Vec<Vec<BlobId>>,
     /// The total size of those blobs that are decoded.
     pending_bytes: u64,
@@ -43,7 +44,7 @@ impl Recipient {
     fn is_pending(&self, blob_id: &BlobId) -> bool {
         self.pending
             .iter()
-            .any(|blob_ids| blob_ids.contains(blob_id))
+            .any(|blob_ids| blob_ids.binary_search(blob_id).is_ok())
     }
 }
 
@@ -91,23 +92,25 @@ impl Validator {
         blob_ids: &[BlobId],
         is_requested: bool,
     ) -> Option<Delivery> {
+        let mut blob_ids = blob_ids.to_vec();
+        blob_ids.sort_unstable();
         {
             let mut recipients = self.repair.repairer.deliveries.recipients.lock();
             let state = recipients.entry(recipient).or_default();
             let is_full = state.pending.len() >= MAX_PENDING_COUNT
-                || state.pending_bytes >= (MAX_PENDING_COUNT * BATCH_BYTES) as u64;
+                || state.pending_bytes >= MAX_PENDING_BYTES;
             if is_full && !is_requested {
                 return None;
             }
-            state.pending.push(blob_ids.to_vec());
+            state.pending.push(blob_ids.clone());
         }
         let request = Request::GetNeeds {
-            blob_ids: List(blob_ids.to_vec()),
+            blob_ids: List(blob_ids.clone()),
         };
         Some(Delivery {
             validator: self.clone(),
             recipient,
-            blob_ids: blob_ids.to_vec(),
+            blob_ids,
             blob_bytes: 0,
             needs: self
                 .call_peer_within(OFFER_TIMEOUT, recipient, &request)
@@ -136,8 +139,15 @@ impl Delivery {
             return;
         };
         fragments.retain(|(blob_id, _)| {
-            (self.blob_ids.iter().zip(&needs)).any(|offer| offer == (blob_id, &true))
+            (self.blob_ids.binary_search(blob_id))
+                .is_ok_and(|index| needs.get(index) == Some(&true))
         });
+        let repairer = &self.validator.repair.repairer;
+        let costs =
+            (fragments.iter()).map(|(_, fragment)| compute_fragment_cost(fragment.data.len()));
+        repairer.share.lock().charge_bytes(costs.sum());
+        // The lists are sent together, so that they share the recipient's sync.
+        let (mut responses, mut timeout) = (Vec::new(), Duration::ZERO);
         while !fragments.is_empty() {
             let mut byte_count = 0;
             let fitting = fragments.iter().take_while(|(_, fragment)| {
@@ -148,15 +158,16 @@ impl Delivery {
             let request = Request::StoreFragments {
                 fragments: List(list),
             };
-            let response =
-                (self.validator).call_peer_within(DELIVERY_TIMEOUT, self.recipient, &request);
-            // The link has its own copy.
-            drop(request);
+            timeout += DELIVERY_TIMEOUT;
+            let response = (self.validator).call_peer_within(timeout, self.recipient, &request);
+            responses.push((blob_ids, response));
+        }
+        for (blob_ids, response) in responses {
             if response.await.is_err() {
                 return;
             }
             self.delivered_ids.extend(blob_ids);
-            (self.validator.repair.repairer).record_delivery(self.recipient);
+            repairer.record_delivery(self.recipient);
         }
     }
 }

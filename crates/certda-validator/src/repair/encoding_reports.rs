@@ -8,9 +8,8 @@
 //! - A validator checks one blob at a time, at a fixed rate, in the order of the reports.
 //! - Each source has one report waiting, so false ones delay a true one by one check for each source.
 
-use super::repairer::BATCH_BYTES;
 use crate::validator::Validator;
-use certda_client::FetchOutcome;
+use certda_client::{FetchOutcome, HolderPreference};
 use certda_core::{
     BlobId, InvalidEncodingProof, List, Reconstruction, Refusal, Response, Verified,
 };
@@ -122,7 +121,6 @@ impl Validator {
 
     async fn check_reported_blob(self: &Arc<Self>, blob_id: BlobId, size: u64) {
         let _guard = self.repair.encoding_reports.check_lock.lock().await;
-        sleep_unless_zero(self.admission.load.compute_repair_pause()).await;
         let is_unproven = matches!(self.find_obligation(blob_id).await, Ok((_, None)));
         if !is_unproven || self.is_proof_queued(blob_id) {
             return;
@@ -143,7 +141,7 @@ impl Validator {
     ) -> Option<Verified<InvalidEncodingProof>> {
         let timeout_factor = u32::try_from(1 + size / BYTES_PER_READ_TIMEOUT).ok()?;
         let mut outcomes = (self.reader)
-            .fetch_slow_fragments(&[blob_id], BATCH_BYTES, &[], timeout_factor)
+            .fetch_slow_fragments(&[blob_id], 0, HolderPreference::default(), timeout_factor)
             .await;
         match outcomes.pop()? {
             FetchOutcome::Fragments(fragments) => {

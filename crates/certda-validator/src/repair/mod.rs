@@ -6,7 +6,6 @@
 //! which the others check in `proof_admission` and `proof_voting`. `encoding_reports` starts that for a client.
 
 mod anti_entropy;
-mod batch_length;
 mod certificate_sync;
 mod deliveries;
 mod early_denials;
@@ -24,6 +23,7 @@ mod repairer;
 mod repairer_selection;
 mod requester;
 mod restoration;
+mod share;
 mod window;
 
 use crate::config::Limits;
@@ -38,6 +38,7 @@ use parking_lot::Mutex;
 use progress::ComparisonProgress;
 use proof_admission::ProofAdmissions;
 use proof_voting::ProofVoting;
+use receiver::UnsyncedBlobs;
 use repairer::Repairer;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,6 +49,8 @@ pub(crate) use anti_entropy::FullComparison;
 
 /// Fewer than the background threads, so that decoding and checkpoints never queue behind imports.
 const CONCURRENT_IMPORT_COUNT: usize = 3;
+/// Larger blobs are decoded one at a time.
+const MAX_CONCURRENT_DECODING_BYTES: u64 = 5 << 20;
 
 pub(crate) struct Repair {
     progress: ComparisonProgress,
@@ -62,6 +65,7 @@ pub(crate) struct Repair {
     coding_lock: tokio::sync::Mutex<()>,
     history_imported_at: Mutex<Option<Instant>>,
     repairer: Repairer,
+    unsynced_blobs: UnsyncedBlobs,
     encoding_reports: EncodingReports,
     proof_queue: ProofQueue,
     proof_admissions: ProofAdmissions,
@@ -80,6 +84,7 @@ impl Repair {
             coding_lock: tokio::sync::Mutex::default(),
             history_imported_at: Mutex::default(),
             repairer: Repairer::new(limits),
+            unsynced_blobs: UnsyncedBlobs::default(),
             encoding_reports: EncodingReports::default(),
             proof_queue: ProofQueue::default(),
             proof_admissions: ProofAdmissions::default(),
@@ -95,7 +100,7 @@ impl Validator {
         size: u64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _guard = match size > repairer::BATCH_BYTES as u64 {
+        let _guard = match size > MAX_CONCURRENT_DECODING_BYTES {
             true => Some(self.repair.coding_lock.lock().await),
             false => None,
         };

@@ -1,9 +1,13 @@
 //! Tells repairers which fragments this validator lacks, and stores those that they send.
 
-use crate::validator::Validator;
+use crate::promises::verify_assigned_fragment;
+use crate::validator::{Validator, to_refusal};
 use certda_core::{BlobId, Fragment, List, Record, Refusal, Response, Timestamp};
 use certda_net::JobClass;
 use certda_store::{BlobStatus, Store};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// Bounds the copies that one job makes.
 const MAX_RENEWAL_BYTES: usize = 8 << 20;
@@ -15,6 +19,41 @@ pub(super) struct Need {
     pub timestamp: Timestamp,
     /// The fragment is stored, but under an earlier promise.
     pub is_renewal: bool,
+}
+
+/// The blobs whose verified fragments are on their way to the disk. The store's lookups see committed
+/// records only, so without this a peer could have one fragment stored many times.
+#[derive(Clone, Default)]
+pub(super) struct UnsyncedBlobs(Arc<Mutex<BTreeSet<BlobId>>>);
+
+/// One request's part of `UnsyncedBlobs`, until it is dropped.
+struct StorageGuard {
+    unsynced: UnsyncedBlobs,
+    blob_ids: Vec<BlobId>,
+}
+
+impl StorageGuard {
+    /// Returns false if a request is already storing the blob's fragment.
+    fn try_add_blob(&mut self, blob_id: BlobId) -> bool {
+        let is_new = self.unsynced.0.lock().insert(blob_id);
+        self.blob_ids.extend(is_new.then_some(blob_id));
+        is_new
+    }
+}
+
+impl Drop for StorageGuard {
+    fn drop(&mut self) {
+        let mut unsynced = self.unsynced.0.lock();
+        for blob_id in &self.blob_ids {
+            unsynced.remove(blob_id);
+        }
+    }
+}
+
+struct NeededFragments {
+    guard: StorageGuard,
+    records: Vec<Record>,
+    byte_count: u64,
 }
 
 impl Validator {
@@ -37,39 +76,67 @@ impl Validator {
     }
 
     pub(crate) async fn answer_needs(&self, blob_ids: Vec<BlobId>) -> Result<Response, Refusal> {
-        let needs = self.find_needs(&blob_ids).await?;
-        Ok(Response::Needs(List(
-            needs
-                .iter()
-                .map(|need| need.is_some_and(|need| !need.is_renewal))
-                .collect(),
-        )))
+        // Sampled before the lookups, because a sync moves a blob from this set to the store.
+        let are_unsynced: Vec<_> = {
+            let unsynced = self.repair.unsynced_blobs.0.lock();
+            blob_ids.iter().map(|id| unsynced.contains(id)).collect()
+        };
+        let needs = self
+            .find_needs(&blob_ids)
+            .await?
+            .into_iter()
+            .zip(are_unsynced);
+        let is_needed = |(need, is_unsynced): (Option<Need>, bool)| {
+            !is_unsynced && need.is_some_and(|need| !need.is_renewal)
+        };
+        Ok(Response::Needs(List(needs.map(is_needed).collect())))
     }
 
     /// Fragments verify themselves, so the sender needs no trust. Unneeded ones are dropped.
     pub(crate) async fn store_repaired_fragments(
-        &self,
+        self: &Arc<Self>,
         fragments: Vec<Fragment>,
     ) -> Result<Response, Refusal> {
+        let validator = self.clone();
+        let select = move || validator.select_needed_fragments(fragments);
+        let needed = (self.environment.run_job(JobClass::Background, select)).await?;
+        self.log.write(&needed.records).await?;
+        (self.metrics.repaired_fragments).inc_by(needed.records.len() as u64);
+        self.metrics.repaired_bytes.inc_by(needed.byte_count);
+        drop(needed.guard);
+        Ok(Response::Done)
+    }
+
+    /// Blocks on the index. Fails if one of `fragments` is invalid.
+    fn select_needed_fragments(
+        &self,
+        fragments: Vec<Fragment>,
+    ) -> Result<NeededFragments, Refusal> {
         let codec = self.network.codec();
-        let mut blob_ids: Vec<_> = fragments
-            .iter()
-            .map(|fragment| codec.compute_blob_id(&fragment.header))
-            .collect();
-        let needs = self.find_needs(&blob_ids).await?;
-        let mut records = Vec::new();
-        let (mut byte_count, is_restored) = (0, self.is_inventory_restored());
-        let mut stored = std::collections::BTreeSet::new();
-        for ((fragment, blob_id), need) in fragments.into_iter().zip(blob_ids.drain(..)).zip(needs)
-        {
-            let Some(need) = need.filter(|_| stored.insert(blob_id)) else {
+        let verify = |fragment: Fragment| {
+            let blob_id = codec.compute_blob_id(&fragment.header);
+            verify_assigned_fragment(codec, self.index, blob_id, fragment)
+        };
+        let verified: Vec<_> = fragments
+            .into_iter()
+            .map(verify)
+            .collect::<Result<_, _>>()?;
+        let mut guard = StorageGuard {
+            unsynced: self.repair.unsynced_blobs.clone(),
+            blob_ids: Vec::new(),
+        };
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        let is_restored = self.is_inventory_restored();
+        for fragment in verified {
+            if !guard.try_add_blob(fragment.blob_id()) {
+                continue;
+            }
+            let status = self.store.get_blob_status(fragment.blob_id());
+            let Some(need) = self.find_need(&status.map_err(to_refusal)?) else {
                 continue;
             };
-            let fragment = self
-                .verify_own_fragment(blob_id, fragment)
-                .await?
-                .into_fragment();
-            byte_count += fragment.data.len();
+            let fragment = fragment.into_fragment();
+            byte_count += fragment.data.len() as u64;
             // Otherwise an app with accomplices could use each validator's quota for other blobs.
             let account = self.admission.find_account(fragment.header.app_id);
             if let Some(account) = account.filter(|_| is_restored) {
@@ -80,10 +147,11 @@ impl Validator {
                 timestamp: need.timestamp,
             });
         }
-        self.log.write(&records).await?;
-        self.metrics.repaired_fragments.inc_by(records.len() as u64);
-        self.metrics.repaired_bytes.inc_by(byte_count as u64);
-        Ok(Response::Done)
+        Ok(NeededFragments {
+            guard,
+            records,
+            byte_count,
+        })
     }
 
     /// Extends the promises on stored fragments to the given timestamps. It needs no peer.

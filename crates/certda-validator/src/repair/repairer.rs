@@ -3,20 +3,16 @@
 //! Rebuilding one fragment takes `k`, so a validator that did it alone would download `k` times
 //! what it lost. A repairer decodes a blob once, and sends each recovering validator its fragment.
 
-use super::batch_length::MAX_BATCH_LENGTH;
 use super::deliveries::{Deliveries, Delivery};
 use super::read_timeouts::ReadTimeouts;
 use super::repairer_selection::list_candidates;
 use super::requester::MAX_BATCHES_PER_REPAIRER;
+use super::share::{RepairShare, compute_fragment_cost};
 use crate::config::Limits;
 use crate::validator::Validator;
-use bytes::Bytes;
-use certda_client::FetchOutcome;
-use certda_core::{
-    BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
-    ValidatorIndex, Verified, VerifiedFragment,
-};
-use certda_net::{RateLimiter, sleep_unless_zero};
+use certda_client::{FetchOutcome, HolderPreference};
+use certda_core::{BlobId, Refusal, Response, ValidatorIndex};
+use certda_net::{JobClass, sleep_unless_zero};
 use certda_store::BlobStatus;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -27,7 +23,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 const CONCURRENT_BATCH_COUNT: usize = 2;
-pub(super) const BATCH_BYTES: usize = 5 << 20;
+pub(super) const BATCH_BYTES: usize = 10 << 20;
+pub(super) const MAX_BATCH_LENGTH: usize = 256;
 /// A validator that asked for fragments or accepted some within this time is offered every blob that
 /// is decoded here. One that others' requests keep supplied has no reason to ask.
 const RECOVERING_DURATION: Duration = Duration::from_secs(30);
@@ -49,7 +46,7 @@ const CERTIFICATION_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) struct Repairer {
     batches: Semaphore,
-    rate: Mutex<RateLimiter>,
+    pub share: Mutex<RepairShare>,
     requesters: Mutex<BTreeMap<ValidatorIndex, Requester>>,
     own_read_timeouts: Mutex<ReadTimeouts>,
     pub deliveries: Deliveries,
@@ -69,10 +66,7 @@ impl Repairer {
     pub fn new(limits: &Limits) -> Self {
         Self {
             batches: Semaphore::new(CONCURRENT_BATCH_COUNT),
-            rate: Mutex::new(RateLimiter::new(
-                limits.repair_bytes_per_second.as_u64(),
-                Duration::from_millis(50),
-            )),
+            share: Mutex::new(RepairShare::new(limits)),
             requesters: Mutex::default(),
             own_read_timeouts: Mutex::default(),
             deliveries: Deliveries::default(),
@@ -93,39 +87,12 @@ impl Repairer {
         }
     }
 
-    fn charge_bytes(&self, requester: ValidatorIndex, share_bytes: u64) {
-        let byte_count = share_bytes.max(MIN_BLOB_COST_BYTES);
-        self.rate.lock().charge(byte_count, Instant::now());
+    fn charge_allowance(&self, requester: ValidatorIndex, share_bytes: u64) {
         if let Some(requester) = self.requesters.lock().get_mut(&requester) {
-            requester.period_bytes += byte_count;
+            requester.period_bytes += share_bytes.max(MIN_BLOB_COST_BYTES);
             requester.share_bytes += share_bytes;
         }
     }
-}
-
-/// The fragments of one blob, in the order of the recipients, or the proof that it has none.
-type Decoded = Result<Vec<Fragment>, Verified<InvalidEncodingProof>>;
-
-fn decode_for_recipients(
-    codec: Codec,
-    fragments: Vec<VerifiedFragment>,
-    recipients: &[ValidatorIndex],
-) -> Option<Decoded> {
-    Some(match codec.reconstruct_blob(fragments).ok()? {
-        Reconstruction::Invalid(proof) => Err(proof),
-        Reconstruction::Valid(blob) => {
-            let fragments = recipients
-                .iter()
-                .map(|recipient| blob.get_fragment(*recipient));
-            // Copied, because a slice would keep the whole encoding in memory.
-            Ok(fragments
-                .map(|fragment| Fragment {
-                    data: Bytes::copy_from_slice(&fragment.data),
-                    ..fragment
-                })
-                .collect())
-        }
-    })
 }
 
 impl Validator {
@@ -228,13 +195,24 @@ impl Validator {
             .map_err(|_| Refusal::Overloaded)
     }
 
+    /// Starts with every third validator from a random one on. That is about `k` of them, and so evenly
+    /// spread that their Merkle paths reveal nearly all of any other fragment's.
+    fn order_holders(&self) -> Vec<ValidatorIndex> {
+        let validator_count = self.network.thresholds().validator_count();
+        let mut holders = self.shuffle_peers();
+        holders.push(self.index);
+        let offset = validator_count - holders[0].to_usize();
+        holders.sort_by_key(|holder| (holder.to_usize() + offset) % validator_count % 3);
+        holders
+    }
+
     /// Handles a prefix of `blob_ids`, and returns the first blob after it.
     async fn decode_and_send(
         self: &Arc<Self>,
         requester: ValidatorIndex,
         mut blob_ids: Vec<BlobId>,
     ) -> Option<BlobId> {
-        let repairer = &self.repair.repairer;
+        let (repairer, codec) = (&self.repair.repairer, self.network.codec());
         // Batches ahead of this one may have brought the requester its fragments.
         let has_work = |blob_ids: &mut Vec<BlobId>| {
             if requester != self.index {
@@ -245,8 +223,9 @@ impl Validator {
         has_work(&mut blob_ids)?;
         let permit = repairer.batches.acquire().await;
         has_work(&mut blob_ids)?;
-        let delay = repairer.rate.lock().get_delay(Instant::now());
-        sleep_unless_zero(delay.max(self.admission.load.compute_repair_pause())).await;
+        let write_rate = self.admission.load.get_write_rate();
+        let delay = repairer.share.lock().compute_delay(write_rate);
+        sleep_unless_zero(delay).await;
         has_work(&mut blob_ids)?;
 
         let mut recovering = repairer.list_recovering();
@@ -261,43 +240,53 @@ impl Validator {
         let timeouts = (requester == self.index).then_some(&repairer.own_read_timeouts);
         let factor = timeouts.map_or(1, |timeouts| timeouts.lock().get_factor(&blob_ids));
         let started_at = Instant::now();
-        let outcomes = (self.reader)
-            .fetch_slow_fragments(&blob_ids, BATCH_BYTES, &recovering, factor)
+        let preference = HolderPreference {
+            preferred: &self.order_holders(),
+            deprioritized: &recovering,
+        };
+        let outcomes = (self.reader.clone().with_job_class(JobClass::Background))
+            .fetch_slow_fragments(&blob_ids, BATCH_BYTES, preference, factor)
             .await;
         if let Some(timeouts) = timeouts {
             (timeouts.lock()).record_read(&blob_ids, &outcomes, factor, started_at.elapsed());
         }
         self.metrics.decoded_batches.inc();
         let first_remaining = blob_ids.get(outcomes.len()).copied();
-        let mut fragment_lists = vec![Vec::new(); recipients.len()];
-        let (mut proofs, mut proof_certificates) = (Vec::new(), Vec::new());
+        let (mut blobs, mut proof_certificates, mut max_size) = (Vec::new(), Vec::new(), 0);
         for (blob_id, outcome) in blob_ids.into_iter().zip(outcomes) {
-            let mut share_bytes = MIN_BLOB_COST_BYTES;
+            let (mut share_bytes, mut cost) = (MIN_BLOB_COST_BYTES, MIN_BLOB_COST_BYTES);
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
                     let size = fragments
                         .first()
                         .map_or(0, |fragment| fragment.fragment().header.size);
-                    let fragment_count = self.network.thresholds().data_fragment_count() as u64;
+                    let fragment_count = fragments.len() as u64;
                     share_bytes = size.max(share_bytes.min(MIN_STORED_BLOB_BYTES * fragment_count));
-                    let (codec, recipients) = (self.network.codec(), recipients.clone());
-                    let decode = move || decode_for_recipients(codec, fragments, &recipients);
-                    match self.run_decoding_job(size, decode).await {
-                        Some(Ok(fragments)) => {
-                            for (list, fragment) in fragment_lists.iter_mut().zip(fragments) {
-                                list.push((blob_id, fragment));
-                            }
-                        }
-                        Some(Err(proof)) => proofs.push(proof),
-                        None => {}
-                    }
-                    self.metrics.decoded_blobs.inc();
+                    cost =
+                        fragment_count * compute_fragment_cost(codec.compute_fragment_length(size));
+                    max_size = max_size.max(size);
+                    blobs.push((blob_id, fragments));
                 }
                 FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
                 FetchOutcome::NotFound | FetchOutcome::Unavailable { .. } => {}
             }
-            repairer.charge_bytes(requester, share_bytes);
+            repairer.charge_allowance(requester, share_bytes);
+            repairer.share.lock().charge_bytes(cost);
         }
+        self.metrics.decoded_blobs.inc_by(blobs.len() as u64);
+        let decode = move || {
+            let (mut fragment_lists, mut proofs) = (vec![Vec::new(); recipients.len()], Vec::new());
+            for (blob_id, fragments) in blobs {
+                match codec.restore_fragments(fragments, &recipients) {
+                    Ok(Ok(fragments)) => (fragment_lists.iter_mut().zip(fragments))
+                        .for_each(|(list, fragment)| list.push((blob_id, fragment))),
+                    Ok(Err(proof)) => proofs.push(proof),
+                    Err(error) => tracing::debug!(%blob_id, %error, "cannot decode a blob"),
+                }
+            }
+            (fragment_lists, proofs)
+        };
+        let (fragment_lists, proofs) = self.run_decoding_job(max_size, decode).await;
         for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
             self.environment.spawn(delivery.send_fragments(fragments));
         }

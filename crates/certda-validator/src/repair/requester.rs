@@ -4,7 +4,6 @@
 //! bounded part of it in memory, and no repairer waits for another: a batch that stalls leaves the
 //! window, and its blobs go to other repairers.
 
-use super::batch_length::BatchLength;
 use super::read_timeouts::MAX_TIMEOUT_FACTOR;
 use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
@@ -25,7 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 /// A newer blob's fragment is probably on its way from its app.
 const UPLOAD_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
-const PAGE_LENGTH: usize = 512;
+const PAGE_LENGTH: usize = 1024;
 pub(super) const MAX_BATCHES_PER_REPAIRER: usize = 2;
 /// A blob whose repairer has this many batches waiting goes to its next candidate.
 const MAX_QUEUED_BATCH_COUNT: usize = 8;
@@ -55,7 +54,6 @@ struct Failure {
 struct Schedule {
     selection: RepairerSelection,
     window: Window,
-    batch_length: BatchLength,
     queues: BTreeMap<ValidatorIndex, RepairerQueue>,
     /// Queued or requested.
     scheduled: BTreeSet<BlobId>,
@@ -72,7 +70,7 @@ impl Schedule {
         });
         let (repairer, queue) = open.max_by_key(|(_, queue)| queue.blob_ids.len())?;
         queue.batch_count += 1;
-        let length = queue.blob_ids.len().min(self.batch_length.blob_count);
+        let length = queue.blob_ids.len().min(self.window.get_batch_length());
         Some((*repairer, queue.blob_ids.drain(..length).collect()))
     }
 
@@ -87,7 +85,7 @@ impl Schedule {
         let (mut used_count, mut filled_count) = (0, 0);
         for queue in self.queues.values() {
             used_count += usize::from(!queue.blob_ids.is_empty() || queue.batch_count > 0);
-            filled_count += usize::from(queue.blob_ids.len() >= self.batch_length.blob_count);
+            filled_count += usize::from(queue.blob_ids.len() >= self.window.get_batch_length());
         }
         2 * filled_count <= used_count
     }
@@ -116,7 +114,6 @@ impl Validator {
         let mut schedule = Schedule {
             selection: RepairerSelection::new(thresholds, self.index),
             window: Window::new(MAX_BATCHES_PER_REPAIRER * thresholds.validator_count()),
-            batch_length: BatchLength::default(),
             queues: BTreeMap::new(),
             scheduled: BTreeSet::new(),
             failures: BTreeMap::new(),
@@ -189,7 +186,7 @@ impl Validator {
             return Err(crate::validator::to_refusal(error));
         }
         let page_length =
-            PAGE_LENGTH.min(2 * schedule.batch_length.blob_count * thresholds.validator_count());
+            PAGE_LENGTH.min(2 * schedule.window.get_batch_length() * thresholds.validator_count());
         let page = self
             .run_on_store(JobClass::Read, move |store| {
                 store.list_missing(cursor.as_ref(), page_length)
@@ -235,7 +232,7 @@ impl Validator {
     fn enqueue_blob(&self, schedule: &mut Schedule, blob_id: BlobId) {
         let failure = schedule.failures.get(&blob_id);
         let (repairers, max_length) = if self.limits.plain_repair {
-            (vec![self.index], 2 * PAGE_LENGTH)
+            (vec![self.index], PAGE_LENGTH)
         } else {
             let mut candidates = list_candidates(&self.network, blob_id);
             candidates.retain(|candidate| {
@@ -247,7 +244,7 @@ impl Validator {
                 .order_candidates(candidates, failure_count);
             (
                 repairers,
-                MAX_QUEUED_BATCH_COUNT * schedule.batch_length.blob_count,
+                MAX_QUEUED_BATCH_COUNT * schedule.window.get_batch_length(),
             )
         };
         for repairer in repairers {
@@ -333,10 +330,10 @@ impl Validator {
         result: BatchResult<'a>,
     ) -> Option<BoxFuture<'a, BatchOutcome<'a>>> {
         let (repairer, duration) = (result.repairer, result.started_at.elapsed());
-        let fragment_count = self.network.thresholds().data_fragment_count() as u64;
-        schedule.batch_length.record_totals(
+        schedule.window.record_totals(
             self.metrics.repaired_fragments.get(),
-            self.metrics.repaired_bytes.get() * fragment_count,
+            self.metrics.repaired_bytes.get(),
+            self.network.thresholds().data_fragment_count(),
         );
         let is_recovering = matches!(
             result.outcome,

@@ -1,25 +1,34 @@
-//! How many repair batches a validator keeps in flight.
+//! How many blobs a validator has requested at a time, and how many a batch lists.
 //!
-//! A batch that takes much longer than its repairer's best has waited in a queue: at the repairer,
-//! at the holders, or here. Writes wait in the same queues, and a validator that cannot keep up
-//! misses the fragments that others' requests would have brought it, so that they are decoded
-//! again. The window therefore shrinks with each late batch and grows with each prompt one, by the
-//! same step, so that it follows the median and a slow minority of repairers cannot close it.
+//! This is flow control for the validator's own link, disk and CPU; each repairer limits its own
+//! work. A batch that takes much longer than its repairer's best has waited in a queue. The window
+//! shrinks with each late batch and grows with each prompt one, by the same step, so that it follows
+//! the median and a slow minority of repairers cannot close it. Batches grow with the window, so
+//! they stay short on a slow link.
 
+use super::repairer::{BATCH_BYTES, MAX_BATCH_LENGTH};
+use super::share::compute_fragment_cost;
 use certda_core::ValidatorIndex;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const INITIAL_BATCH_COUNT: f64 = 8.0;
+const MIN_BATCH_LENGTH: usize = 8;
+/// With fewer batches in flight than this, they have the minimum length.
+const INITIAL_BATCH_COUNT: usize = 8;
 /// On a busy network most batches are late whatever repair does, and it must still keep up.
-const MIN_BATCH_COUNT: f64 = 4.0;
-const STEP: f64 = 0.5;
-/// A batch is late if it takes this much more than twice its repairer's best.
-const DELAY_MARGIN: Duration = Duration::from_millis(150);
+const MIN_BLOB_COUNT: usize = 4 * MIN_BATCH_LENGTH;
+/// A batch is late if it takes this much more than twice its repairer's best. That exceeds two slow
+/// syncs, and the wait for one earlier batch's part of the repairer's share.
+const DELAY_MARGIN: Duration = Duration::from_millis(400);
 
 pub(super) struct Window {
-    batch_count: f64,
-    max_batch_count: f64,
+    blob_count: usize,
+    max_batch_count: usize,
+    /// The blobs that fill a repairer's batch. A missing blob's size is unknown, so this follows the
+    /// latest repaired ones.
+    full_batch_length: usize,
+    /// The count and the bytes of all repaired fragments, when that was last computed.
+    repaired_totals: (u64, u64),
     /// For each repairer, so that neither distance nor a faulty validator's short answers count as delay.
     best_durations: BTreeMap<ValidatorIndex, Duration>,
 }
@@ -27,14 +36,39 @@ pub(super) struct Window {
 impl Window {
     pub fn new(max_batch_count: usize) -> Self {
         Self {
-            batch_count: INITIAL_BATCH_COUNT,
-            max_batch_count: max_batch_count as f64,
+            blob_count: INITIAL_BATCH_COUNT * MIN_BATCH_LENGTH,
+            max_batch_count: max_batch_count.max(INITIAL_BATCH_COUNT),
+            full_batch_length: MIN_BATCH_LENGTH,
+            repaired_totals: (0, 0),
             best_durations: BTreeMap::new(),
         }
     }
 
-    pub fn has_room(&self, in_flight_count: usize) -> bool {
-        (in_flight_count as f64) < self.batch_count
+    pub fn get_batch_length(&self) -> usize {
+        (self.blob_count / INITIAL_BATCH_COUNT).clamp(MIN_BATCH_LENGTH, self.full_batch_length)
+    }
+
+    pub fn has_room(&self, in_flight_batch_count: usize) -> bool {
+        in_flight_batch_count < self.blob_count / self.get_batch_length()
+    }
+
+    /// Takes the totals of the fragments repaired since the validator's start, and `k`.
+    pub fn record_totals(
+        &mut self,
+        fragment_count: u64,
+        byte_count: u64,
+        data_fragment_count: usize,
+    ) {
+        let added_count = fragment_count - self.repaired_totals.0;
+        if added_count < MIN_BATCH_LENGTH as u64 {
+            return;
+        }
+        let mean_length = (byte_count - self.repaired_totals.1) / added_count;
+        let fragment_cost = compute_fragment_cost(usize::try_from(mean_length).unwrap_or(0));
+        let length = (BATCH_BYTES / data_fragment_count) as u64 / fragment_cost;
+        self.full_batch_length =
+            (usize::try_from(length).unwrap_or(0)).clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
+        self.repaired_totals = (fragment_count, byte_count);
     }
 
     /// Records a batch that restored its blobs.
@@ -43,15 +77,21 @@ impl Window {
         let is_late = duration > 2 * *best + DELAY_MARGIN;
         // The best drifts upward, because a later stretch of history may have larger blobs.
         *best = duration.min(*best + *best / 32);
-        self.resize_by(if is_late { -STEP } else { STEP });
+        self.resize(is_late);
     }
 
     pub fn record_stall(&mut self) {
-        self.resize_by(-STEP);
+        self.resize(true);
     }
 
-    fn resize_by(&mut self, step: f64) {
-        self.batch_count = (self.batch_count + step).clamp(MIN_BATCH_COUNT, self.max_batch_count);
+    fn resize(&mut self, is_late: bool) {
+        let step = self.get_batch_length() / 2;
+        let blob_count = match is_late {
+            true => self.blob_count - step,
+            false => self.blob_count + step,
+        };
+        let max_blob_count = self.max_batch_count * self.full_batch_length;
+        self.blob_count = blob_count.clamp(MIN_BLOB_COUNT, max_blob_count);
     }
 }
 
@@ -88,5 +128,20 @@ mod tests {
             }
         }
         assert!(window.has_room(98));
+    }
+
+    #[test]
+    fn batches_follow_the_latest_blob_sizes_only_while_they_are_prompt() {
+        let (mut window, mut total_count, mut total_bytes) = (Window::new(100), 0, 0);
+        for (fragment_bytes, expected_length) in [(64, 146), (15_424, 17), (1 << 20, 8), (64, 146)]
+        {
+            total_count += 8;
+            total_bytes += 8 * fragment_bytes;
+            window.record_totals(total_count, total_bytes, 34);
+            (0..50).for_each(|_| window.record_batch(ValidatorIndex(0), Duration::ZERO));
+            assert_eq!(window.get_batch_length(), expected_length);
+        }
+        (0..200).for_each(|_| window.record_stall());
+        assert_eq!(window.get_batch_length(), MIN_BATCH_LENGTH);
     }
 }

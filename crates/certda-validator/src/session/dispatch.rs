@@ -3,7 +3,7 @@
 use super::ValidatorSession;
 use crate::admission::{ReadKind, ReadLimits, ReadOutput, Reservation};
 use certda_core::{BlobId, FragmentAnswer, List, Refusal, Request, Response};
-use certda_net::{Session, sleep_unless_zero};
+use certda_net::Session;
 use futures::TryFutureExt;
 use std::sync::Arc;
 
@@ -73,12 +73,10 @@ impl ValidatorSession {
             }
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
-                let _order_guard = self.repair_order.lock().await;
                 validator.answer_needs(blob_ids.0).await
             }
             Request::StoreFragments { fragments } => {
                 self.get_peer().await?;
-                let _order_guard = self.repair_order.lock().await;
                 validator.store_repaired_fragments(fragments.0).await
             }
             Request::RepairBlobs { blob_ids } => {
@@ -175,10 +173,7 @@ impl ValidatorSession {
         reservation: &Reservation,
         read: impl Fn(ReadLimits) -> F + Sync,
     ) -> Result<Response, Refusal> {
-        let (peer, admission) = (self.state.lock().peer, &self.validator.admission);
-        if kind.has_fragments() && peer.is_some() {
-            sleep_unless_zero(admission.load.compute_read_pause()).await;
-        }
+        let admission = &self.validator.admission;
         (admission.run_read(&self.connection, kind, reservation, read)).await
     }
 

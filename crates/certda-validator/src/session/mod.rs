@@ -27,8 +27,6 @@ struct ValidatorSession {
     source: IpAddr,
     binding: ChannelBinding,
     state: Mutex<SessionState>,
-    /// Makes a repairer's `GetNeeds` see the effect of its earlier `StoreFragments`.
-    repair_order: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -53,7 +51,6 @@ impl Service for Validator {
             source,
             binding,
             state: Mutex::default(),
-            repair_order: tokio::sync::Mutex::default(),
         })
     }
 

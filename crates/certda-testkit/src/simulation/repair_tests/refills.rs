@@ -60,11 +60,6 @@ async fn a_refill_beside_slow_votes_is_faster_than_the_nominal_load() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the refill is slower than the nominal load")]
-async fn known_issue_a_refill_of_large_blobs_beside_slow_votes_is_slower_than_the_nominal_load() {
-    let blobs_per_second = measure_refill_beside_slow_votes(16 << 10).await;
-    assert!(
-        blobs_per_second > NOMINAL_BLOBS_PER_SECOND,
-        "known issue: the refill is slower than the nominal load: {blobs_per_second} blobs a second"
-    );
+async fn a_refill_of_large_blobs_beside_slow_votes_is_three_times_as_fast_as_the_nominal_load() {
+    assert!(measure_refill_beside_slow_votes(16 << 10).await > 3 * NOMINAL_BLOBS_PER_SECOND);
 }
