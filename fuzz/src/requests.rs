@@ -219,6 +219,8 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Request::GetAmendments {
             after_epoch: certda_core::Epoch::FIRST,
         },
+        Request::GetAmendmentLock,
+        Request::Withdraw,
         Request::ListAppSummaries { after: None },
         Request::CatchUpApps {
             app_ids: List(vec![AppId::ZERO]),

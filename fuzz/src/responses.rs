@@ -130,6 +130,8 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         client_bytes_received: 8,
         cpu_time_us: 9,
         resident_bytes: 10,
+        epoch: certda_core::Epoch::FIRST,
+        agreement: Default::default(),
     };
     let responses = [
         Response::Done,

@@ -4,9 +4,9 @@
 //! at a time, and syncs the result before it uses that state for anything.
 
 use crate::{
-    Amendment, AmendmentError, Approval, BlsSecretKey, Draft, Epoch, EpochAnswers, Network,
-    PreparedAmendment, Timestamp, ValidatorIndex, Verified, Vote, VoteMessage, check_vote_window,
-    to_milliseconds,
+    AgreementStatus, Amendment, AmendmentError, Approval, BlsSecretKey, Draft, Epoch, EpochAnswers,
+    Network, PreparedAmendment, Refusal, Timestamp, ValidatorIndex, Verified, Vote, VoteMessage,
+    check_vote_window, to_milliseconds,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -51,7 +51,11 @@ pub enum AgreementError {
         agreeing_count: usize,
         quorum: usize,
     },
-    #[error("{} seats are changed or not ready, and the limit is {max_count}", seats.len())]
+    #[error(
+        "{} seats are changed or not ready, and the limit is {max_count}: {:?}",
+        seats.len(),
+        Vec::from_iter(seats.iter().map(|seat| seat.0))
+    )]
     TooManyUnavailableSeats {
         seats: Vec<ValidatorIndex>,
         max_count: usize,
@@ -61,6 +65,23 @@ pub enum AgreementError {
     RetentionChange,
     #[error(transparent)]
     InvalidAmendment(#[from] AmendmentError),
+}
+
+impl From<AgreementError> for Refusal {
+    fn from(error: AgreementError) -> Self {
+        use AgreementError::*;
+        Self::Agreement {
+            is_temporary: matches!(
+                error,
+                Recovering
+                    | WrongEpoch { .. }
+                    | FutureAttempt { .. }
+                    | UnconfirmedClock { .. }
+                    | TooManyUnavailableSeats { .. }
+            ),
+            cause: error.to_string(),
+        }
+    }
 }
 
 /// Its loss is a loss of locks. A rule of a later epoch clears `lock` and `approval`.
@@ -205,14 +226,36 @@ impl AgreementState {
     ) -> Result<Self, AgreementError> {
         let mut next = self.withdraw_attempts(reports, now)?;
         for lock in locks {
-            next.check_epoch(lock)?;
-            if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt()) {
-                next.current_attempt = next.current_attempt.max(lock.attempt());
-                next.lock = Some(PreparedAmendment::clone(lock));
-            }
+            next = next.restore_lock(reports.network(), lock)?;
         }
         next.is_recovering = false;
         Ok(next)
+    }
+
+    /// The part of A6 for one answer of the full pass: keeps the higher of `lock` and the own one.
+    pub fn restore_lock(
+        &self,
+        network: &Network,
+        lock: &Verified<PreparedAmendment>,
+    ) -> Result<Self, AgreementError> {
+        let mut next = self.enter_epoch(network)?;
+        next.check_epoch(lock)?;
+        if (next.lock.as_ref()).is_none_or(|own| own.attempt() < lock.attempt()) {
+            next.current_attempt = next.current_attempt.max(lock.attempt());
+            next.lock = Some(PreparedAmendment::clone(lock));
+        }
+        Ok(next)
+    }
+
+    /// What the validator reports in `epoch`.
+    pub fn create_status(&self, epoch: Epoch) -> AgreementStatus {
+        let current = (self.epoch == epoch).then_some(self);
+        AgreementStatus {
+            current_attempt: self.current_attempt,
+            approval: current.and_then(|state| Some(state.approval.as_ref()?.draft.compute_id())),
+            lock: current.and_then(|state| Some(state.lock.as_ref()?.draft_id())),
+            is_recovering: self.is_recovering,
+        }
     }
 
     /// This state in the latest epoch of `network`. Refuses a snapshot of an earlier epoch.

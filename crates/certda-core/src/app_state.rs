@@ -1,10 +1,10 @@
 //! What a validator knows about one app, and how each record changes that.
 
 use crate::{
-    AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof, Intent,
-    Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters, Record, Refusal,
-    RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp, UnresolvedVotes,
-    ValidatorIndex, Verified, WriterSignature,
+    AppGrant, AppId, AttestedHeaders, Certificate, Debt, Delegation, EquivocationProof,
+    GrantStanding, Intent, Intents, KeyRank, LOCK_WINDOW, Lock, LockKind, Locks, Mark, Parameters,
+    Quota, Record, Refusal, RoundPromise, StateHeader, StateProposal, StateRenewal, Timestamp,
+    UnresolvedVotes, ValidatorIndex, Verified, WriterSignature,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::borrow::BorrowMut;
@@ -36,6 +36,9 @@ pub struct AppState {
     /// Sent only on request. The store encodes it after `debt`.
     #[borsh(skip)]
     pub intents: Intents,
+    /// That of `grant`. Never sent. The store encodes it after `intents`.
+    #[borsh(skip)]
+    pub grant_standing: GrantStanding,
 }
 
 /// Applies a verified record, and returns the app whose state it may have changed.
@@ -67,6 +70,7 @@ impl AppState {
         attested: AttestedHeaders::EMPTY,
         debt: None,
         intents: Intents::EMPTY,
+        grant_standing: GrantStanding::FIRST,
     };
 
     /// A copy of what readers and peers are told.
@@ -79,6 +83,7 @@ impl AppState {
             attested: AttestedHeaders::EMPTY,
             debt: None,
             intents: Intents::EMPTY,
+            grant_standing: GrantStanding::FIRST,
             ..*self
         }
     }
@@ -113,6 +118,12 @@ impl AppState {
     /// Whether the admin has ended all of the app's keys (S19).
     fn is_revoked(&self) -> bool {
         self.grant.as_ref().is_some_and(AppGrant::is_revocation)
+            || self.grant_standing.is_discarded()
+    }
+
+    /// The quota that the stored grant gives.
+    pub fn find_quota(&self) -> Option<Quota> {
+        (self.grant.as_ref()).map(|grant| self.grant_standing.limit_quota(grant.quota))
     }
 
     /// Refuses a request of the key with `rank` if that may start nothing new (S19, S22). This is the
@@ -273,11 +284,23 @@ impl AppState {
         })
     }
 
-    /// Whether [`Self::apply_record`] would replace the grant.
-    pub fn is_new_grant(&self, grant: &AppGrant) -> bool {
-        self.grant
-            .as_ref()
-            .is_none_or(|current| current.compare_rank(grant).is_lt())
+    /// Whether the unverified `grant` may replace the stored one. After a change of the admin key,
+    /// only its verification tells.
+    pub fn may_be_new_grant(&self, grant: &AppGrant) -> bool {
+        match self.grant_standing {
+            GrantStanding::FIRST => self.is_new_grant(grant, GrantStanding::FIRST),
+            _ => self.grant.as_ref() != Some(grant),
+        }
+    }
+
+    /// Whether [`Self::apply_record`] would replace the grant or its standing. A discarded grant
+    /// replaces no other, since the thief of an earlier admin key can sign any.
+    pub fn is_new_grant(&self, grant: &AppGrant, standing: GrantStanding) -> bool {
+        self.grant.as_ref().is_none_or(|current| {
+            let order =
+                (self.grant_standing.cmp(&standing)).then_with(|| current.compare_rank(grant));
+            order.is_lt() && (!standing.is_discarded() || current == grant)
+        })
     }
 
     /// Whether [`Self::apply_record`] would replace the delegation.
@@ -332,7 +355,8 @@ impl AppState {
                 kind: LockKind::Loss,
             }),
             Record::Certificate(certificate) => self.apply_certificate(certificate),
-            Record::Grant(grant) if self.is_new_grant(grant) => self.apply_grant(grant),
+            Record::Grant(grant) => self.apply_grant(grant, GrantStanding::FIRST),
+            Record::RankedGrant { grant, standing } => self.apply_grant(grant, *standing),
             Record::Equivocation(proof) if self.is_new_equivocation(proof) => {
                 self.equivocation = Some(*proof);
             }
@@ -364,8 +388,11 @@ impl AppState {
         }
     }
 
-    fn apply_grant(&mut self, grant: &AppGrant) {
-        self.grant = Some(grant.clone());
+    fn apply_grant(&mut self, grant: &AppGrant, standing: GrantStanding) {
+        if !self.is_new_grant(grant, standing) {
+            return;
+        }
+        (self.grant, self.grant_standing) = (Some(grant.clone()), standing);
         self.remove_ended_restart_locks();
     }
 

@@ -14,7 +14,33 @@ pub struct Draft {
     pub attempt: Timestamp,
 }
 
+/// The identity of a [`Draft`]. Ordered by attempt first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct DraftId {
+    pub attempt: Timestamp,
+    pub amendment_hash: AmendmentHash,
+}
+
 impl Draft {
+    pub fn compute_id(&self) -> DraftId {
+        DraftId {
+            attempt: self.attempt,
+            amendment_hash: self.amendment.compute_hash(),
+        }
+    }
+
     pub fn create_statement(&self) -> ApprovalStatement {
         ApprovalStatement {
             amendment_hash: self.amendment.compute_hash(),
@@ -79,6 +105,13 @@ impl PreparedAmendment {
 
     pub fn amendment_hash(&self) -> AmendmentHash {
         self.certificate.subject.amendment_hash
+    }
+
+    pub fn draft_id(&self) -> DraftId {
+        DraftId {
+            attempt: self.attempt(),
+            amendment_hash: self.amendment_hash(),
+        }
     }
 
     /// The subject of the commits, for a [`VoteAggregator`].

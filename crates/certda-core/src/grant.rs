@@ -1,8 +1,8 @@
 //! Admission of apps, and proof of identity on a connection.
 
 use crate::{
-    AppId, AppSigner, Delegation, Ed25519SecretKey, Ed25519Signature, KeyRank, Network, NetworkId,
-    Refusal, ValidatorIndex, WriterKey, encode, encode_into, hash_with_domain,
+    AppId, AppSigner, Delegation, Ed25519PublicKey, Ed25519SecretKey, Ed25519Signature, KeyRank,
+    Network, NetworkId, Refusal, ValidatorIndex, WriterKey, encode, encode_into, hash_with_domain,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Ordering;
@@ -92,15 +92,18 @@ impl AppGrant {
         grant
     }
 
+    /// Checks that the admin key in force has signed the grant, or that its amendment has kept it.
     pub fn verify(&self, network: &Network) -> Result<(), Refusal> {
-        let message = self.encode_message(network.id());
-        let is_valid = self.label.len() <= MAX_LABEL_BYTES
-            && network
-                .admin_key()
-                .is_valid_signature(&message, &self.signature);
-        is_valid.then_some(()).ok_or(Refusal::InvalidGrant {
-            app_id: self.app_id,
-        })
+        let app_id = self.app_id;
+        match self.find_standing(network)?.is_discarded() {
+            true => Err(Refusal::InvalidGrant { app_id }),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn is_signed_by(&self, admin_key: Ed25519PublicKey, network_id: NetworkId) -> bool {
+        self.label.len() <= MAX_LABEL_BYTES
+            && admin_key.is_valid_signature(&self.encode_message(network_id), &self.signature)
     }
 
     /// Either rate may be the zero one: earlier releases admitted no write under such a grant either.
@@ -112,7 +115,7 @@ impl AppGrant {
         hash_with_domain("certda/v1/grant-hash", self)
     }
 
-    /// The order of one app's grants, of which the highest is in force (S19). The hash makes all
+    /// The order of one app's grants of one admin key, of which the highest is in force (S19). The hash makes all
     /// validators keep the same one of two with equal serial numbers.
     pub fn compare_rank(&self, other: &Self) -> Ordering {
         (self.serial_number.cmp(&other.serial_number)).then_with(|| match self == other {

@@ -4,9 +4,9 @@ use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
     BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
-    CertifiedAmendment, Codec, Completion, Delegation, Epoch, Fragment, Intent, Intents, Mark,
-    Proposal, Refusal, RoundPromise, SignatureHint, StateHeader, Subject, Timestamp,
-    ValidatorStatus, Vote, WriterRound,
+    CertifiedAmendment, Codec, Completion, Delegation, Draft, DraftId, Epoch, Fragment, Intent,
+    Intents, Mark, PreparedAmendment, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
+    Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -177,6 +177,26 @@ pub enum Request {
         grant: Box<AppGrant>,
         delegation: Box<Delegation>,
     },
+    /// `Done` once the approval is synced. This and the next request need the authentication of the
+    /// receiving validator itself, whose key only its operator has.
+    Approve {
+        draft: Box<Draft>,
+        /// The validator refuses unless it holds the keys that the draft gives its seat.
+        expects_rotation: bool,
+    },
+    /// `Done` once every attempt so far is closed.
+    Withdraw,
+    /// `Vote` if the validator's latest approval is of this draft, and otherwise `Done`. Needs a
+    /// validator's authentication.
+    GetApproval(DraftId),
+    /// `AmendmentLock`. Needs no authentication, and is refused like `CatchUp`.
+    GetAmendmentLock,
+    /// `Vote`, at `timestamp`, once `prepared` is the validator's synced lock. Needs a validator's
+    /// authentication.
+    Commit {
+        prepared: Box<PreparedAmendment>,
+        timestamp: Timestamp,
+    },
 }
 
 impl Request {
@@ -235,9 +255,15 @@ pub enum Response {
         intents: List<Intents>,
         /// Every header of an earlier release was signed before this. Zero if the network never ran one.
         upgraded_at: Timestamp,
+        /// That of the lock which `GetAmendmentLock` returns.
+        lock_attempt: Option<Timestamp>,
     },
     AppSummaries(AppSummariesPage),
     Amendments(List<CertifiedAmendment>),
+    AmendmentLock {
+        boot_id: BootId,
+        lock: Option<Box<PreparedAmendment>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,9 @@
 //! The facts that a validator writes to its log.
 
 use crate::{
-    AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt, Delegation,
-    EquivocationProof, Fragment, Intent, Lock, Mark, SignedHeader, StateHeader, StateRenewal,
-    Subject, Timestamp, WriterRound,
+    AgreementState, AppGrant, AppId, AttestedHeader, BlobId, BlobProposal, Certificate, Debt,
+    Delegation, EquivocationProof, Fragment, GrantStanding, Intent, Lock, Mark, SignedHeader,
+    StateHeader, StateRenewal, Subject, Timestamp, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -60,16 +60,26 @@ pub enum Record {
         app_id: AppId,
         delegation: Delegation,
     },
+    /// Replaces the one with a lower `revision`.
+    Agreement {
+        revision: u64,
+        state: Box<AgreementState>,
+    },
+    /// Takes the place of `Grant` once the network's admin key has changed.
+    RankedGrant {
+        grant: AppGrant,
+        standing: GrantStanding,
+    },
 }
 
 impl Record {
     /// The app whose [`AppState`](crate::AppState) this record can change.
     pub fn app_id(&self) -> Option<AppId> {
         match self {
-            Self::Fragment { .. } | Self::Promise { .. } => None,
+            Self::Fragment { .. } | Self::Promise { .. } | Self::Agreement { .. } => None,
             Self::LockV1(signed_header) => Some(signed_header.header.app_id),
             Self::Certificate(certificate) => Some(certificate.subject.app_id()),
-            Self::Grant(grant) => Some(grant.app_id),
+            Self::Grant(grant) | Self::RankedGrant { grant, .. } => Some(grant.app_id),
             Self::Equivocation(proof) => Some(proof.first.header.app_id),
             Self::Lock(lock) => Some(lock.header().app_id),
             Self::AttestedHeader(attested) => Some(attested.proposal.header().app_id),
@@ -105,6 +115,7 @@ impl Record {
             Self::Certificate(certificate) => certificate.subject.state_header().is_some(),
             Self::LockV1(_) | Self::Lock(_) | Self::Grant(_) | Self::Equivocation(_) => true,
             Self::Round(_) | Self::Intent(_) | Self::Mark(_) | Self::Delegation { .. } => true,
+            Self::Agreement { .. } | Self::RankedGrant { .. } => true,
             _ => false,
         }
     }

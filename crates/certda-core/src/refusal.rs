@@ -74,6 +74,9 @@ pub enum Refusal {
     Revoked,
     #[error("the app has replaced this key, by the delegation with serial number {serial_number}")]
     KeyReplaced { serial_number: u64 },
+    /// A rule of the choice of an amendment. With `is_temporary`, the same request may succeed later.
+    #[error("{cause}")]
+    Agreement { cause: String, is_temporary: bool },
 }
 
 /// In bytes. Holds the message of an I/O error with its path.
@@ -85,6 +88,7 @@ impl Refusal {
         if let Self::MalformedRequest { cause }
         | Self::InvalidFragment { cause }
         | Self::InvalidCertificate { cause }
+        | Self::Agreement { cause, .. }
         | Self::StorageFailed { cause } = &mut self
         {
             let characters = cause.char_indices();
@@ -126,6 +130,7 @@ impl Refusal {
             Self::WrongEpoch { .. } => "wrong_epoch",
             Self::Revoked => "revoked",
             Self::KeyReplaced { .. } => "key_replaced",
+            Self::Agreement { .. } => "agreement",
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a validator reports about itself.
 
-use crate::{BootId, Timestamp};
+use crate::{BootId, DraftId, Epoch, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(
@@ -67,6 +67,32 @@ pub struct ValidatorStatus {
     /// User and kernel time.
     pub cpu_time_us: u64,
     pub resident_bytes: u64,
+    pub epoch: Epoch,
+    pub agreement: AgreementStatus,
+}
+
+/// A validator's part in the choice of the next amendment.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct AgreementStatus {
+    /// It approves only a draft with a later attempt.
+    pub current_attempt: Timestamp,
+    /// The draft that its operator has approved last.
+    pub approval: Option<DraftId>,
+    /// A draft that a quorum has approved. It approves no other amendment.
+    pub lock: Option<DraftId>,
+    /// It approves and commits nothing, since it has lost data.
+    pub is_recovering: bool,
 }
 
 /// The current step of a validator that is not ready.

@@ -54,6 +54,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         | Request::ReportInvalidEncoding { .. }
         | Request::RelayState(_)
         | Request::GetAmendments { .. }
+        | Request::GetAmendmentLock
         | Request::GetUsage { .. } => (Read, None),
         _ => (Peer, None),
     }

@@ -2,7 +2,7 @@
 
 use crate::admission::AppAccount;
 use crate::validator::Validator;
-use certda_core::{AppGrant, Record, Refusal, Response};
+use certda_core::{AppGrant, Epoch, Quota, Record, Refusal, Response};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,21 +10,32 @@ use std::time::Duration;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Validator {
-    /// Verifies and stores `grant`, and returns its app's account with the latest grant's quota.
+    /// Verifies and stores `grant`, and returns its app's account with the latest grant's quota. A
+    /// discarded grant is accepted too, since the completion of its app's writes needs it.
     pub(crate) fn open_account(&self, grant: AppGrant) -> Result<Arc<AppAccount>, Refusal> {
-        if self.log.lock_apps().get_state(grant.app_id).grant.as_ref() != Some(&grant) {
-            grant.verify(&self.network)?;
-        }
-        let mut apps = self.log.lock_apps();
-        let stored = apps.get_state(grant.app_id);
-        let current = (stored.grant.as_ref()).filter(|_| !stored.is_new_grant(&grant));
-        let quota = current.unwrap_or(&grant).quota;
-        let debt = stored.debt.map(|debt| (debt, self.environment.now()));
-        if current.is_none() {
+        let is_stored = self.log.lock_app(grant.app_id).grant.as_ref() == Some(&grant);
+        let standing = (!is_stored).then(|| grant.find_standing(&self.network.get_latest()));
+        let standing = standing.transpose()?;
+        let mut state = self.log.lock_app(grant.app_id);
+        let mut quota = state.find_quota().unwrap_or(Quota::ZERO);
+        let debt = state.debt.map(|debt| (debt, self.environment.now()));
+        if let Some(standing) = standing.filter(|standing| state.is_new_grant(&grant, *standing)) {
+            quota = standing.limit_quota(grant.quota);
             // A full disk must not fail the connection; the first vote appends the grant then.
-            let _ = self.log.append(&mut apps, &[Record::Grant(grant.clone())]);
+            let _ = (self.log).append(&mut state, &[standing.create_record(grant.clone())]);
         }
         Ok(self.admission.open_account(grant, quota, debt))
+    }
+
+    /// [`Self::open_account`] for a client. The thief of an earlier admin key can add no app.
+    pub(crate) fn open_client_account(&self, grant: AppGrant) -> Result<Arc<AppAccount>, Refusal> {
+        let network = &self.network.get_latest();
+        if network.find_admin_epoch() != Epoch::FIRST
+            && self.log.lock_app(grant.app_id).grant.is_none()
+        {
+            grant.verify(network)?;
+        }
+        self.open_account(grant)
     }
 
     /// Puts `grant` in force without its app, unless a later one is.
@@ -32,20 +43,50 @@ impl Validator {
         self: &Arc<Self>,
         grant: AppGrant,
     ) -> Result<Response, Refusal> {
-        let app_id = grant.app_id;
-        let is_new = || self.log.lock_apps().get_state(app_id).is_new_grant(&grant);
+        let (app_id, standing) = (
+            grant.app_id,
+            grant.find_standing(&self.network.get_latest())?,
+        );
+        if standing.is_discarded() {
+            return Err(Refusal::InvalidGrant { app_id });
+        }
+        let is_new = || self.log.lock_app(app_id).is_new_grant(&grant, standing);
         let was_new = is_new();
         self.open_account(grant.clone())?;
         if was_new && !is_new() {
             self.forward_grant(app_id);
         }
         self.log.write(&[]).await?;
-        let apps = self.log.lock_apps();
-        let state = apps.get_state(app_id);
+        let state = self.log.lock_app(app_id);
         match state.grant.as_ref() == Some(&grant) {
             true => Ok(Response::Done),
-            false if state.is_new_grant(&grant) => Err(Refusal::Overloaded),
+            false if state.is_new_grant(&grant, standing) => Err(Refusal::Overloaded),
             false => Err(Refusal::InvalidGrant { app_id }),
+        }
+    }
+
+    /// Verifies the grants again that were stored under an earlier admin key, which ends the keys of
+    /// the apps whose grants the amendment has not kept (V4).
+    pub(crate) fn rank_stored_grants(&self) {
+        let network = &self.network.get_latest();
+        let admin_epoch = network.find_admin_epoch();
+        if admin_epoch == Epoch::FIRST {
+            return;
+        }
+        let grants: Vec<_> = (self.log.lock_apps().list_apps(None))
+            .filter(|(_, state)| state.grant_standing.verified_in < admin_epoch)
+            .filter_map(|(_, state)| state.grant.clone())
+            .collect();
+        // The app's own grant may be a kept one that a discarded one had outranked.
+        let accounts =
+            (grants.iter()).filter_map(|grant| self.admission.find_account(grant.app_id));
+        let presented = Vec::from_iter(accounts.map(|account| account.grant.clone()));
+        let grants = [grants, presented].concat();
+        let records =
+            Vec::from_iter((grants.iter()).flat_map(|grant| grant.create_record(network)));
+        if !records.is_empty() {
+            // After a refusal, the next call tries again.
+            let _ = self.log.append_unawaited(&records);
         }
     }
 
@@ -58,12 +99,13 @@ impl Validator {
 
     /// Applies the grants that catch-up has stored, and logs the debts that have changed.
     pub(crate) fn sync_accounts(&self) {
+        self.rank_stored_grants();
         for account in self.admission.list_accounts() {
             let (app_id, state) = (account.app_id, self.log.lock_app(account.app_id));
-            let Some(grant) = &state.grant else {
+            let Some(quota) = state.find_quota() else {
                 continue;
             };
-            account.set_quota(grant.quota);
+            account.set_quota(quota);
             let debt = account.find_unrecorded_debt(state.debt, self.environment.now());
             drop(state);
             if let Some(debt) = debt {

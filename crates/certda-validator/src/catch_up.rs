@@ -115,6 +115,7 @@ impl Validator {
 
     /// Clears the sign of lost locks. The delay of a full pass has elapsed since the last vote.
     pub(crate) async fn finish_recovery(&self) -> Result<(), Refusal> {
+        self.require_withdrawal().await?;
         self.log.write(&[]).await?;
         let parameters = self.network.parameters();
         let until = self.environment.now() - (parameters.vote_window + parameters.clock_allowance);

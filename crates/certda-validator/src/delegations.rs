@@ -37,7 +37,7 @@ impl Validator {
     ) -> Result<Response, Refusal> {
         let app_id = grant.app_id;
         let stored_grant = self.log.lock_app(app_id).grant.clone();
-        let account = self.open_account(stored_grant.unwrap_or(grant))?;
+        let account = self.open_client_account(stored_grant.unwrap_or(grant))?;
         if self.store_delegation(&account, delegation)? {
             self.forward_delegation(app_id);
         }

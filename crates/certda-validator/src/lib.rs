@@ -24,6 +24,7 @@ mod disk_monitor;
 mod epochs;
 mod expiry;
 mod forced_recovery;
+mod governance;
 mod grant_forwarding;
 mod group_commit;
 mod intent_omission;

@@ -90,7 +90,9 @@ impl Validator {
                 mut page,
                 intents,
                 upgraded_at,
+                lock_attempt,
             } => {
+                (self.merge_amendment_lock(peer, page.boot_id, lock_attempt)).await?;
                 self.upgrade_time.record_report(peer, upgraded_at);
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;
@@ -170,10 +172,12 @@ fn verify_app_records(
     mut records: Vec<Record>,
 ) -> Option<Vec<Record>> {
     let (mut is_honest, mut has_invalid_intent) = (true, false);
-    records.retain(|record| {
+    records.retain_mut(|record| {
         is_honest = is_honest
             && match record {
-                Record::Grant(grant) => grant.verify(network).is_ok(),
+                Record::Grant(grant) => (grant.create_record(network))
+                    .map(|ranked| *record = ranked)
+                    .is_ok(),
                 Record::Delegation { app_id, delegation } => {
                     delegation.verify(*app_id, network.id()).is_ok()
                 }
@@ -207,7 +211,7 @@ fn list_new_records(
     let grant = reported
         .grant
         .iter()
-        .filter(|grant| own.is_new_grant(grant));
+        .filter(|grant| own.may_be_new_grant(grant));
     let delegation = (reported.delegation).filter(|delegation| own.is_new_delegation(delegation));
     let locks = own.list_adoptable_locks(&reported.locks, kind);
     let equivocation = (reported.equivocation)

@@ -175,6 +175,7 @@ impl Validator {
                 page,
                 intents: List(intents),
                 upgraded_at: self.upgrade_time.get_timestamp(),
+                lock_attempt: self.get_lock_attempt(),
             },
             false => Response::Apps(page),
         }

@@ -70,6 +70,8 @@ impl Validator {
             client_bytes_received: self.metrics.client_request_bytes.get(),
             cpu_time_us: u64::try_from(cpu_time.as_micros()).unwrap_or(u64::MAX),
             resident_bytes,
+            epoch: self.network.epoch(),
+            agreement: self.get_agreement_status(),
         }
     }
 

@@ -8,6 +8,7 @@ use crate::config::Limits;
 use crate::epochs::{Epochs, NextKeySource, PeerTransport, find_seat, load_stored_amendments};
 use crate::expiry::Expiry;
 use crate::forced_recovery::ForcedRecoveryError;
+use crate::governance::Governance;
 use crate::grant_forwarding::UnsentGrants;
 use crate::link_monitor::LinkMonitor;
 use crate::log::Log;
@@ -91,6 +92,7 @@ pub struct Validator {
     pub(crate) completion: CompletionState,
     pub(crate) repair: Repair,
     pub(crate) expiry: Expiry,
+    pub(crate) governance: Governance,
     pub(crate) unsent_grants: UnsentGrants,
     pub(crate) health: Health,
     pub(crate) links: LinkMonitor,
@@ -183,6 +185,7 @@ impl Validator {
             completion: CompletionState::new(network.thresholds()),
             repair: Repair::new(network.thresholds(), &limits),
             expiry: Expiry::default(),
+            governance: Governance::new(store.read_agreement()?),
             unsent_grants: UnsentGrants::default(),
             health: Health::default(),
             links: LinkMonitor::new(network.thresholds()),
@@ -195,6 +198,7 @@ impl Validator {
             transport,
             store,
         });
+        validator.rank_stored_grants();
         let environment = &validator.environment;
         environment.spawn(validator.clone().run_group_commits());
         environment.spawn(validator.clone().run_catch_up());
@@ -214,6 +218,7 @@ impl Validator {
         environment.spawn(validator.clone().run_anti_entropy(opened.is_first_open));
         environment.spawn(validator.clone().run_repair_requests());
         environment.spawn(validator.clone().run_account_sync());
+        environment.spawn(validator.clone().run_governance());
         let scheduled = validator.clone();
         environment.spawn(async move { scheduled.admission.run_scheduler_timer().await });
         Ok(validator)

@@ -176,6 +176,7 @@ pub fn create_app_state() -> AppState {
     AppState {
         debt: None,
         intents: Intents::EMPTY,
+        grant_standing: GrantStanding::FIRST,
         grant: Some(create_grant()),
         head: Some(create_certificate()),
         locks: Locks::from_iter([Lock {
@@ -217,5 +218,31 @@ pub fn create_status() -> ValidatorStatus {
         client_bytes_received: 8,
         cpu_time_us: 9,
         resident_bytes: 10,
+        epoch: Epoch(0x0102),
+        agreement: AgreementStatus {
+            current_attempt: LATER_TIMESTAMP,
+            approval: Some(create_prepared_amendment().draft_id()),
+            lock: Some(create_prepared_amendment().draft_id()),
+            is_recovering: false,
+        },
+    }
+}
+
+pub fn create_prepared_amendment() -> PreparedAmendment {
+    let CertifiedAmendment {
+        amendment,
+        certificate,
+    } = create_amendment();
+    PreparedAmendment {
+        amendment,
+        certificate: Certificate {
+            subject: ApprovalStatement {
+                amendment_hash: certificate.subject.amendment_hash,
+            },
+            timestamp: TIMESTAMP,
+            epoch: certificate.epoch,
+            signers: certificate.signers,
+            signature: certificate.signature,
+        },
     }
 }

@@ -166,6 +166,20 @@ pub fn list_requests() -> Vec<Request> {
             grant: Box::new(create_grant()),
             delegation: Box::new(DELEGATION),
         },
+        Request::Approve {
+            draft: Box::new(Draft {
+                amendment: create_amendment().amendment,
+                attempt: TIMESTAMP,
+            }),
+            expects_rotation: true,
+        },
+        Request::Withdraw,
+        Request::GetApproval(create_prepared_amendment().draft_id()),
+        Request::GetAmendmentLock,
+        Request::Commit {
+            prepared: Box::new(create_prepared_amendment()),
+            timestamp: LATER_TIMESTAMP,
+        },
     ]
 }
 
@@ -242,6 +256,7 @@ pub fn list_responses() -> Vec<Response> {
             },
             intents: List(vec![create_intents()]),
             upgraded_at: TIMESTAMP,
+            lock_attempt: Some(LATER_TIMESTAMP),
         },
         Response::AppSummaries(AppSummariesPage {
             boot_id: BOOT_ID,
@@ -255,6 +270,10 @@ pub fn list_responses() -> Vec<Response> {
             has_more: false,
         }),
         Response::Amendments(List(vec![create_amendment()])),
+        Response::AmendmentLock {
+            boot_id: BOOT_ID,
+            lock: Some(Box::new(create_prepared_amendment())),
+        },
     ]
 }
 
@@ -309,6 +328,10 @@ pub fn list_refusals() -> Vec<Refusal> {
         },
         Refusal::Revoked,
         Refusal::KeyReplaced { serial_number: 260 },
+        Refusal::Agreement {
+            cause: cause(),
+            is_temporary: true,
+        },
     ]
 }
 

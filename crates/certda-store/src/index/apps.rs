@@ -13,49 +13,56 @@ pub(super) fn encode_app(app_id: AppId, state: &AppState) -> Vec<u8> {
         (app_id, state, unresolved),
         (&state.attested, state.debt, &state.intents),
         (&unresolved.renewals, &unresolved.earlier_blobs),
+        state.grant_standing,
     ))
 }
 
 pub(super) fn decode_app(bytes: &[u8]) -> io::Result<(AppId, AppState)> {
-    let ((app_id, mut state, unresolved), later_fields, later_votes): ((_, AppState, _), _, _) =
-        match read_version(bytes) {
-            Some(1) => return version_1::decode_app(bytes),
-            Some(2 | 3) => {
-                // The second group of fields is new in version 3, and the third in its last builds.
-                let (first_fields, (attested, debt, round, accepted), later_votes) =
-                    if let Some(entry) = unseal_value(bytes, ENTRY_NAME)? {
-                        entry
-                    } else if let Some((first, second)) = unseal_value(bytes, ENTRY_NAME)? {
-                        (first, second, Default::default())
-                    } else {
-                        let first = unseal_entry(bytes, ENTRY_NAME)?;
-                        (first, Default::default(), Default::default())
-                    };
-                let (app_id, (grant, head, locks, equivocation, fence), unresolved) = first_fields;
-                let state = AppState {
-                    grant,
-                    head,
-                    locks,
-                    equivocation,
-                    fence,
-                    ..AppState::EMPTY
+    let ((app_id, mut state, unresolved), later_fields, later_votes, standing): (
+        (_, AppState, _),
+        _,
+        _,
+        _,
+    ) = match read_version(bytes) {
+        Some(1) => return version_1::decode_app(bytes),
+        Some(2 | 3) => {
+            // The second group of fields is new in version 3, and the third in its last builds.
+            let (first_fields, (attested, debt, round, accepted), later_votes) =
+                if let Some(entry) = unseal_value(bytes, ENTRY_NAME)? {
+                    entry
+                } else if let Some((first, second)) = unseal_value(bytes, ENTRY_NAME)? {
+                    (first, second, Default::default())
+                } else {
+                    let first = unseal_entry(bytes, ENTRY_NAME)?;
+                    (first, Default::default(), Default::default())
                 };
-                let intents = Intents {
-                    round,
-                    accepted,
-                    mark: None,
-                };
-                (
-                    (app_id, state, unresolved),
-                    (attested, debt, intents),
-                    later_votes,
-                )
-            }
-            _ => unseal_entry(bytes, ENTRY_NAME)?,
-        };
+            let (app_id, (grant, head, locks, equivocation, fence), unresolved) = first_fields;
+            let state = AppState {
+                grant,
+                head,
+                locks,
+                equivocation,
+                fence,
+                ..AppState::EMPTY
+            };
+            let intents = Intents {
+                round,
+                accepted,
+                mark: None,
+            };
+            (
+                (app_id, state, unresolved),
+                (attested, debt, intents),
+                later_votes,
+                Default::default(),
+            )
+        }
+        _ => unseal_entry(bytes, ENTRY_NAME)?,
+    };
     state.unresolved = unresolved;
     (state.unresolved.renewals, state.unresolved.earlier_blobs) = later_votes;
     (state.attested, state.debt, state.intents) = later_fields;
+    state.grant_standing = standing;
     // Version 3 also kept the intent of the head.
     state.intents.remove_below(state.next_sequence());
     Ok((app_id, state))

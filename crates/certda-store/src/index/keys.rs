@@ -14,6 +14,7 @@ const SEGMENT_HEADS: u8 = b'f';
 pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
 const STATE_FLOORS: u8 = b'i';
+pub(crate) const AGREEMENT_KEY: &[u8] = b"j";
 pub(crate) const CHANGED_LEAVES_KEY: &[u8] = b"l";
 pub(crate) const MISSING: u8 = b'm';
 pub(crate) const USAGE: u8 = b'n';

@@ -1,5 +1,6 @@
 //! Everything derived from the log, and its checkpoints.
 
+mod agreement;
 mod apps;
 mod blobs;
 mod certificates;
@@ -213,6 +214,7 @@ impl Index {
         match record {
             Record::Promise { blob_id, timestamp } => self.add_promise(*blob_id, *timestamp)?,
             Record::Certificate(certificate) => self.add_certificate(certificate, location)?,
+            Record::Agreement { revision, state } => self.add_agreement(*revision, state)?,
             _ => {}
         }
         self.update_app(record);

@@ -231,6 +231,7 @@ pub(crate) fn omit_intents(page: AppsPage) -> Response {
         page,
         intents,
         upgraded_at,
+        lock_attempt: None,
     }
 }
 

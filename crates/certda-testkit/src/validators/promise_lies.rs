@@ -52,6 +52,7 @@ pub(super) async fn answer_request(adversary: &ByzantineValidator, exchange: Exc
                 page,
                 intents,
                 upgraded_at,
+                ..
             },
         ) => {
             *upgraded_at = certda_core::Timestamp(u64::MAX);

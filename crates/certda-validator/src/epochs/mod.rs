@@ -148,6 +148,7 @@ impl Validator {
         let file = self.replace_epoch_file(file, content).await?;
         let is_rotation = seat.as_ref().is_some_and(|seat| seat.uses_next_keys);
         self.publish_epoch(later.clone(), seat)?;
+        self.rank_stored_grants();
         let (validator, epoch) = (self.clone(), later.epoch());
         self.environment.spawn(async move {
             let next_keys = (validator.epochs.next_keys.clone()).filter(|_| is_rotation);

@@ -7,8 +7,8 @@ use crate::admission::AppAccount;
 use crate::tuning::MAX_UNCHECKED_DEBT;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, BlobHeader, BlobId, BlobProposal, List, ProposalBody, Record, Refusal, Request,
-    Response, Subject, Timestamp, ValidatorIndex,
+    AppId, BlobHeader, BlobId, BlobProposal, List, ProposalBody, Refusal, Request, Response,
+    Subject, Timestamp, ValidatorIndex,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -156,9 +156,9 @@ impl Validator {
             if let Ok(Response::States(answer)) = response
                 && let Some(grant) = answer.app_state.grant
                 && grant.app_id == app_id
-                && grant.verify(&self.network).is_ok()
+                && let Ok(record) = grant.create_record(&self.network.get_latest())
             {
-                self.log.write(&[Record::Grant(grant.clone())]).await?;
+                self.log.write(&[record]).await?;
                 return self.open_account(grant);
             }
         }

@@ -41,7 +41,7 @@ impl ValidatorSession {
             Principal::App(grant) | Principal::Writer(grant, _) => grant,
         };
         let app_id = grant.app_id;
-        let account = validator.open_account(grant)?;
+        let account = validator.open_client_account(grant)?;
         validator.admit_key(&account, delegation.as_ref())?;
         let mut state = self.state.lock();
         if state.apps.len() >= MAX_APP_COUNT {

@@ -19,6 +19,7 @@ fn is_public_read(request: &Request) -> bool {
             | Request::GetCertificates { .. }
             | Request::GetUsage { .. }
             | Request::GetAmendments { .. }
+            | Request::GetAmendmentLock
             | Request::GetUnresolvedAge {
                 max_age_ms: None,
                 ..
@@ -71,6 +72,19 @@ impl ValidatorSession {
                 (validator.accept_relayed_state(&self.connection, certificate)).await?;
                 Ok(Response::Done)
             }
+            Request::Approve {
+                draft,
+                expects_rotation,
+            } => {
+                validator
+                    .approve_draft(self.get_peer().await?, *draft, expects_rotation)
+                    .await
+            }
+            Request::Withdraw => validator.withdraw_attempts(self.get_peer().await?).await,
+            Request::Commit {
+                prepared,
+                timestamp,
+            } => (validator.commit_amendment(self.get_peer().await?, *prepared, timestamp)).await,
             Request::GetNeeds { blob_ids } => {
                 self.get_peer().await?;
                 validator.answer_needs(blob_ids.0).await
@@ -193,6 +207,7 @@ impl ValidatorSession {
             Request::GetAmendments { after_epoch } => Ok(Response::Amendments(List(
                 validator.network.create_amendment_page(after_epoch),
             ))),
+            Request::GetAmendmentLock => validator.read_amendment_lock(),
             Request::GetUsage { ref app_ids } => validator.read_usage(app_ids.0.clone()).await,
             Request::GetPromises { ref blob_ids } => {
                 validator.read_promises(blob_ids.0.clone()).await
@@ -223,6 +238,7 @@ impl ValidatorSession {
                     Request::CatchUpApps { ref app_ids } => {
                         validator.read_selected_apps(&app_ids.0)
                     }
+                    Request::GetApproval(id) => Ok(validator.read_approval(id)),
                     Request::GetIntents { app_id } => validator.read_intents(app_id),
                     Request::GetAttestedHeaders { app_id, sequence } => {
                         validator.list_attested_headers(app_id, sequence)

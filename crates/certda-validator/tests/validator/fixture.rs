@@ -211,6 +211,7 @@ impl Transport for Host {
             page,
             intents,
             upgraded_at,
+            lock_attempt: None,
         }))
         .boxed()
     }

@@ -68,6 +68,7 @@ async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalBody]) {
             page: page.clone(),
             intents: List(vec![Intents::EMPTY]),
             upgraded_at: Timestamp(0),
+            lock_attempt: None,
         }),
         _ => None,
     });

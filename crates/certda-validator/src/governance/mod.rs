@@ -1,0 +1,121 @@
+//! This validator's part in choosing the next amendment (A1 to A6 and H7 of journal/epochs.md).
+//!
+//! The rules are those of [`AgreementState`]. `requests` applies them for the operator and the peers,
+//! `certification` collects the two rounds of signatures, and `recovery` follows a loss of locks.
+
+mod certification;
+mod recovery;
+mod requests;
+
+use crate::validator::Validator;
+use certda_core::{
+    AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
+    Refusal, Request, Response, SeatReport, ValidatorState, ValidatorStatus, Verified,
+};
+use certda_net::JobClass;
+use futures::future::join_all;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Mutex, watch};
+
+/// A seat that takes longer for its status counts as unavailable.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Governance {
+    /// Always synced.
+    state: watch::Sender<Arc<AgreementState>>,
+    /// That of the last record appended. It is locked while a rule is applied and synced.
+    revision: Mutex<u64>,
+}
+
+impl Governance {
+    pub fn new((revision, state): (u64, AgreementState)) -> Self {
+        Self {
+            state: watch::Sender::new(Arc::new(state)),
+            revision: Mutex::new(revision),
+        }
+    }
+
+    fn get_state(&self) -> Arc<AgreementState> {
+        self.state.borrow().clone()
+    }
+}
+
+fn is_seat_ready(status: &ValidatorStatus) -> bool {
+    status.state == ValidatorState::Ready
+}
+
+impl Validator {
+    pub(crate) fn get_agreement_status(&self) -> AgreementStatus {
+        let mut status = (self.governance.get_state()).create_status(self.network.epoch());
+        status.is_recovering |= self.check_has_locks().is_err();
+        status
+    }
+
+    /// Applies `rule`, and returns the result once it is synced. After an error or a cancellation the
+    /// record may still become durable, which equals applying the rule at the next start.
+    async fn update_agreement(
+        &self,
+        rule: impl FnOnce(&AgreementState) -> Result<AgreementState, AgreementError> + Send + 'static,
+    ) -> Result<Arc<AgreementState>, Refusal> {
+        let mut revision = self.governance.revision.lock().await;
+        let previous = self.governance.get_state();
+        let input = previous.clone();
+        let job = (self.environment).run_job(JobClass::Compute, move || rule(&input));
+        let next = job.await?;
+        if next == *previous {
+            return Ok(previous);
+        }
+        *revision += 1;
+        let record = Record::Agreement {
+            revision: *revision,
+            state: Box::new(next.clone()),
+        };
+        self.log.write(&[record]).await?;
+        let next = Arc::new(next);
+        self.governance.state.send_replace(next.clone());
+        Ok(next)
+    }
+
+    async fn verify_prepared_amendment(
+        &self,
+        prepared: PreparedAmendment,
+    ) -> Result<Verified<PreparedAmendment>, Refusal> {
+        let network = self.network.get_latest();
+        let job = (self.environment).run_job(JobClass::Compute, move || prepared.verify(&network));
+        job.await.map_err(|error| Refusal::InvalidCertificate {
+            cause: error.to_string(),
+        })
+    }
+
+    /// Asks every seat for its readiness and its clock.
+    async fn collect_seat_reports(&self) -> Result<EpochAnswers<SeatReport>, Refusal> {
+        let mut reports = EpochAnswers::new(&self.network);
+        let query_seat = async |seat| {
+            if seat == self.index {
+                return Some((seat, is_seat_ready(&self.get_status()), Duration::ZERO));
+            }
+            let sent_at = self.environment.now();
+            let call = self.call_peer_within(REPORT_TIMEOUT, seat, &Request::GetStatus);
+            let Ok(Response::Status(status)) = call.await else {
+                return None;
+            };
+            let difference = (status.time.duration_since(sent_at))
+                .max(self.environment.now().duration_since(status.time));
+            Some((seat, is_seat_ready(&status), difference))
+        };
+        let seats = reports.network().thresholds().validator_indexes();
+        let answers = join_all(seats.map(query_seat)).await;
+        for (seat, is_ready, clock_difference) in answers.into_iter().flatten() {
+            let report = SeatReport {
+                is_ready,
+                clock_difference,
+            };
+            (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
+                cause: error.to_string(),
+                is_temporary: true,
+            })?;
+        }
+        Ok(reports)
+    }
+}

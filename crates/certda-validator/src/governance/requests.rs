@@ -1,0 +1,124 @@
+//! The requests of the operator (A2, A5) and of the peers (A3, A4).
+
+use crate::validator::Validator;
+use certda_core::{
+    AgreementError, AgreementState, Draft, DraftId, PreparedAmendment, Refusal, Response,
+    Timestamp, ValidatorIndex,
+};
+use std::sync::Arc;
+
+impl Validator {
+    /// Only the operator has the key with which a connection proves this validator's own index.
+    fn check_operator(&self, sender: ValidatorIndex) -> Result<(), Refusal> {
+        match sender == self.index {
+            true => self.check_agreement_intact(),
+            false => Err(Refusal::Agreement {
+                cause: format!("only the operator of validator {} may ask this", self.index),
+                is_temporary: false,
+            }),
+        }
+    }
+
+    /// `AgreementState::is_recovering` is set only when the full pass ends.
+    fn check_agreement_intact(&self) -> Result<(), Refusal> {
+        Ok((self.check_has_locks()).map_err(|_| AgreementError::Recovering)?)
+    }
+
+    /// The operator may be able to read a key file that this process cannot.
+    async fn check_next_keys(&self, draft: &Draft) -> Result<(), Refusal> {
+        let next_key = (self.read_next_keys().await).map(|keys| keys.identity_key.public_key());
+        let mut changes = draft.amendment.seat_changes.iter();
+        match changes
+            .any(|change| change.seat == self.index && Some(change.identity_key) == next_key)
+        {
+            true => Ok(()),
+            false => Err(Refusal::Agreement {
+                cause: "the validator cannot read its next key file, so it would lose its seat"
+                    .to_owned(),
+                is_temporary: false,
+            }),
+        }
+    }
+
+    pub(crate) async fn approve_draft(
+        &self,
+        sender: ValidatorIndex,
+        draft: Draft,
+        expects_rotation: bool,
+    ) -> Result<Response, Refusal> {
+        self.check_operator(sender)?;
+        if expects_rotation {
+            self.check_next_keys(&draft).await?;
+        }
+        let (id, reports) = (draft.compute_id(), self.collect_seat_reports().await?);
+        let (keys, environment) = (self.get_keys(), self.environment.clone());
+        self.update_agreement(move |state| {
+            state.approve_draft(&keys.vote_key, draft, &reports, environment.now())
+        })
+        .await?;
+        tracing::info!(amendment_hash = %id.amendment_hash, attempt = %id.attempt, "approved a draft");
+        Ok(Response::Done)
+    }
+
+    pub(crate) async fn withdraw_attempts(
+        &self,
+        sender: ValidatorIndex,
+    ) -> Result<Response, Refusal> {
+        self.check_operator(sender)?;
+        let reports = self.collect_seat_reports().await?;
+        let environment = self.environment.clone();
+        self.update_agreement(move |state| state.withdraw_attempts(&reports, environment.now()))
+            .await?;
+        tracing::info!("withdrew from every attempt so far");
+        Ok(Response::Done)
+    }
+
+    pub(crate) fn read_approval(&self, id: DraftId) -> Response {
+        let state = self.governance.get_state();
+        (state.approval.as_ref())
+            .filter(|approval| approval.draft.compute_id() == id)
+            .map_or(Response::Done, |approval| Response::Vote(approval.vote))
+    }
+
+    pub(crate) fn read_amendment_lock(&self) -> Result<Response, Refusal> {
+        self.check_has_locks()?;
+        let state = self.governance.get_state();
+        let lock = (state.lock.clone()).filter(|_| state.epoch == self.network.epoch());
+        Ok(Response::AmendmentLock {
+            boot_id: self.boot_id,
+            lock: lock.map(Box::new),
+        })
+    }
+
+    pub(crate) async fn commit_amendment(
+        &self,
+        sender: ValidatorIndex,
+        prepared: PreparedAmendment,
+        timestamp: Timestamp,
+    ) -> Result<Response, Refusal> {
+        // Limits each peer to about 20 of these pairings a second.
+        self.admission.charge_peer_penalty(sender);
+        let state = self.lock_amendment(prepared.clone()).await?;
+        let (network, now) = (self.network.get_latest(), self.environment.now());
+        let vote = state.sign_commit(
+            &self.get_keys().vote_key,
+            &network,
+            &prepared,
+            timestamp,
+            now,
+        )?;
+        Ok(Response::Vote(vote))
+    }
+
+    /// Applies A3 and A4, so the result may have another lock than `prepared`, or none.
+    pub(super) async fn lock_amendment(
+        &self,
+        prepared: PreparedAmendment,
+    ) -> Result<Arc<AgreementState>, Refusal> {
+        self.check_agreement_intact()?;
+        let prepared = self.verify_prepared_amendment(prepared).await?;
+        let network = self.network.get_latest();
+        self.update_agreement(move |state| state.handle_prepare_certificate(&network, &prepared))
+            .await
+    }
+}
