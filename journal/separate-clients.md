@@ -42,3 +42,7 @@ The link carries about 4,100 blocks in that time, and 2.5 bytes are received for
 | 2 MB, or 0.2 s | 826, 11.4 | 1,012, 8.0 and 2,683, 3.3 | 995, 8.6 |
 
 **So real sockets stay well below the capacity in the first 50 s, and the runs differ by a factor of two.** A queue that drops packets delays each connection differently, which the model lacks. Longer runs, and separate machines, were not tried.
+
+## On separate machines
+
+Questions that one machine cannot answer, since its queue is never in the network: does the probe end the collapse, and what limits 3,000 apps when the load hosts do not?
