@@ -6,7 +6,7 @@
 use super::congestion_window::{CongestionWindow, WindowPermit, WriteRequest};
 use super::context::Context;
 use super::error::WriteError;
-use super::path_probe::{ProbeSchedule, wait_for_short_queue};
+use super::path_probe::{BLOCK_ROUND_TRIP_COUNT, ProbeSchedule, wait_for_short_queue};
 use certda_core::{AppId, LOCK_WINDOW, Quota};
 use certda_net::{RateLimiter, sleep_unless_zero};
 use parking_lot::Mutex;
@@ -26,8 +26,6 @@ const MAX_RUNNING_COUNT: usize = LOCK_WINDOW as usize / 2;
 /// A write is overdue after twice the recent latency, and this. The window reacts only once that
 /// write has ended, so its app starts no upload until then.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
-/// In two calls, or in one while a validator is down.
-const BLOCK_ROUND_TRIP_COUNT: u32 = 3;
 
 /// The write's sequence, and its index in the order of arrival.
 type ReservationKey = (Option<u64>, u64);
@@ -53,8 +51,6 @@ struct AdmissionState {
     reservation_count: u64,
     /// When each write in flight started, in ascending order.
     start_times: VecDeque<Instant>,
-    /// When the latest upload started that more than `f` validators answered in time.
-    answered_upload_at: Option<Instant>,
 }
 
 /// A write that has not started.
@@ -76,6 +72,7 @@ pub(super) struct Permit {
     window_permit: Option<WindowPermit>,
     /// The call's timeout, for an upload whose latency may be a queue.
     upload_timeout: Option<Duration>,
+    previous_latency: Option<Duration>,
 }
 
 impl AdmissionState {
@@ -135,7 +132,6 @@ impl Admission {
             waiting_bytes: 0,
             reservation_count: 0,
             start_times: VecDeque::new(),
-            answered_upload_at: None,
         });
         Arc::new(Self {
             app_id,
@@ -149,12 +145,6 @@ impl Admission {
 
     pub fn is_quota_exhausted(&self) -> bool {
         !self.state.lock().get_quota_delay().is_zero()
-    }
-
-    /// Such answers show that a slow quorum is an outage, and no queue on the app's path.
-    pub fn record_timely_answers(&self, upload_started_at: Instant) {
-        let time = &mut self.state.lock().answered_upload_at;
-        *time = (*time).max(Some(upload_started_at));
     }
 
     pub fn set_quota(&self, quota: Quota) {
@@ -270,7 +260,7 @@ impl Reservation {
             upload_bytes: self.upload_bytes,
             timeout: self.timeout,
         };
-        let window_permit = Some(admission.window.acquire_permit(request).await);
+        let window_permit = admission.window.acquire_permit(request).await;
         let mut state = admission.state.lock();
         let started_at = Instant::now();
         state.start_times.push_back(started_at);
@@ -278,7 +268,8 @@ impl Reservation {
         Permit {
             admission,
             started_at,
-            window_permit,
+            previous_latency: window_permit.get_previous_latency_if_alone(),
+            window_permit: Some(window_permit),
             upload_timeout: None,
         }
     }
@@ -332,9 +323,11 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         if let Some(timeout) = self.upload_timeout
-            && self.admission.state.lock().answered_upload_at < Some(self.started_at)
-            && let Some(schedule) =
-                ProbeSchedule::from_slow_upload(self.started_at.elapsed(), timeout)
+            && let Some(schedule) = ProbeSchedule::from_slow_upload(
+                self.started_at.elapsed(),
+                self.previous_latency,
+                timeout,
+            )
         {
             self.admission.probe_schedule.lock().get_or_insert(schedule);
         }

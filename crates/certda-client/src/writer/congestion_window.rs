@@ -266,6 +266,11 @@ impl CongestionWindow {
 }
 
 impl WindowPermit {
+    /// The last latency before this write, unless the client had other writes in flight at its start.
+    pub fn get_previous_latency_if_alone(&self) -> Option<Duration> {
+        (self.in_flight_bytes == self.request.compute_cost()).then_some(self.previous_latency)
+    }
+
     /// Ends the write, whose latency is then a sample of the path.
     pub fn record_quorum(mut self) {
         self.has_quorum = true;

@@ -12,10 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// Probing starts after an upload that took the timeout divided by this, as a block has three rounds.
-pub(super) const SLOW_UPLOAD_DIVISOR: u32 = 3;
-/// A probe is fast within the timeout divided by this, or near the shortest known latency.
-const FAST_PROBE_DIVISOR: u32 = 8;
+/// Probing starts once the queue stays above the timeout divided by this. After a timeout, an app needs
+/// about as many round trips to finish that block and post the next.
+const STANDING_QUEUE_DIVISOR: u32 = 8;
+/// A probe is fast if it has queued for at most the timeout divided by this. It passes a validator's run
+/// queue once, and a step of a write about three times.
+const FAST_PROBE_DIVISOR: u32 = 32;
+/// In two calls, or in one while a validator is down.
+pub(super) const BLOCK_ROUND_TRIP_COUNT: u32 = 3;
 /// The first backoff is the timeout divided by this.
 const FIRST_BACKOFF_DIVISOR: u32 = 256;
 /// Probing ends once the backoff is this factor below the first one. It also ends once the backoff is
@@ -32,8 +36,17 @@ pub(super) struct ProbeSchedule {
 
 impl ProbeSchedule {
     /// A large blob is slow without any queue, so only probes raise the backoff.
-    pub fn from_slow_upload(latency: Duration, timeout: Duration) -> Option<Self> {
-        (latency > timeout / SLOW_UPLOAD_DIVISOR).then(|| Self {
+    /// `previous_latency` is that of the write before, if no smaller window could have helped this one.
+    pub fn from_slow_upload(
+        latency: Duration,
+        previous_latency: Option<Duration>,
+        timeout: Duration,
+    ) -> Option<Self> {
+        let is_standing_queue = previous_latency.is_some_and(|previous| {
+            previous.min(latency) > timeout / STANDING_QUEUE_DIVISOR
+                && !is_steady_latency(latency, previous)
+        });
+        (is_standing_queue || latency > timeout / BLOCK_ROUND_TRIP_COUNT).then(|| Self {
             backoff: timeout / FIRST_BACKOFF_DIVISOR,
             next_probe_at: Instant::now(),
             upload_latency: Some(latency),
@@ -85,8 +98,8 @@ pub(super) async fn wait_for_short_queue(
         let latency = probe_at.elapsed();
         let min_latency =
             (context.observations.lock().fast_quorum_wait).record_quorum_latency(latency);
-        let max_latency = (min_latency / 8 * 9)
-            .clamp(timeout / FAST_PROBE_DIVISOR, timeout / SLOW_UPLOAD_DIVISOR);
+        let max_latency = (min_latency / 8 * 9 + timeout / FAST_PROBE_DIVISOR)
+            .min(timeout / BLOCK_ROUND_TRIP_COUNT);
         let slow_latency = (latency > max_latency).then_some(latency);
         let [random, ..] = context.client.environment.generate_seed();
         *schedule.lock() = current.record_probe(slow_latency, timeout, random);
