@@ -197,6 +197,8 @@ pub enum Request {
         prepared: Box<PreparedAmendment>,
         timestamp: Timestamp,
     },
+    /// `Done`. A writer measures the queue in front of the validator with it. Needs no authentication.
+    Ping,
 }
 
 impl Request {

@@ -44,6 +44,7 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
         | Request::GetStates { .. }
         | Request::ListApps { .. }
         | Request::GetStatus
+        | Request::Ping
         | Request::GetSummaries { .. }
         | Request::ListCertificateKeys { .. }
         | Request::GetCertificates { .. }

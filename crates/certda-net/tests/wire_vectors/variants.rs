@@ -180,6 +180,7 @@ pub fn list_requests() -> Vec<Request> {
             prepared: Box::new(create_prepared_amendment()),
             timestamp: LATER_TIMESTAMP,
         },
+        Request::Ping,
     ]
 }
 

@@ -14,6 +14,7 @@ fn is_public_read(request: &Request) -> bool {
         Request::GetStates { .. }
             | Request::ListApps { .. }
             | Request::GetStatus
+            | Request::Ping
             | Request::GetSummaries { .. }
             | Request::ListCertificateKeys { .. }
             | Request::GetCertificates { .. }
@@ -216,6 +217,7 @@ impl ValidatorSession {
                 includes_windows,
                 max_age_ms,
             } => (validator.read_unresolved_age(includes_windows, max_age_ms)).await,
+            Request::Ping => Ok(Response::Done),
             Request::GetStatus => Ok(Response::Status(Box::new(validator.get_status()))),
             Request::ReportInvalidEncoding { blob_id } => {
                 (validator.accept_encoding_report(self.get_owner(), blob_id)).await
