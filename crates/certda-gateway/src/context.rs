@@ -18,8 +18,8 @@ use crate::write_budget::WriteBudget;
 use crate::{GatewayConfig, GatewayLimits, StartError};
 use bytes::Bytes;
 use certda_client::{Client, ReadError, Reader, WriteError};
-use certda_core::{AppId, BlobId, Certificate, CertificateError, NetworkId, Verified};
-use certda_net::{ConnectionOwner, JobClass, create_bounded_pool};
+use certda_core::{AppId, BlobId, Certificate, CertificateError, Network, NetworkId, Verified};
+use certda_net::{ConnectionOwner, JobClass, create_following_pool};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -116,7 +116,7 @@ impl GatewayContext {
         let gateway_token = config.token.clone().map_or(Token::Disabled, Token::Valid);
         let capacities = BudgetCapacities::new(max_buffered_bytes, max_blob_bytes);
         let queue_timeout = client.timeout.saturating_mul(WRITE_QUEUE_TIMEOUT_FACTOR);
-        let read_pool = create_bounded_pool(&client.network.get_latest(), MAX_READ_CALL_COUNT);
+        let read_pool = create_following_pool(client.network.clone(), Some(MAX_READ_CALL_COUNT));
         let overload_monitor =
             Arc::new(OverloadMonitor::new(read_pool, client.network.thresholds()));
         Ok(Self {
@@ -167,6 +167,11 @@ impl GatewayContext {
     ) -> Result<T, ApiError> {
         let reservation = self.reserve_lookup().await?;
         Ok(look_up(self.reader.with_permit(reservation)).await?)
+    }
+
+    /// The network of the epoch in which a quorum answers now.
+    pub async fn update_network(&self) -> Result<Arc<Network>, ApiError> {
+        (self.run_lookup(async |reader: Reader| reader.update_network().await)).await
     }
 
     /// Looks up the state at `sequence`, or the head for `None`, within the app's share.

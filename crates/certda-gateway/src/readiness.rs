@@ -32,9 +32,13 @@ impl QuorumProbe {
 }
 
 async fn run_probe(client: Client) -> usize {
+    client.repeat_across_epochs(|| count_answers(&client)).await
+}
+
+async fn count_answers(client: &Client) -> usize {
     let thresholds = client.network.thresholds();
     let calls: FuturesUnordered<_> = (thresholds.validator_indexes())
-        .map(|index| client.transport.call(index, &Request::GetStatus))
+        .map(|index| client.call(index, &Request::GetStatus))
         .collect();
     calls
         .filter(|result| std::future::ready(matches!(result, Ok(Response::Status(_)))))

@@ -11,7 +11,7 @@ use crate::trusted_proxies::find_client_address;
 use crate::{GatewayConfig, GatewayLimits, StartError, TrustedProxy};
 use axum::Router;
 use axum::serve::Listener;
-use certda_client::{Client, Writer};
+use certda_client::{Client, Reader, Writer};
 use certda_core::AppId;
 use certda_net::ConnectionOwner;
 use futures::TryFutureExt;
@@ -44,6 +44,7 @@ const CONNECTIONS_PER_EVICTION: usize = 64;
 const DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// For the standard streams, the runtime, the listener, name resolution and the scan for apps.
 const SPARE_DESCRIPTORS: usize = 64;
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A gateway that has read its app directories and bound its address.
 pub struct Gateway {
@@ -53,6 +54,14 @@ pub struct Gateway {
     address: SocketAddr,
     trusted_proxies: Arc<[TrustedProxy]>,
     scan_requests: Arc<Notify>,
+}
+
+/// An idle gateway would otherwise rely on the keys and addresses of an epoch that has long ended.
+async fn follow_epochs(reader: Reader) {
+    loop {
+        tokio::time::sleep(EPOCH_CHECK_INTERVAL).await;
+        let _ = reader.update_network().await;
+    }
 }
 
 impl Gateway {
@@ -99,6 +108,7 @@ impl Gateway {
         let context = self.context;
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(serve_status_refreshes(context.clone()));
+        background_tasks.spawn(follow_epochs(context.reader.clone()));
         background_tasks.spawn(self.scanner.run_scans(self.scan_requests));
 
         let router = create_router(context.clone());

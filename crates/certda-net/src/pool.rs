@@ -22,18 +22,12 @@ pub fn create_connection_pool(network: Arc<Network>) -> SharedTransport {
     create_following_pool(SharedNetwork::new(network), None)
 }
 
-/// Like [`create_connection_pool`], but each validator has at most `max_call_count` unanswered
-/// calls, abandoned ones included, so cancellations cannot build a backlog on a connection. A
-/// further call is sent by its future once there is room, and never if that is dropped first.
-pub fn create_bounded_pool(network: &Network, max_call_count: usize) -> SharedTransport {
-    create_following_pool(
-        SharedNetwork::new(Arc::new(network.clone())),
-        Some(max_call_count),
-    )
-}
-
-/// Either of the two, for the latest epoch of `shared_network`: each request names that epoch, and
-/// goes to the validator that has the seat in it.
+/// Like [`create_connection_pool`], for the latest epoch of `shared_network`: each request names that
+/// epoch, and goes to the validator that has the seat in it.
+///
+/// With `max_call_count`, each validator has at most that many unanswered calls, abandoned ones
+/// included, so cancellations cannot build a backlog on a connection. A further call is sent by its
+/// future once there is room, and never if that is dropped first.
 pub fn create_following_pool(
     shared_network: SharedNetwork,
     max_call_count: Option<usize>,

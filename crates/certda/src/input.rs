@@ -2,7 +2,11 @@
 
 use crate::exit::ExitReason;
 use anyhow::{Context, Result, bail};
-use certda_core::{Artifact, Certificate, MAX_METADATA_BYTES, Network, Verified, VerifiedArtifact};
+use certda_client::{Client, Reader};
+use certda_core::{
+    Artifact, ArtifactError, Certificate, CertificateError, MAX_METADATA_BYTES, Network,
+    RangeProofError, Verified, VerifiedArtifact,
+};
 use std::fs::File;
 use std::io::{Read, stdin};
 use std::path::Path;
@@ -58,8 +62,29 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Reads and verifies a certificate or proof, in binary or hex.
 pub fn read_artifact(path: &Path, network: &Network) -> Result<VerifiedArtifact> {
-    let artifact = read_unverified_artifact(path, network)?;
-    (artifact.verify(network)).with_context(|| path.display().to_string())
+    verify_artifact(read_unverified_artifact(path, network)?, path, network)
+}
+
+/// An unknown epoch does not show that `artifact` is invalid.
+pub fn verify_artifact(
+    artifact: Artifact,
+    path: &Path,
+    network: &Network,
+) -> Result<VerifiedArtifact> {
+    match artifact.verify(network) {
+        Err(
+            ArtifactError::Certificate(CertificateError::UnknownEpoch { epoch, .. })
+            | ArtifactError::RangeProof(RangeProofError::Certificate(
+                CertificateError::UnknownEpoch { epoch, .. },
+            )),
+        ) => Err(ExitReason::Unavailable.to_error(format!(
+            "{} needs a newer network file: it is of epoch {epoch}, and the network file ends at \
+             epoch {}. Run `certda network update`, and then this command again",
+            path.display(),
+            network.epoch()
+        ))),
+        result => result.with_context(|| path.display().to_string()),
+    }
 }
 
 /// The largest artifact is the hex text of a proof about a blob of the largest size.
@@ -81,9 +106,29 @@ pub fn read_unverified_artifact(path: &Path, network: &Network) -> Result<Artifa
 pub fn read_certificate(path: &Path, network: &Network) -> Result<Verified<Certificate>> {
     match read_artifact(path, network)? {
         VerifiedArtifact::Certificate(certificate) => Ok(certificate),
-        _ => Err(ExitReason::Invalid.to_error(format!(
-            "{}: expected a certificate, found a proof",
-            path.display()
-        ))),
+        _ => Err(reject_proof(path)),
     }
+}
+
+/// [`read_certificate`] for a command that is online: it fetches the amendments that it needs.
+pub async fn read_current_certificate(
+    path: &Path,
+    client: &Client,
+) -> Result<Verified<Certificate>> {
+    let Artifact::Certificate(certificate) = read_unverified_artifact(path, &client.network)?
+    else {
+        return Err(reject_proof(path));
+    };
+    let describe_path = || path.display().to_string();
+    let reader = Reader::new(client.clone());
+    let result = reader.verify_certificate(certificate).await;
+    (result
+        .with_context(describe_path)?
+        .map_err(ArtifactError::from))
+    .with_context(describe_path)
+}
+
+fn reject_proof(path: &Path) -> anyhow::Error {
+    let message = format!("{}: expected a certificate, found a proof", path.display());
+    ExitReason::Invalid.to_error(message)
 }

@@ -4,7 +4,7 @@ use crate::exit::ExitReason;
 use crate::logging::LogFormat;
 use crate::units::parse_positive_duration;
 use anyhow::{Context, Result};
-use certda_client::{Client, DEFAULT_TIMEOUT, Writer, read_network_file};
+use certda_client::{Client, DEFAULT_TIMEOUT, NetworkCache, Writer, read_network_file};
 use certda_core::Network;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +19,9 @@ pub struct GlobalOptions {
     /// The network file
     #[arg(long, global = true, env = "CERTDA_NETWORK", value_name = "FILE")]
     pub network: Option<PathBuf>,
+    /// Where the latest epoch of each network is kept [default: ~/.local/state/certda]
+    #[arg(long, global = true, env = "CERTDA_STATE_DIR", value_name = "DIR")]
+    pub state_dir: Option<PathBuf>,
     /// The app's directory: its key and grant
     #[arg(long, global = true, env = "CERTDA_APP_DIR", value_name = "DIR")]
     pub app_dir: Option<PathBuf>,
@@ -49,13 +52,27 @@ impl GlobalOptions {
         })
     }
 
+    fn find_network_cache(&self) -> Option<NetworkCache> {
+        (self.state_dir.clone().map(NetworkCache::new)).or_else(NetworkCache::find_default)
+    }
+
+    /// The network file, with the later amendments that earlier commands have stored.
     pub fn read_network(&self) -> Result<Arc<Network>> {
-        Ok(read_network_file(self.get_network_path()?)?)
+        let network = read_network_file(self.get_network_path()?)?;
+        Ok(match self.find_network_cache() {
+            Some(cache) => cache.extend_network(network)?,
+            None => network,
+        })
     }
 
     /// Must be called on the runtime that will drive the connections.
     pub fn create_client(&self) -> Result<Client> {
-        Ok(Client::new(self.read_network()?).with_timeout(self.get_timeout()))
+        let network = read_network_file(self.get_network_path()?)?;
+        let client = match self.find_network_cache() {
+            Some(cache) => Client::with_cache(network, cache)?,
+            None => Client::new(network),
+        };
+        Ok(client.with_timeout(self.get_timeout()))
     }
 }
 

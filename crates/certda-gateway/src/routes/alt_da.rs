@@ -21,6 +21,7 @@ use axum::{Extension, Json, Router};
 use axum_extra::extract::WithRejection;
 use bytes::Bytes;
 use certda_client::Reader;
+use certda_core::NetworkId;
 use certda_net::ConnectionOwner;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -108,7 +109,7 @@ pub async fn put_payload(
         (status = 400, body = ErrorBody, description = "The commitment is for another layer, version or network."),
         (status = 404, body = ErrorBody, description = "The retention period has ended on the clocks of a quorum."),
         (status = 418, body = DropVerdict, description = "The commitment can never yield a payload."),
-        (status = 503, body = ErrorBody, description = "Too few validators are reachable, the commitment's epoch is unknown, or a commitment of version 0 may be another network's. Retry."),
+        (status = 503, body = ErrorBody, description = "Too few validators answer in the gateway's epoch, or a commitment of version 0 may be another network's. Retry."),
         (status = "default", body = ErrorBody, description = "Refused: see `reason`.")
     )
 )]
@@ -127,7 +128,12 @@ pub async fn get_payload(
             );
             return create_drop_response(&context, DROP_INVALID_CERTIFICATE, cause).await;
         }
-        check_origin(&context, origin)?;
+        check_network_id(&context, origin.network_id)?;
+        // Once a quorum has answered, no certificate of a still unknown epoch existed at this request.
+        if origin.epoch > context.client.network.epoch().to_u64() {
+            let cause = format!("the commitment names the unknown epoch {}", origin.epoch);
+            confirm_committee(&context, &cause).await?;
+        }
     }
     let is_network_confirmed = commitment.origin.is_some() || context.is_network_id_pinned;
     let certificate = match commitment.certificate {
@@ -165,39 +171,38 @@ pub async fn get_payload(
     }
 }
 
-/// Another origin is no verdict: this gateway's network file may be the wrong or an outdated one.
-fn check_origin(context: &GatewayContext, origin: Origin) -> Result<(), ApiError> {
-    let (Origin { network_id, epoch }, own_id) = (origin, context.client.network.id());
+/// Another network is no verdict: this gateway's network file may be the wrong one.
+fn check_network_id(context: &GatewayContext, network_id: NetworkId) -> Result<(), ApiError> {
+    let own_id = context.client.network.id();
     if network_id != own_id {
         return Err(Reason::InvalidRequest.with_message(format!(
             "the commitment names network id {network_id}, and this gateway's network file has {own_id}; use the network file of the chain"
         )));
     }
-    let latest_epoch = context.client.network.epoch();
-    if epoch > latest_epoch.to_u64() {
-        return Err(Reason::Unavailable.with_message(format!(
-            "the commitment names epoch {epoch}, and the latest that this gateway knows is {latest_epoch}"
-        )));
-    }
     Ok(())
 }
 
-/// Under a wrong network file every valid certificate fails, so a verdict needs a quorum of
-/// validators that have accepted the network id.
+/// Under a wrong or outdated network file valid certificates fail, so a verdict needs a quorum of
+/// validators that have just accepted the network id and the epoch.
+async fn confirm_committee(context: &GatewayContext, cause: &str) -> Result<(), ApiError> {
+    let network = &context.client.network;
+    context.update_network().await.map(drop).map_err(|error| {
+        error.reason.with_message(format!(
+            "{cause}, but no quorum has confirmed the network id {} of this gateway's network file, and epoch {}: {}",
+            network.id(),
+            network.epoch(),
+            error.message
+        ))
+    })
+}
+
 async fn create_drop_response(
     context: &GatewayContext,
     status_code: u8,
     cause: impl ToString,
 ) -> Result<Response, ApiError> {
     let msg = cause.to_string();
-    let confirmation = context.run_lookup(async |reader: Reader| reader.get_validator_time().await);
-    confirmation.await.map_err(|error| {
-        error.reason.with_message(format!(
-            "{msg}, but no quorum has confirmed the network id {} of this gateway's network file: {}",
-            context.client.network.id(),
-            error.message
-        ))
-    })?;
+    confirm_committee(context, &msg).await?;
     let verdict = DropVerdict { status_code, msg };
     Ok((StatusCode::IM_A_TEAPOT, Json(verdict)).into_response())
 }

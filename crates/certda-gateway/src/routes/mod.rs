@@ -3,6 +3,7 @@
 mod alt_da;
 mod alt_da_commitment;
 mod alt_da_path;
+mod amendments;
 mod app_list;
 mod headers;
 mod large_heads;
@@ -52,6 +53,7 @@ fn create_api_router() -> OpenApiRouter<Arc<GatewayContext>> {
         .routes(routes!(writes::put_state, reads::get_state))
         .routes(routes!(writes::synchronize_app))
         .routes(routes!(app_list::list_apps))
+        .routes(routes!(amendments::list_amendments))
         .routes(routes!(reads::get_head))
         .routes(routes!(reads::get_blob))
         .routes(routes!(reads::get_invalid_encoding_proof))

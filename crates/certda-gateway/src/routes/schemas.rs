@@ -35,6 +35,8 @@ pub struct Binary(#[expect(dead_code, reason = "only describes a body")] Vec<u8>
 pub struct BlobCertificate {
     app_id: String,
     blob_id: String,
+    /// That of the committee that signed it.
+    epoch: u16,
     /// When retention starts, in milliseconds since the Unix epoch.
     timestamp_ms: u64,
     /// When retention ends; null if it is unlimited.
@@ -66,10 +68,12 @@ pub fn describe_blob_certificate(
     certificate: &Verified<Certificate>,
 ) -> BlobCertificate {
     let subject: &Subject = &certificate.subject;
-    let retention = context.client.network.parameters().retention;
+    let committee = context.client.network.get_committee(certificate.epoch);
+    let retention = committee.and_then(|committee| committee.parameters().retention);
     BlobCertificate {
         app_id: subject.app_id().to_string(),
         blob_id: subject.blob_id().to_string(),
+        epoch: certificate.epoch.0,
         timestamp_ms: certificate.timestamp.0,
         retained_until_ms: retention.map(|retention| (certificate.timestamp + retention).0),
         signer_count: certificate.signers.signer_count(),

@@ -17,7 +17,7 @@ use axum::extract::{Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum_extra::extract::WithRejection;
 use certda_client::StatePost;
-use certda_core::{AppId, Artifact, Certificate, Network, StateRoot, Verified};
+use certda_core::{AppId, Artifact, Certificate, NetworkId, StateRoot, Verified};
 use certda_net::JobClass;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema};
@@ -181,22 +181,28 @@ async fn write_state(
     request: Request,
     signal: PreemptionSignal,
 ) -> Result<Verified<Certificate>, ApiError> {
-    let network = context.client.network.get_latest();
+    let network_id = context.client.network.id();
     let body = RequestBody::from_request(request, MAX_STATE_BODY_BYTES)?;
     let bytes = context.receive_body(app, body, WriteKind::State).await?;
     let size = bytes.len() as u64;
     // The job frees the body's memory before the wait.
-    let parse = move || parse_state_body(&network, &bytes);
+    let parse = move || parse_state_body(network_id, &bytes);
     let (blob, state_root) = (context.client.environment.run_job(JobClass::Compute, parse)).await?;
+    let reader = context.reader.clone().with_job_class(JobClass::Compute);
+    let blob = (reader.verify_certificate(blob).await?).map_err(reject_blob_certificate)?;
     context.wait_for_turn(app, sequence).await?;
     let write = async move { post.post_state(&blob, state_root).await };
     context.spawn_write(size, signal.run_write(write)).await
 }
 
+fn reject_blob_certificate(cause: impl std::fmt::Display) -> ApiError {
+    Reason::InvalidCertificate.with_message(format!("blob_certificate: {cause}"))
+}
+
 fn parse_state_body(
-    network: &Network,
+    network_id: NetworkId,
     bytes: &[u8],
-) -> Result<(Verified<Certificate>, StateRoot), ApiError> {
+) -> Result<(Certificate, StateRoot), ApiError> {
     let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let body: StateBody = serde_json::from_slice(json).map_err(|error| {
         Reason::InvalidRequest.with_message(format!(
@@ -207,17 +213,13 @@ fn parse_state_body(
         let message = "previous_state_root is a query parameter, and no field of the body";
         return Err(Reason::InvalidRequest.with_message(message));
     }
-    let result = match Artifact::from_bytes(body.blob_certificate.as_bytes(), network.id()) {
-        Ok(Artifact::Certificate(certificate)) => {
-            (certificate.verify(network)).map_err(|error| error.to_string())
-        }
-        Ok(_) => Err("expected a certificate, found a proof".to_owned()),
-        Err(error) => Err(error.to_string()),
-    };
-    let certificate = result.map_err(|cause| {
-        Reason::InvalidCertificate.with_message(format!("blob_certificate: {cause}"))
-    })?;
-    Ok((certificate, body.state_root))
+    match Artifact::from_bytes(body.blob_certificate.as_bytes(), network_id) {
+        Ok(Artifact::Certificate(certificate)) => Ok((certificate, body.state_root)),
+        Ok(_) => Err(reject_blob_certificate(
+            "expected a certificate, found a proof",
+        )),
+        Err(error) => Err(reject_blob_certificate(error)),
+    }
 }
 
 #[derive(Serialize, ToSchema)]

@@ -278,7 +278,7 @@ async fn wrong_key_and_other_network_are_named() {
 #[tokio::test]
 async fn abandoned_calls_count_against_a_bounded_pool_until_they_are_answered() {
     let fixture = Fixture::start();
-    let pool = create_bounded_pool(&fixture.network, 4);
+    let pool = create_following_pool(SharedNetwork::new(fixture.network.clone()), Some(4));
     for _ in 0..100 {
         assert_eq!(
             pool.call(VALIDATOR, &Request::GetStatus).now_or_never(),

@@ -41,7 +41,7 @@ async fn a_shared_request_with_a_fragment_is_sent_as_the_whole_request() {
     let create_fragment = |length| Some(testing::create_placeholder_fragment(vec![9; length]));
     for pool in [
         fixture.create_pool(),
-        create_bounded_pool(&fixture.network, 2),
+        create_following_pool(SharedNetwork::new(fixture.network.clone()), Some(2)),
     ] {
         pool.add_credential(credential.clone());
         // A small request omits what the connection's last intent had.

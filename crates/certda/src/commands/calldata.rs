@@ -5,7 +5,7 @@ use crate::exit::ExitReason;
 use crate::input::read_unverified_artifact;
 use crate::options::GlobalOptions;
 use crate::output::{print_result, write_standard_output};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use certda_core::{Artifact, Certificate, Network, RangeProof, Subject, encode};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -151,7 +151,7 @@ fn read_certificate(path: &Path, network: &Network) -> Result<Certificate> {
 
 fn read_range_proof(path: &Path, network: &Network) -> Result<RangeProof> {
     let artifact = read_unverified_artifact(path, network)?;
-    (artifact.clone().verify(network)).with_context(|| path.display().to_string())?;
+    crate::input::verify_artifact(artifact.clone(), path, network)?;
     match artifact {
         Artifact::RangeProof(proof) => Ok(proof),
         _ => Err(build_kind_error(path, "a range proof")),

@@ -1,7 +1,7 @@
 //! `certda get`.
 
 use crate::exit::ExitReason;
-use crate::input::read_certificate;
+use crate::input::read_current_certificate;
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
 use anyhow::{Context, Result};
@@ -42,7 +42,7 @@ pub async fn run_get(options: &GlobalOptions, arguments: GetArguments) -> Result
     let network = client.network.get_latest();
     let reader = Reader::new(client);
 
-    let certificate = find_certificate(&arguments, &network, &reader).await?;
+    let certificate = find_certificate(&arguments, &reader).await?;
     let (blob_id, result) = match (&certificate, arguments.blob_id) {
         (Some(certificate), _) => (
             certificate.subject.blob_id(),
@@ -71,7 +71,6 @@ pub async fn run_get(options: &GlobalOptions, arguments: GetArguments) -> Result
 
 async fn find_certificate(
     arguments: &GetArguments,
-    network: &Network,
     reader: &Reader,
 ) -> Result<Option<Verified<Certificate>>> {
     if let Some((app_id, sequence)) = arguments.app_id.zip(arguments.sequence) {
@@ -80,8 +79,10 @@ async fn find_certificate(
             .map(Some)
             .with_context(|| format!("sequence {sequence} of app {app_id}"));
     }
-    let path = arguments.certificate.as_deref();
-    path.map(|path| read_certificate(path, network)).transpose()
+    Ok(match &arguments.certificate {
+        Some(path) => Some(read_current_certificate(path, reader.client()).await?),
+        None => None,
+    })
 }
 
 fn save_proof(network: &Network, error: &ReadError, path: &Path) -> Result<()> {

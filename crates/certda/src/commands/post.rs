@@ -1,7 +1,7 @@
 //! `certda post`, `certda post-state` and `certda synchronize`.
 
 use super::certificate_summary::report_certificate;
-use crate::input::{read_blob, read_certificate};
+use crate::input::{read_blob, read_current_certificate};
 use crate::options::{GlobalOptions, open_writer};
 use crate::output::{check_output, check_output_beside_app, print_summary};
 use anyhow::{Result, anyhow};
@@ -78,7 +78,7 @@ pub async fn run_post(options: &GlobalOptions, arguments: PostArguments) -> Resu
 pub async fn run_post_state(options: &GlobalOptions, arguments: PostStateArguments) -> Result<()> {
     let client = options.create_client()?;
     let input_path = &arguments.blob_certificate;
-    let blob_certificate = read_certificate(input_path, &client.network.get_latest())?;
+    let blob_certificate = read_current_certificate(input_path, &client).await?;
     let output_path = arguments.certificate.as_deref();
     run_write(
         options,
@@ -125,7 +125,7 @@ async fn run_write(
         check_output(path, &[options.network.as_deref(), Some(input_path)])?;
         check_output_beside_app(path, options.get_app_directory()?)?;
     }
-    let network = client.network.get_latest();
+    let network = client.network.clone();
     let writer = open_writer(client, options.get_app_directory()?, fast_quorum).await?;
     let result = write(&writer).await;
     if let Ok(certificate) = &result

@@ -2,7 +2,7 @@
 
 use super::certificate_summary::CertificateSummary;
 use crate::exit::ExitReason;
-use crate::input::{is_standard_stream, read_blob, read_certificate};
+use crate::input::{is_standard_stream, read_blob, read_certificate, read_current_certificate};
 use crate::options::GlobalOptions;
 use crate::output::{check_output, print_summary, write_output};
 use crate::units::parse_size;
@@ -54,9 +54,13 @@ pub async fn run_prove(options: &GlobalOptions, arguments: ProveArguments) -> Re
     check_output(&arguments.output, &input_paths)?;
 
     let (reader, offset, length) = (Reader::new(client), arguments.offset, arguments.length);
-    let certificate = certificate_path.map(|path| read_certificate(path, &network));
+    let certificate = match (certificate_path, blob_path) {
+        (Some(path), Some(_)) => Some(read_certificate(path, &network)?),
+        (Some(path), None) => Some(read_current_certificate(path, reader.client()).await?),
+        (None, _) => None,
+    };
     let block = arguments.app_id.zip(arguments.sequence);
-    let result = match (certificate.transpose()?, blob_path, block) {
+    let result = match (certificate, blob_path, block) {
         (Some(certificate), Some(path), _) => {
             let blob = read_blob(path, &network)?.into();
             RangeProof::build(&network, certificate, blob, offset, length).map_err(Into::into)

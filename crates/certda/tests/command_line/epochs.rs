@@ -50,7 +50,7 @@ fn verify_accepts_the_certificates_of_every_epoch_in_the_network_file() {
         );
     }
     let arguments = "--network epoch-1.toml verify epoch-2.certificate";
-    workspace.assert_failure(arguments, 5, "the network file ends at epoch 1");
+    workspace.assert_failure(arguments, 3, "needs a newer network file: it is of epoch 2");
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Workspace {
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())
             .env("CERTDA_NETWORK", "net/network.toml")
+            .env("CERTDA_STATE_DIR", self.directory.path().join("state"))
             .env("CERTDA_APP_DIR", "net/apps/app-0")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

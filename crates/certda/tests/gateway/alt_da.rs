@@ -281,14 +281,25 @@ async fn a_foreign_commitment_is_dropped_once_the_chain_lists_its_network() {
 }
 
 #[tokio::test]
-async fn a_commitment_of_a_later_epoch_gets_no_verdict() {
+async fn a_commitment_of_a_later_epoch_gets_a_verdict_only_from_a_current_quorum() {
     let network = TestNetwork::start();
     let pin = format_network_id_option(&network, "network.toml");
-    let gateway = (network.start_gateway(&format!("--app-dir apps/app-0 {pin}"))).await;
+    let options = format!("--app-dir apps/app-0 --timeout 3s {pin}");
+    let gateway = network.start_gateway(&options).await;
     let mut commitment = expect_bytes(gateway.put("/put", "payload")).await;
-    commitment[EPOCH_OFFSET] = 1;
-    // A later epoch's certificate may have a format that this release cannot decode.
-    for commitment in [&commitment, &commitment[..CERTIFICATE_OFFSET + 1]] {
+    // The certificate ends with its epoch, a bitmap of one byte and its signature.
+    let certificate_epoch_offset = commitment.len() - 48 - 1 - 2;
+    (
+        commitment[EPOCH_OFFSET],
+        commitment[certificate_epoch_offset],
+    ) = (1, 1);
+    let truncated = &commitment[..CERTIFICATE_OFFSET + 1];
+    expect_verdict(&gateway, &commitment, 3).await;
+    expect_verdict(&gateway, truncated, 1).await;
+
+    // Without a quorum, epoch 1 may exist, with a format that this release cannot decode.
+    network.run_localnet("kill 0 1");
+    for commitment in [&commitment, truncated] {
         let error =
             expect_error(gateway.get(&build_get_path(commitment)), 503, "unavailable").await;
         assert!(get_text(&error, "message").contains("epoch 1"), "{error}");

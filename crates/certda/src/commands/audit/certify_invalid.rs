@@ -35,7 +35,7 @@ pub async fn run_certify_invalid(
     arguments: CertifyInvalidArguments,
 ) -> Result<()> {
     let client = options.create_client()?;
-    let network = client.network.get_latest();
+    let network = client.network.clone();
     let (output_path, state_path) = (
         arguments.certificate.as_deref(),
         arguments.state_certificate.as_deref(),

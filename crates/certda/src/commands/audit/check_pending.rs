@@ -31,16 +31,17 @@ pub async fn run_check_pending(
 ) -> Result<()> {
     let (app_id, directory) = (arguments.app_id, &arguments.output_dir);
     let client = options.create_client()?;
-    let (network, reader) = (client.network.get_latest(), Reader::new(client));
+    let (network, reader) = (client.network.clone(), Reader::new(client));
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    let mut evidence = PendingEvidence::read_directory(directory, &network)?;
     let describe_app = || format!("cannot read the headers of app {app_id}");
     let head = reader
         .get_app(app_id)
         .await
         .with_context(describe_app)?
         .head;
+    // After a read, since an earlier run's evidence may be of a later epoch than the network file.
+    let mut evidence = PendingEvidence::read_directory(directory, &network)?;
     let headers = (reader.list_pending_headers(app_id).await).with_context(describe_app)?;
 
     let mut blob_ids = BTreeSet::from_iter(headers.iter().map(|header| header.blob_id));

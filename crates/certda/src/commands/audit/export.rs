@@ -17,7 +17,7 @@ use crate::input::read_certificate;
 use crate::units::{parse_positive_duration, parse_size};
 use anyhow::{Context, Result, ensure};
 use certda_client::{ReplayItem, ReplayOptions, create_directory, write_file_atomically};
-use certda_core::{AppId, Artifact, Certificate, Network};
+use certda_core::{AppId, Artifact, Certificate, Network, SharedNetwork};
 use certda_net::{JobClass, get_system_environment};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeMap;
@@ -25,7 +25,6 @@ use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 
@@ -62,7 +61,7 @@ pub struct Export {
     run_lock: Option<NamedTempFile>,
     /// Holds the lock against a second replay.
     _directory_lock: File,
-    network: Arc<Network>,
+    network: SharedNetwork,
     limits: PartLimits,
     apps: BTreeMap<AppId, AppExport>,
     position: ExportPosition,
@@ -74,7 +73,7 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn open(directory: &Path, network: Arc<Network>, limits: PartLimits) -> Result<Self> {
+    pub fn open(directory: &Path, network: SharedNetwork, limits: PartLimits) -> Result<Self> {
         create_directory(directory).context("cannot open --output-dir")?;
         let directory_handle = File::open(directory)
             .with_context(|| format!("cannot open --output-dir {}", directory.display()))?;

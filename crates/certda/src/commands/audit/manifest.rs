@@ -2,8 +2,10 @@
 
 use crate::exit::ExitReason;
 use crate::input::read_text;
-use anyhow::{Result, ensure};
-use certda_core::{AppId, Network, NetworkId, StateHeader};
+use anyhow::{Context, Result, ensure};
+use certda_core::{
+    AppId, Epoch, Network, NetworkId, SharedNetwork, StateHeader, decode, encode, parse_hex,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -19,6 +21,9 @@ pub const VERSION_1_MANIFEST_FILE: &str = "manifest-v1.json";
 pub struct Manifest {
     format_version: u32,
     network_id: NetworkId,
+    /// The hex of each certified amendment from epoch 1 on, so that any network file verifies the export.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    amendments: Vec<String>,
     pub apps: BTreeMap<AppId, AppExport>,
     /// Absent exactly in version 1.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -104,21 +109,28 @@ impl Manifest {
         Self {
             format_version: if position.is_some() { 3 } else { 1 },
             network_id: network.id(),
+            amendments: (network
+                .list_amendments(Epoch::FIRST)
+                .map(encode)
+                .map(hex::encode))
+            .collect(),
             apps,
             position,
         }
     }
 
-    pub fn read(path: &Path, network: &Network) -> Result<Self> {
+    /// See [`Self::from_json`].
+    pub fn read(path: &Path, network: &SharedNetwork) -> Result<Self> {
         let text = read_text(path).map_err(|error| match error.is::<Utf8Error>() {
             true => ExitReason::Invalid.to_error(format!("{error:#}")),
             false => error,
         })?;
         Self::from_json(text.as_bytes(), network)
-            .map_err(|error| ExitReason::Invalid.to_error(format!("{}: {error}", path.display())))
+            .map_err(|error| ExitReason::Invalid.to_error(format!("{}: {error:#}", path.display())))
     }
 
-    pub fn from_json(json: &[u8], network: &Network) -> Result<Self> {
+    /// Verifies the manifest's amendments, and moves `network` to their epoch.
+    pub fn from_json(json: &[u8], network: &SharedNetwork) -> Result<Self> {
         let VersionField { format_version } = serde_json::from_slice(json)?;
         ensure!(
             matches!(format_version, 1..=3),
@@ -134,7 +146,18 @@ impl Manifest {
             actual == expected,
             "the export is of network {actual}, expected {expected}"
         );
+        (manifest.publish_amendments(network)).context("the field `amendments`")?;
         Ok(manifest)
+    }
+
+    fn publish_amendments(&self, network: &SharedNetwork) -> Result<()> {
+        let amendments = (self.amendments.iter()).map(|text| Ok(decode(&parse_hex(text)?)?));
+        let later = network.apply_amendments(amendments.collect::<Result<Vec<_>>>()?)?;
+        let (epoch, amendment_hash) = (later.epoch(), later.committee().hash());
+        if network.publish_network(later.into())? {
+            tracing::info!(%epoch, %amendment_hash, "the export has a later epoch than the network file");
+        }
+        Ok(())
     }
 
     pub fn to_json(&self) -> Result<Vec<u8>> {

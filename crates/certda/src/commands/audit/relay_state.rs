@@ -2,7 +2,7 @@
 
 use crate::commands::certificate_summary::report_certificate;
 use crate::exit::ExitReason;
-use crate::input::read_certificate;
+use crate::input::read_current_certificate;
 use crate::options::GlobalOptions;
 use anyhow::Result;
 use certda_client::Reader;
@@ -19,8 +19,8 @@ pub async fn run_relay_state(
     arguments: RelayStateArguments,
 ) -> Result<()> {
     let client = options.create_client()?;
-    let network = client.network.get_latest();
-    let certificate = read_certificate(&arguments.file, &network)?;
+    let network = client.network.clone();
+    let certificate = read_current_certificate(&arguments.file, &client).await?;
     if certificate.subject.state_header().is_none() {
         let path = arguments.file.display();
         let message = format!("{path}: expected the certificate of a state");

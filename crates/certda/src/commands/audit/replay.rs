@@ -110,8 +110,13 @@ pub async fn run_replay(options: &GlobalOptions, arguments: ReplayArguments) -> 
     let reader = Reader::new(options.create_client()?);
     let network = reader.client().network.get_latest();
     let output_directory = arguments.output_dir.as_deref();
-    let export = output_directory
-        .map(|directory| Export::open(directory, network.clone(), arguments.part_limits));
+    let export = output_directory.map(|directory| {
+        Export::open(
+            directory,
+            reader.client().network.clone(),
+            arguments.part_limits,
+        )
+    });
     let mut replay = Replay {
         is_json: options.json,
         network,

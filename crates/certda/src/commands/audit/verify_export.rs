@@ -19,7 +19,7 @@ use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::{Context, Result, anyhow, ensure};
 use certda_client::Reader;
-use certda_core::{AppId, Network, SubjectHash};
+use certda_core::{AppId, Network, SharedNetwork, SubjectHash};
 use certda_net::get_system_environment;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -101,7 +101,7 @@ pub async fn run_verify_export(
 /// Checks the exports, directories of parts and parts at `paths` as one chain.
 pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<CheckedExport> {
     let mut export = CheckedExport {
-        network,
+        network: SharedNetwork::new(network),
         progress_bar: create_progress_bar(0)?.with_message("blocks,"),
         apps: BTreeMap::new(),
         listed_apps: Vec::new(),
@@ -125,7 +125,8 @@ pub async fn check_export(paths: &[PathBuf], network: Arc<Network>) -> Result<Ch
 }
 
 pub struct CheckedExport {
-    network: Arc<Network>,
+    /// With the amendments of the manifests so far.
+    network: SharedNetwork,
     progress_bar: ProgressBar,
     /// What the parts so far have proven.
     apps: BTreeMap<AppId, CheckedApp>,
@@ -310,7 +311,7 @@ impl CheckedExport {
 
     fn create_checker(&self, app_id: AppId, files: Arc<ExportFiles>) -> AppChecker {
         AppChecker {
-            network: self.network.clone(),
+            network: self.network.get_latest(),
             app_id,
             files,
             now: get_system_environment().now(),
