@@ -1,7 +1,7 @@
 //! The files of an app directory that hold the key with which a writer signs.
 
 use crate::files::{format_versioned_file, read_versioned_file};
-use crate::{APP_KEY_FILE, FileError, KeyRole, read_key_file};
+use crate::{APP_KEY_FILE, FileError, KeyRole, read_key_file, read_text_file};
 use certda_core::{AppId, Delegation, Ed25519SecretKey, WriterKey};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -29,6 +29,15 @@ pub fn format_delegation_file(path: &Path, content: &AppDelegation) -> Result<St
 /// Parses a delegation file.
 pub fn read_delegation_file(path: &Path) -> Result<AppDelegation, FileError> {
     read_versioned_file(path, "delegation")
+}
+
+/// Whether `path` names a writer key, as no grant file does.
+pub fn is_delegation_file(path: &Path) -> bool {
+    // A pipe can be read only once.
+    path.is_file()
+        && read_text_file(path).is_ok_and(|text| {
+            toml::from_str::<toml::Table>(&text).is_ok_and(|file| file.contains_key("writer_key"))
+        })
 }
 
 /// Returns the writer key with its delegation if `app_directory` has one, and otherwise the app's key.

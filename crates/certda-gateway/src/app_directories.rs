@@ -2,8 +2,8 @@
 
 use crate::token_file::{Token, read_app_token};
 use crate::{APP_TOKEN_FILE, StartError};
-use certda_client::{APP_KEY_FILE, FileError, KeyRole, read_key_file};
-use certda_core::{AppId, Ed25519SecretKey};
+use certda_client::{APP_KEY_FILE, DELEGATION_FILE, FileError, WRITER_KEY_FILE, read_writer_key};
+use certda_core::{AppId, AppSigner, KeyRank};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -21,8 +21,15 @@ pub struct AppSources {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct DirectoryIdentity {
     pub app_id: AppId,
+    pub key_rank: KeyRank,
     device: u64,
     inode: u64,
+}
+
+impl DirectoryIdentity {
+    pub fn is_key_change_of(&self, previous: &Self) -> bool {
+        self.app_id == previous.app_id && self.key_rank != previous.key_rank
+    }
 }
 
 pub struct AppDirectory {
@@ -72,8 +79,10 @@ fn list_children(parent: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// True after an I/O error too, which must not read as the removal of an app.
 fn has_key_file(directory: &Path) -> bool {
-    let result = directory.join(APP_KEY_FILE).try_exists();
-    result.unwrap_or_else(|error| error.kind() != ErrorKind::NotADirectory)
+    [APP_KEY_FILE, WRITER_KEY_FILE].iter().any(|name| {
+        let result = directory.join(name).try_exists();
+        result.unwrap_or_else(|error| error.kind() != ErrorKind::NotADirectory)
+    })
 }
 
 /// Opening a named pipe would block the scan of all apps. The caller's read reports a missing file.
@@ -85,12 +94,14 @@ pub fn refuse_special_file(path: &Path) -> Result<(), FileError> {
 }
 
 fn read_identity(directory: &Path) -> Result<DirectoryIdentity, FileError> {
-    let key_path = directory.join(APP_KEY_FILE);
-    refuse_special_file(&key_path)?;
-    let seed = read_key_file(&key_path, KeyRole::App)?;
+    for name in [APP_KEY_FILE, WRITER_KEY_FILE, DELEGATION_FILE] {
+        refuse_special_file(&directory.join(name))?;
+    }
+    let key = read_writer_key(directory)?;
     let metadata = (directory.metadata()).map_err(|error| FileError::new(directory, error))?;
     Ok(DirectoryIdentity {
-        app_id: Ed25519SecretKey::from_seed(seed).app_id(),
+        app_id: key.get_app_id(),
+        key_rank: key.get_key_rank(),
         device: metadata.dev(),
         inode: metadata.ino(),
     })

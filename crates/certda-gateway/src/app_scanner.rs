@@ -101,8 +101,12 @@ impl AppScanner {
         self.update_held_apps(listing);
         let mut errors = Vec::new();
         for (path, directory) in listing {
-            if !self.held_directories.contains_key(path) {
-                errors.extend(self.add_app(listing, path, directory).await.err());
+            match (self.held_directories.get(path), &directory.identity) {
+                (None, _) => errors.extend(self.add_app(listing, path, directory).await.err()),
+                (Some(held), Ok(identity)) if held != identity => {
+                    errors.extend(self.replace_key(path, directory).await.err());
+                }
+                _ => {}
             }
         }
         // The default is chosen once, so a batcher never posts with another app's key and quota.
@@ -121,7 +125,7 @@ impl AppScanner {
             let directory = listing
                 .get(path)
                 .filter(|directory| match &directory.identity {
-                    Ok(identity) => identity == held,
+                    Ok(identity) => identity == held || identity.is_key_change_of(held),
                     Err(_) => directory.has_key_file,
                 });
             let app_id = held.app_id;
@@ -172,13 +176,42 @@ impl AppScanner {
         Ok(())
     }
 
+    /// The app is served throughout, with its earlier key until the new one has opened.
+    async fn replace_key(
+        &mut self,
+        path: &Path,
+        directory: &AppDirectory,
+    ) -> Result<(), StartError> {
+        let result = open_app(&self.context, path, directory).await;
+        let (identity, app) = result.map_err(|cause| StartError::ReplaceKey {
+            directory: path.to_owned(),
+            cause: Box::new(cause),
+        })?;
+        let (app_id, serial_number) = (identity.app_id, identity.key_rank.get_serial_number());
+        tracing::info!(%app_id, serial_number, "replaced the app's key");
+        let previous = self.context.apps.get_app(app_id);
+        self.context.apps.insert_app(Arc::new(app));
+        self.held_directories.insert(path.to_owned(), identity);
+        if let Some(previous) = previous {
+            self.context.write_tasks.spawn(async move {
+                // Their callers retry, whereas `key_replaced` is final.
+                previous.preemption.preempt_writes().await;
+                previous.writer.flush().await;
+            });
+        }
+        Ok(())
+    }
+
     fn log_warnings(
         &mut self,
         listing: &Listing,
         listing_error: Option<StartError>,
         errors: &[StartError],
     ) {
-        let describe_error = |error| format!("{error}; that app is not served");
+        let describe_error = |error: &StartError| match error {
+            StartError::ReplaceKey { .. } => format!("{error}; the app keeps its earlier key"),
+            _ => format!("{error}; that app is not served"),
+        };
         let mut warnings: BTreeSet<_> = errors.iter().map(describe_error).collect();
         let access = &self.context.access;
         if let Token::Invalid(error) | Token::Unreadable(error) = &*access.gateway_token.read() {
@@ -244,7 +277,7 @@ async fn open_app(
     .await?;
     let mut writer = Writer::open(context.client.clone(), path).await?;
     // The listed token is that of the listed key.
-    if writer.app_id() != identity.app_id {
+    if (writer.app_id(), writer.get_key_rank()) != (identity.app_id, identity.key_rank) {
         return Err(FileError::new(path, "the key was replaced during the scan").into());
     }
     if let Some(fast_quorum) = context.fast_quorum {

@@ -36,7 +36,7 @@ impl PreemptionSignal {
         tokio::select! {
             biased;
             Ok(_) = self.0.wait_for(|is_preempted| *is_preempted) => Err(Reason::Preempted
-                .with_message("outcome unknown, retry later: the app has been synchronized")),
+                .with_message("outcome unknown, retry later: the app has been synchronized, or has a new key")),
             result = write => result.map_err(Into::into),
         }
     }

@@ -19,7 +19,7 @@ pub enum ExitReason {
     Invalid = 5,
     /// Another state exists at the sequence.
     Conflict = 6,
-    /// The admin has revoked the app's grant.
+    /// The admin has revoked the app's grant, or the app has replaced the key.
     Revoked = 7,
 }
 

@@ -3,7 +3,7 @@
 use crate::input::is_standard_stream;
 use anyhow::{Context, Result, ensure};
 use certda_client::{
-    APP_GRANT_FILE, APP_TOKEN_FILE, LOG_FILES, is_key_file, write_file_atomically,
+    APP_GRANT_FILE, APP_TOKEN_FILE, DELEGATION_FILE, LOG_FILES, is_key_file, write_file_atomically,
 };
 use rustix::fs::{Stat, fstat, stat};
 use serde::Serialize;
@@ -102,7 +102,7 @@ pub fn check_output(path: &Path, input_paths: &[Option<&Path>]) -> Result<()> {
 pub fn check_output_beside_app(path: &Path, app_directory: &Path) -> Result<()> {
     let mut names = LOG_FILES
         .into_iter()
-        .chain([APP_GRANT_FILE, APP_TOKEN_FILE]);
+        .chain([APP_GRANT_FILE, APP_TOKEN_FILE, DELEGATION_FILE]);
     names.try_for_each(|name| check_output(path, &[Some(&app_directory.join(name))]))
 }
 

@@ -10,10 +10,12 @@ use super::submission::Submissions;
 use crate::{Client, Reader};
 use bytes::Bytes;
 use certda_core::{
-    AppGrant, AppId, AppSigner, EncodedBlob, NetworkId, Quota, Thresholds, Timestamp, WriterKey,
+    AppGrant, AppId, AppSigner, EncodedBlob, KeyRank, NetworkId, Quota, StateHeader, Thresholds,
+    Timestamp, WriterKey, WriterRound,
 };
 use certda_net::JobClass;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -24,6 +26,7 @@ use tokio::time::{Instant, sleep};
 const MAX_INLINE_ENCODING_BYTES: usize = 16 << 10;
 /// Up to this size, encoding takes about a millisecond.
 const MAX_SHORT_ENCODING_BYTES: u64 = 1 << 20;
+const MAX_INHERITED_COUNT: usize = 1024;
 const GRANT_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Context {
@@ -35,6 +38,8 @@ pub(super) struct Context {
     applied_grant: Mutex<(u64, Instant)>,
     /// A blob post has failed with [`WriteError::Revoked`] or [`WriteError::KeyReplaced`], and none has succeeded since.
     pub was_revoked: AtomicBool,
+    /// By sequence, the last headers of earlier keys that a takeover has finished.
+    pub inherited_headers: Mutex<BTreeMap<u64, StateHeader>>,
     pub admission: Arc<Admission>,
     pub observations: Mutex<Observations>,
     pub clock_offset: Mutex<ClockOffset>,
@@ -62,6 +67,7 @@ impl Context {
             applied_grant: Mutex::new((grant.serial_number, Instant::now())),
             was_revoked: AtomicBool::new(grant.is_revocation()),
             admission: Admission::new(key.get_app_id(), quota, client.congestion_window.clone()),
+            inherited_headers: Mutex::default(),
             observations: Mutex::default(),
             clock_offset: Mutex::default(),
             submissions: Submissions::new(client.clone()),
@@ -172,6 +178,17 @@ impl Context {
             .filter(|(_, own)| own.lock().accepted_count() < self.thresholds().quorum())
             .min_by_key(|(sequence, _)| **sequence)
             .map(|(_, collector)| collector)
+    }
+
+    /// `round` is that of the candidate's intent. Only the app's own key has signed without one.
+    pub fn record_candidate(&self, header: StateHeader, round: Option<&WriterRound>) {
+        if round.map_or(KeyRank::APP_KEY, WriterRound::get_key_rank) < self.key.get_key_rank() {
+            let mut headers = self.inherited_headers.lock();
+            headers.insert(header.sequence, header);
+            if headers.len() > MAX_INHERITED_COUNT {
+                headers.pop_first();
+            }
+        }
     }
 
     /// Follows `grant`, if it is a later one of this app, valid, and no revocation.

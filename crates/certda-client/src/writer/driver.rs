@@ -315,6 +315,7 @@ impl Driver {
                     timestamp,
                     earlier_round,
                 } => {
+                    context.record_candidate(announcement.header, earlier_round.as_deref());
                     let is_own =
                         earlier_round.is_some_and(|round| self.rounds.is_own_round(&round));
                     (self.history.lock()).record_candidate(&announcement.header, is_own);

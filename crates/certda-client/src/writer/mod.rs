@@ -49,7 +49,8 @@ use crate::{APP_GRANT_FILE, Client, read_grant_file, read_writer_key};
 use bytes::Bytes;
 use call_queue::CallQueue;
 use certda_core::{
-    AppGrant, AppId, AppSigner, Certificate, Credential, KeyRank, StateRoot, Verified, WriterKey,
+    AppGrant, AppId, AppSigner, Certificate, Credential, KeyRank, StateHeader, StateRoot, Verified,
+    WriterKey,
 };
 use certda_net::JobClass;
 use context::Context;
@@ -167,6 +168,12 @@ impl Writer {
         self.queue
             .synchronize_chain(self.context.compute_deadline())
             .await
+    }
+
+    /// The last 1,024 headers that an earlier key left unfinished and this writer has finished, by
+    /// sequence. A thief of that key may have chosen them, so check them after [`Self::synchronize`].
+    pub fn list_inherited_headers(&self) -> Vec<StateHeader> {
+        (self.context.inherited_headers.lock().values().copied()).collect()
     }
 
     /// For a caller that is still receiving the block for `sequence`: calls with later sequences get

@@ -23,7 +23,10 @@ const WRITE_ERRORS: [(&str, &str); 7] = [
         "`invalid_request` or `invalid_certificate`. Also for a body that may not be the whole blob.",
     ),
     ("401", "`unauthorized`: the token is missing or wrong."),
-    ("403", "`forbidden_origin`, `app_not_held` or `revoked`."),
+    (
+        "403",
+        "`forbidden_origin`, `app_not_held`, `revoked` or `key_replaced`.",
+    ),
     ("408", "`request_timeout`: the body arrived too slowly."),
     ("412", "`precondition_failed`: the write has `If-Match`."),
     ("413", "`body_too_large`."),

@@ -226,6 +226,9 @@ fn parse_state_body(
 pub struct Synchronization {
     /// The first sequence without a state.
     next_sequence: u64,
+    /// Of the states that an earlier key left unfinished, and that this gateway has finished. Omitted if empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    inherited_sequences: Vec<u64>,
 }
 
 /// Finishes or drops an app's pending writes, and returns its next sequence
@@ -248,5 +251,9 @@ pub async fn synchronize_app(
     let app = context.authorize_write(app_id, &headers)?;
     app.preemption.preempt_writes().await;
     let next_sequence = app.writer.synchronize().await?;
-    Ok(Json(Synchronization { next_sequence }))
+    let inherited = app.writer.list_inherited_headers();
+    Ok(Json(Synchronization {
+        next_sequence,
+        inherited_sequences: inherited.iter().map(|header| header.sequence).collect(),
+    }))
 }

@@ -1,5 +1,6 @@
 //! `certda app`.
 
+use super::app_delegate::{DelegateArguments, delegate_app, publish_delegation};
 use super::app_list::list_apps;
 use super::app_publish::{publish_grant, revoke_app};
 use super::block_on;
@@ -10,28 +11,30 @@ use crate::output::{is_standard_output, print_result, write_output};
 use crate::units::MAX_TOML_INTEGER;
 use anyhow::{Context, Result, ensure};
 use certda_client::{
-    APP_GRANT_FILE, APP_KEY_FILE, KeyRole, format_grant_file, read_grant_file, read_key_file,
+    APP_GRANT_FILE, KeyRole, format_grant_file, is_delegation_file, read_grant_file, read_key_file,
+    read_writer_key,
 };
-use certda_core::{AppGrant, AppId, Ed25519SecretKey, MAX_LABEL_BYTES, Network};
+use certda_core::{AppGrant, AppId, AppSigner, Ed25519SecretKey, MAX_LABEL_BYTES, Network};
 use certda_net::get_system_environment;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum AppCommand {
+    /// Let a writer key sign for an app, and end its earlier keys
+    Delegate(DelegateArguments),
     /// Admit an app: sign a grant, which the app saves as grant.toml in its directory
     Grant(GrantArguments),
     /// Print each app's label, quota, head, and certified blobs and bytes
     List,
-    /// Send a grant to the validators, so that its quota applies without the app's help
+    /// Send a grant or a delegation to the validators, so that it applies without a writer
     Publish {
-        /// The grant file
-        #[arg(value_name = "FILE")]
-        grant: PathBuf,
+        /// The grant or delegation file
+        file: PathBuf,
     },
     /// Stop an app's writes, until a later grant. What it has certified stays readable
     Revoke(RevokeArguments),
-    /// Print the app id and grant of --app-dir; with --network, verify the grant
+    /// Print the app id, grant and delegation of --app-dir; with --network, verify them
     Show,
 }
 
@@ -73,7 +76,11 @@ pub fn run_app(options: &GlobalOptions, command: AppCommand) -> Result<()> {
     match command {
         AppCommand::Grant(arguments) => create_grant(options, arguments),
         AppCommand::List => block_on(list_apps(options)),
-        AppCommand::Publish { grant } => block_on(publish_grant(options, &grant)),
+        AppCommand::Delegate(arguments) => block_on(delegate_app(options, arguments)),
+        AppCommand::Publish { file } => match is_delegation_file(&file) {
+            true => block_on(publish_delegation(options, &file)),
+            false => block_on(publish_grant(options, &file)),
+        },
         AppCommand::Revoke(arguments) => block_on(revoke_app(options, arguments)),
         AppCommand::Show => print_app(options),
     }
@@ -119,13 +126,10 @@ fn create_grant(options: &GlobalOptions, arguments: GrantArguments) -> Result<()
 
 fn print_app(options: &GlobalOptions) -> Result<()> {
     let directory = options.get_app_directory()?;
-    let seed = read_key_file(&directory.join(APP_KEY_FILE), KeyRole::App)?;
+    let key = read_writer_key(directory)?;
     let grant_path = directory.join(APP_GRANT_FILE);
     let grant = grant_path.exists().then(|| read_grant_file(&grant_path));
-    let (app_id, grant) = (
-        Ed25519SecretKey::from_seed(seed).app_id(),
-        grant.transpose()?,
-    );
+    let (app_id, grant) = (key.get_app_id(), grant.transpose()?);
     if let Some(grant) = grant.as_ref().filter(|grant| grant.app_id != app_id) {
         let (path, granted_id) = (grant_path.display(), grant.app_id);
         tracing::warn!("{path} is for app {granted_id}, so app {app_id} cannot post with it");
@@ -139,7 +143,17 @@ fn print_app(options: &GlobalOptions) -> Result<()> {
             network_path.display()
         );
     }
-    print_result(options.json, &json!({ "app_id": app_id, "grant": grant }))
+    let mut result = json!({ "app_id": app_id, "grant": grant });
+    if let Some(delegation) = key.get_delegation() {
+        ensure!(
+            options.network.is_none()
+                || (delegation.verify(app_id, options.read_network()?.id())).is_ok(),
+            "the delegation in {} is not signed by app {app_id} for this network",
+            directory.display()
+        );
+        result["delegation"] = json!(delegation);
+    }
+    print_result(options.json, &result)
 }
 
 fn parse_label(text: &str) -> Result<String, String> {

@@ -28,6 +28,7 @@ fn describe_app(network: &Network, app: &AppSummary) -> Value {
         "label": grant.map(|grant| &grant.label),
         "quota": grant.map(|grant| grant.quota),
         "is_revoked": app.view.is_revoked(),
+        "delegation": app.view.delegation,
         "head": head.map(|head| CertificateSummary::new(network, head)),
         "has_pending_state": app.view.highest_locked_sequence.is_some(),
         "certified_blob_count": app.usage.blob_count,

@@ -5,7 +5,7 @@ use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
 use crate::output::{check_output, is_standard_output, print_result, print_summary, write_output};
 use anyhow::{Result, ensure};
-use certda_client::{APP_KEY_FILE, KeyRole, create_directory, create_key_file};
+use certda_client::{APP_KEY_FILE, KeyRole, WRITER_KEY_FILE, create_directory, create_key_file};
 use certda_core::{Ed25519SecretKey, ValidatorKeys};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -20,6 +20,8 @@ pub enum KeygenCommand {
     },
     /// Create an app's key in --app-dir, and print its app id
     App,
+    /// Create a writer key in --app-dir, and print its public key for `app delegate`
+    Writer,
     /// Create a validator's keys, and the public file for `network create`
     Validator {
         /// The secret key file
@@ -50,6 +52,15 @@ pub fn run_keygen(options: &GlobalOptions, command: KeygenCommand) -> Result<()>
             let path = directory.join(APP_KEY_FILE);
             let key = Ed25519SecretKey::from_seed(create_secret_key(&path, KeyRole::App)?);
             let summary = json!({"key_file": path.to_string_lossy(), "app_id": key.app_id()});
+            print_result(options.json, &summary)
+        }
+        KeygenCommand::Writer => {
+            let directory = options.get_app_directory()?;
+            create_directory(directory)?;
+            let path = directory.join(WRITER_KEY_FILE);
+            let key = Ed25519SecretKey::from_seed(create_secret_key(&path, KeyRole::Writer)?);
+            let summary =
+                json!({"key_file": path.to_string_lossy(), "writer_key": key.public_key()});
             print_result(options.json, &summary)
         }
         KeygenCommand::Validator {

@@ -1,6 +1,7 @@
 //! Argument parsing and dispatch. Each command has its own file.
 
 mod app;
+mod app_delegate;
 mod app_list;
 mod app_publish;
 mod audit;

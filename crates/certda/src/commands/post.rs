@@ -108,7 +108,11 @@ pub async fn run_synchronize(options: &GlobalOptions) -> Result<()> {
     let writer = open_writer(options.create_client()?, options.get_app_directory()?, None).await?;
     let result = writer.synchronize().await;
     writer.flush().await;
-    let summary = serde_json::json!({ "next_sequence": result? });
+    let mut summary = serde_json::json!({ "next_sequence": result? });
+    let inherited = writer.list_inherited_headers();
+    if !inherited.is_empty() {
+        summary["inherited_sequences"] = inherited.iter().map(|header| header.sequence).collect();
+    }
     print_summary(options.json, &summary, None)
 }
 

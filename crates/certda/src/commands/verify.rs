@@ -65,10 +65,17 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
             }),
         ),
         VerifiedArtifact::EquivocationProof(proof) => {
+            let delegation = proof.first.signature.delegation;
+            let signer = delegation.map_or("the app".to_owned(), |own| {
+                format!(
+                    "writer key {}, which the app may have replaced since,",
+                    own.writer_key
+                )
+            });
             let (first, second) = (proof.first.header, proof.second.header);
             (
                 format!(
-                    "the app signed two different headers for sequence {}{}",
+                    "{signer} signed two different headers for sequence {}{}",
                     first.sequence,
                     if proof.is_fork_attempt() {
                         ""
@@ -81,6 +88,7 @@ pub fn run_verify(options: &GlobalOptions, arguments: VerifyArguments) -> Result
                     "app_id": first.app_id,
                     "sequence": first.sequence,
                     "is_fork_attempt": proof.is_fork_attempt(),
+                    "delegation": delegation,
                     "first": first,
                     "second": second,
                 }),

@@ -27,3 +27,4 @@ mod sequences;
 mod status;
 mod support;
 mod waits;
+mod writer_keys;
