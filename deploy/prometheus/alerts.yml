@@ -52,6 +52,13 @@ groups:
           summary: Validator {{ $labels.instance }} found damaged records
           runbook: docs/runbooks.md#failed-or-damaged-storage
 
+      - alert: CertdaValidatorDirectoryFailed
+        expr: certda_validator_directory_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Validator {{ $labels.instance }} has lost the segments in {{ $labels.directory }}
+          runbook: docs/runbooks.md#several-disks
+
       - alert: CertdaValidatorDiskFull
         expr: certda_validator_disk_full == 1
         labels: {severity: critical}

@@ -6,6 +6,7 @@
 //! is above the [`Disk`] trait, and runs unchanged on a directory and on a [`MemoryDisk`].
 
 mod commit_marker;
+mod directories;
 mod disk;
 mod early_expiry;
 mod envelope;
@@ -35,7 +36,7 @@ mod unlisted_segments;
 
 pub use disk::{
     Changes, Disk, DiskFile, DiskSnapshot, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
-    KeyValueIndex, MemoryDisk, open_directory,
+    KeyValueIndex, MemoryDisk, SegmentDirectory, open_data_directory, open_directory,
 };
 pub use early_expiry::EarlyExpiredCertificate;
 pub use epoch_file::EpochFile;

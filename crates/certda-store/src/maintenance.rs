@@ -1,5 +1,6 @@
 //! The work kept off the write path: checkpoints, segment rollover, preallocation and expiry.
 
+use crate::directories::LogStamp;
 use crate::disk::{BLOCK_BYTES, DiskFile, DiskSpace, to_usize};
 use crate::error::{allow_missing, is_disk_full, is_transient};
 use crate::index::{Index, overlay::PAGE_LENGTH};
@@ -115,7 +116,7 @@ impl Maintenance {
     }
 }
 
-fn compute_headroom_bytes(space: DiskSpace) -> u64 {
+pub(crate) fn compute_headroom_bytes(space: DiskSpace) -> u64 {
     (space.total_bytes / 16).min(MAX_HEADROOM_BYTES)
 }
 
@@ -192,6 +193,18 @@ impl Store {
         })
     }
 
+    pub(crate) fn force_checkpoint(&self) -> Result<(), StoreError> {
+        self.run_maintenance(|state| self.write_checkpoint(state))
+    }
+
+    /// That of the last checkpoint since `open`, if the store has segment directories.
+    pub(crate) fn get_log_stamp(&self) -> Option<LogStamp> {
+        let state = self.maintenance.lock();
+        let log_id = self.peek_index(|index| index.log_id)?;
+        let segment_id = state.checkpointed_segment_id;
+        (state.has_checkpoint).then_some(LogStamp { log_id, segment_id })
+    }
+
     /// Runs `work`, then decides whether appends may go on.
     fn run_maintenance(
         &self,
@@ -221,6 +234,7 @@ impl Store {
         let mut segment_ids: Vec<SegmentId> = self.read_index(|index| {
             let segments = index.segments.range(state.next_checked_segment_id..);
             Ok(segments
+                .filter(|(segment_id, _)| !self.files.is_placed(**segment_id))
                 .take(CHECKED_SEGMENT_COUNT)
                 .map(|(segment_id, _)| *segment_id)
                 .collect())
@@ -236,10 +250,17 @@ impl Store {
 
     pub(crate) fn check_segment_file(&self, segment_id: SegmentId) -> io::Result<()> {
         // Measured under the lock, or a commit and a fold in between would look like a truncation.
-        self.update_index(|index| {
-            index.check_file_length(segment_id, measure_segment(&*self.disk, segment_id)?);
-            Ok(())
-        })
+        let is_moved = self.update_index(|index| {
+            let is_moved = index.is_moved(segment_id);
+            if !is_moved {
+                index.check_file_length(segment_id, measure_segment(&*self.disk, segment_id)?);
+            }
+            Ok(is_moved)
+        })?;
+        match is_moved {
+            true => self.check_moved_file(segment_id),
+            false => Ok(()),
+        }
     }
 
     fn expire_entries(&self, now: Timestamp, interval: Duration) -> io::Result<()> {
@@ -368,7 +389,13 @@ impl Store {
         result?;
         state.replayed_segments.clear();
         for segment_id in state.dropped_segments.extract_if(.., |id| is_covered(id)) {
-            remove_segment(&*self.disk, segment_id)?;
+            let was_here = remove_segment(&*self.disk, segment_id)?;
+            self.lock_index(
+                |index| match was_here && !self.files.is_placed(segment_id) {
+                    true => index.remove_moved_segment(segment_id),
+                    false => index.mark_dropped(segment_id),
+                },
+            );
         }
         while let Some(segment_id) = state.closed_segments.last() {
             self.release_preallocation(*segment_id)?;
@@ -438,7 +465,12 @@ impl Store {
         let segment = ActiveSegment::create(&*self.disk, self.owner, segment_id, file_length)?;
         let file = self.disk.open_file(&format_segment_name(segment_id))?;
         let info = SegmentInfo::new(segment.salt, file.get_length()?);
-        self.lock_index(|index| index.add_segment(segment_id, info));
+        self.lock_index(|index| {
+            index.add_segment(segment_id, info);
+            if self.files.has_directories() {
+                index.assign_log_id(segment.salt);
+            }
+        });
         self.log.switch_segment(segment);
         state.is_rollover_requested = false;
         let open = OpenSegment {
@@ -470,7 +502,7 @@ impl Store {
     }
 
     /// The free bytes beyond the headroom, and beyond what a merge of the whole index takes.
-    fn compute_spare_bytes(&self, space: DiskSpace) -> u64 {
+    pub(crate) fn compute_spare_bytes(&self, space: DiskSpace) -> u64 {
         let index_bytes = self.peek_index(|index| index.tables.base.get_size_bytes());
         (space.free_bytes).saturating_sub(compute_headroom_bytes(space) + index_bytes)
     }
@@ -480,7 +512,7 @@ impl Store {
         let open = state.segment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
         // Read before the measurements, so that a commit after them counts against the grant.
         let committed = self.log.get_committed();
-        let (length, stored_bytes) = self.read_index(|index| {
+        let (length, stored_bytes, (own_count, own_bytes)) = self.read_index(|index| {
             let length = index
                 .segments
                 .get(&open.segment_id)
@@ -488,11 +520,15 @@ impl Store {
             let log_bytes: u64 = index
                 .segments
                 .values()
+                .filter(|segment| !segment.is_lost())
                 .map(|segment| u64::from(segment.length))
                 .sum();
+            let (own_count, own_bytes) = self.count_segments(index, None);
+            let index_bytes = index.tables.base.get_size_bytes();
             Ok((
                 u64::from(length),
-                log_bytes + index.tables.base.get_size_bytes(),
+                log_bytes + index_bytes,
+                (own_count, own_bytes + index_bytes),
             ))
         })?;
         self.published.lock().0.stored_bytes = stored_bytes;
@@ -507,7 +543,13 @@ impl Store {
         let append_bytes = spare_bytes
             .saturating_add(allocated_bytes)
             .saturating_sub(BLOCK_BYTES as u64);
-        self.published.lock().0.writable_bytes = append_bytes;
+        {
+            let statistics = &mut self.published.lock().0;
+            statistics.writable_bytes = append_bytes;
+            let directory = &mut statistics.data_directory;
+            (directory.segment_count, directory.stored_bytes) = (own_count, own_bytes);
+            directory.set_space(space, append_bytes);
+        }
         // Preallocated blocks would take appends, but not the write that found the disk full.
         let is_still_full =
             spare_bytes == 0 && (self.log.get_error().is_some() || self.log.lacks_space());

@@ -5,11 +5,9 @@
 //! never rewritten.
 
 use crate::Store;
-use crate::disk::Disk;
-use crate::error::allow_missing;
+use crate::directories::SegmentFiles;
 use crate::index::Index;
 use crate::log::frame::FRAME_HEADER_BYTES;
-use crate::log::segment::format_segment_name;
 use crate::log::{Location, RecordSummary};
 use certda_core::{
     AppId, Authorization, BlobHeader, BlobId, BlobProposal, Codec, Record, Subject, decode,
@@ -24,29 +22,29 @@ const BLOB_HEADER_BYTES: usize = 32 + 8 + 32;
 /// Replaces the checkpoint's uncertified list, if it has one, with unresolved votes.
 pub(crate) fn convert_uncertified_list(
     index: &mut Index,
-    disk: &dyn Disk,
+    files: &SegmentFiles,
     codec: &Codec,
 ) -> io::Result<()> {
     (index.take_uncertified_list()?.into_iter())
-        .try_for_each(|blob_id| convert_promise(index, disk, codec, blob_id, None))
+        .try_for_each(|blob_id| convert_promise(index, files, codec, blob_id, None))
 }
 
 /// Version 1 wrote no record of a blob vote, so each promise stands for one. Called after `record`,
 /// from a version 1 segment, has been folded.
 pub(crate) fn convert_record(
     index: &mut Index,
-    disk: &dyn Disk,
+    files: &SegmentFiles,
     codec: &Codec,
     record: &RecordSummary,
 ) -> io::Result<()> {
     let record = match record {
         RecordSummary::Fragment {
             blob_id, header, ..
-        } => return convert_promise(index, disk, codec, *blob_id, Some(header.app_id)),
+        } => return convert_promise(index, files, codec, *blob_id, Some(header.app_id)),
         RecordSummary::Other(record) => &**record,
     };
     match record {
-        Record::Promise { blob_id, .. } => convert_promise(index, disk, codec, *blob_id, None)?,
+        Record::Promise { blob_id, .. } => convert_promise(index, files, codec, *blob_id, None)?,
         // The fold ended the vote for the app's blob. A proof's fragment has one too.
         Record::Certificate(certificate) => index.update_app(&Record::Settlement {
             subject: Subject::Blob {
@@ -64,7 +62,7 @@ pub(crate) fn convert_record(
 /// the fragment's blob header.
 fn convert_promise(
     index: &mut Index,
-    disk: &dyn Disk,
+    files: &SegmentFiles,
     codec: &Codec,
     blob_id: BlobId,
     app_id: Option<AppId>,
@@ -74,7 +72,7 @@ fn convert_promise(
     };
     let app_id = match app_id {
         Some(app_id) => app_id,
-        None => match read_blob_header(disk, codec, blob_id, location)? {
+        None => match read_blob_header(files, codec, blob_id, location)? {
             Some(header) => header.app_id,
             None => {
                 let range = location.offset..location.compute_end();
@@ -94,13 +92,12 @@ fn convert_promise(
 
 /// Reads only the start of the frame, which `blob_id` authenticates. `None` is damage.
 fn read_blob_header(
-    disk: &dyn Disk,
+    files: &SegmentFiles,
     codec: &Codec,
     blob_id: BlobId,
     location: Location,
 ) -> io::Result<Option<BlobHeader>> {
-    let name = format_segment_name(location.segment_id);
-    let Some(file) = allow_missing(disk.open_file(&name))? else {
+    let Some(file) = files.open_segment(location.segment_id)? else {
         return Ok(None);
     };
     let offset = u64::from(location.offset) + BLOB_HEADER_OFFSET;
@@ -116,7 +113,7 @@ impl Store {
             return Ok(());
         };
         for (blob_id, location) in page.fragments {
-            match read_blob_header(&*self.disk, &self.codec, blob_id, location) {
+            match read_blob_header(&self.files, &self.codec, blob_id, location) {
                 Ok(Some(header)) => {
                     self.update_index(|index| index.add_blob_header(blob_id, &header))?
                 }

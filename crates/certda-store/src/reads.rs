@@ -1,9 +1,8 @@
 //! Lookups. Every record is checked against its checksum before it is returned.
 
-use crate::error::allow_missing;
 use crate::index::overlay::{compute_successor, decode_value};
 use crate::index::{Index, StateEntry, keys};
-use crate::log::{Location, frame::FrameHeader, segment::format_segment_name};
+use crate::log::{Location, frame::FrameHeader};
 use crate::{BlobStatus, FragmentInfo, MissingBlob, Store, StoreError};
 use certda_core::{
     AppId, AppUsage, BlobHeader, BlobId, Bucket, BucketSummary, Certificate, CertificateKey,
@@ -189,7 +188,7 @@ impl Store {
         } = location;
         let salt =
             self.peek_index(|index| index.segments.get(&segment_id).map(|segment| segment.salt));
-        let file = allow_missing(self.disk.open_file(&format_segment_name(segment_id)))?;
+        let file = self.files.open_segment(segment_id)?;
         let (Some(salt), Some(file)) = (salt, file) else {
             return Ok(None);
         };

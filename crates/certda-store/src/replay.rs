@@ -1,9 +1,10 @@
 //! Opening a disk: loads the checkpoint, replays the log's tail, and looks for lost locks (S10).
 
 use crate::commit_marker::check_commit_markers;
+use crate::directories::SegmentFiles;
 use crate::disk::{BLOCK_BYTES, Disk, DiskFile};
 use crate::envelope::read_version;
-use crate::error::{allow_missing, is_corrupt_index, report_corrupt_index};
+use crate::error::{is_corrupt_index, report_corrupt_index};
 use crate::index::Index;
 use crate::index_origin::check_index_origin;
 use crate::log::frame::{FRAME_HEADER_BYTES, FrameHeader};
@@ -28,6 +29,7 @@ const REBUILD_CHECKPOINT_RECORD_COUNT: u64 = 60_000;
 /// must be saved before the next checkpoint erases them.
 pub(crate) fn recover_index(
     disk: &dyn Disk,
+    files: &SegmentFiles,
     network: &Network,
     owner: Owner,
     mark: &mut Mark,
@@ -36,6 +38,7 @@ pub(crate) fn recover_index(
     let replay_log = |index: Index, mark: &mut Mark| {
         let replay = Replay {
             disk,
+            files,
             codec: network.codec(),
             owner,
             mark,
@@ -58,7 +61,7 @@ pub(crate) fn recover_index(
             .and_then(|base| Index::load(base, retention));
         index.and_then(|mut index| {
             check_index_origin(&index, disk, owner, mark)?;
-            convert_uncertified_list(&mut index, disk, &network.codec())?;
+            convert_uncertified_list(&mut index, files, &network.codec())?;
             // A restore that leaves the anchor as it is can affect only the last segment.
             index.schedule_verification(index.loaded_segment_id);
             let mut index = replay_log(index, mark)?;
@@ -107,6 +110,7 @@ struct Group {
 
 struct Replay<'a> {
     disk: &'a dyn Disk,
+    files: &'a SegmentFiles,
     codec: Codec,
     owner: Owner,
     mark: &'a mut Mark,
@@ -128,11 +132,17 @@ struct Replay<'a> {
 impl Replay<'_> {
     fn run_to_end(mut self) -> io::Result<Index> {
         let first_id = self.index.progress.cursor.segment_id;
+        let segment_ids = self.files.locate_segments(&mut self.index, self.mark)?;
         let names = self.disk.list_files()?;
         let tombstone_ids: BTreeSet<SegmentId> = (names.iter())
             .filter_map(|name| parse_file_name(name, format_tombstone_name))
             .collect();
         for segment_id in self.index.segments.keys().copied().collect::<Vec<_>>() {
+            if self.index.is_moved(segment_id) {
+                let file_length = self.files.measure_moved_segment(segment_id)?;
+                self.index.check_moved_length(segment_id, file_length);
+                continue;
+            }
             // The checkpoint has an expired segment's locks. It also has entries that point into
             // the segment, which are removed as after damage.
             let file_length = measure_segment(self.disk, segment_id)?;
@@ -148,17 +158,13 @@ impl Replay<'_> {
             }
         }
         let mut unlisted_ids = Vec::new();
-        for name in names {
-            match parse_file_name(&name, format_segment_name) {
-                Some(segment_id) if segment_id >= first_id => {
-                    if let Some(file) = allow_missing(self.disk.open_file(&name))? {
-                        self.replay_segment(segment_id, &*file)?;
-                    }
+        for segment_id in segment_ids {
+            if segment_id >= first_id {
+                if let Some(file) = self.files.open_segment(segment_id)? {
+                    self.replay_segment(segment_id, &*file)?;
                 }
-                Some(segment_id) if !self.index.segments.contains_key(&segment_id) => {
-                    unlisted_ids.push(segment_id);
-                }
-                _ => {}
+            } else if !self.index.segments.contains_key(&segment_id) {
+                unlisted_ids.push(segment_id);
             }
         }
         if let Some((Cause::Damage, segment_id)) = self.gap {
@@ -172,7 +178,7 @@ impl Replay<'_> {
         check_commit_markers(self.disk, self.mark, self.counts.record_count)?;
         for segment_id in unlisted_ids {
             let (index, codec) = (&mut self.index, &self.codec);
-            index_unlisted_segment(index, self.disk, codec, self.owner, self.mark, segment_id)?;
+            index_unlisted_segment(index, self.files, codec, self.owner, self.mark, segment_id)?;
         }
         Ok(self.index)
     }
@@ -262,7 +268,7 @@ impl Replay<'_> {
             };
             self.index.fold_record(&record)?;
             if self.version == 1 {
-                convert_record(&mut self.index, self.disk, &self.codec, &record.summary)?;
+                convert_record(&mut self.index, self.files, &self.codec, &record.summary)?;
             }
             self.limit_overlay()?;
         }

@@ -4,8 +4,9 @@
 //! other blocks, as for a bad sector. During an outage of the disk, the check fails and records nothing.
 
 use crate::Store;
+use crate::directories::is_directory_readable;
 use crate::disk::{BLOCK_BYTES, DiskFile, to_usize};
-use crate::error::{allow_missing, is_transient};
+use crate::error::is_transient;
 use crate::index::Index;
 use crate::log::frame::FrameHeader;
 use crate::log::scanner::{ScannedRange, Scanner};
@@ -50,8 +51,7 @@ impl Store {
         mut visit: impl FnMut(Location, Option<Record>) -> io::Result<ControlFlow<()>>,
     ) -> io::Result<u32> {
         let segment_id = run.segment_id;
-        let Some(file) = allow_missing(self.disk.open_file(&format_segment_name(segment_id)))?
-        else {
+        let Some(file) = self.files.open_segment(segment_id)? else {
             self.check_segment_file(segment_id)?;
             return Ok(run.range.end);
         };
@@ -114,6 +114,10 @@ impl Store {
     /// Whether the header of `segment_id` or of the active segment can be read. If they are one
     /// segment, it starts another, or a bad first block would look like an outage for ever.
     fn is_disk_readable(&self, segment_id: SegmentId) -> bool {
+        if self.files.is_placed(segment_id) {
+            let disk = self.files.find_disk(segment_id);
+            return disk.is_some_and(|disk| is_directory_readable(&*disk, self.owner));
+        }
         let can_read_header = |segment_id| {
             let file = self.disk.open_file(&format_segment_name(segment_id));
             file.and_then(|file| file.read_range(0, BLOCK_BYTES))

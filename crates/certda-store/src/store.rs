@@ -1,6 +1,7 @@
 //! The store's life cycle and write path. Its other methods are in `reads`, `maintenance`, `relocation` and `scrub`.
 
 use crate::commit_marker::{CommitMarker, create_initial_marker};
+use crate::directories::{SegmentFiles, remove_temporary_files};
 use crate::error::{is_corrupt_index, make_transient};
 use crate::log::writer::Log;
 use crate::maintenance::Maintenance;
@@ -39,7 +40,8 @@ pub struct Store {
     /// Copies from the index, for the methods that never block on the disk.
     pub(crate) published: Mutex<(StoreStatistics, Timestamp)>,
     proven_horizon_ms: AtomicU64,
-    /// Last, so that the directory stays locked until the index is closed.
+    /// These two are last, so that the directory stays locked until the index is closed.
+    pub(crate) files: SegmentFiles,
     pub(crate) disk: Arc<dyn Disk>,
 }
 
@@ -95,7 +97,9 @@ impl Store {
     ) -> Result<OpenedStore, StoreError> {
         let mut mark = Mark::load(&*disk, owner)?;
         remove_scratch_files(&*disk)?;
-        let index = recover_index(&*disk, network, owner, &mut mark)?;
+        remove_temporary_files(&*disk)?;
+        let files = SegmentFiles::open(disk.clone(), owner);
+        let index = recover_index(&*disk, &files, network, owner, &mut mark)?;
         let apps = (index.apps.iter())
             .map(|(app_id, state)| (*app_id, AppState::clone(state)))
             .collect();
@@ -117,6 +121,7 @@ impl Store {
             mark: Mutex::new(mark),
             published: Mutex::default(),
             proven_horizon_ms: AtomicU64::new(0),
+            files,
             disk,
         };
         // Starts a new segment, so that nothing is ever appended after a torn write.
@@ -127,6 +132,8 @@ impl Store {
         let marker =
             CommitMarker::replace_markers(&store.disk, &mut store.mark.lock(), record_count)?;
         store.log.set_commit_marker(marker);
+        // This stamps each directory before the first vote.
+        (0..store.count_segment_directories()).for_each(|index| store.check_directory(index));
         Ok(OpenedStore {
             store,
             apps,

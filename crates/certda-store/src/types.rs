@@ -1,6 +1,6 @@
 //! The values that the store's methods return.
 
-use crate::{Store, StoreError};
+use crate::{DiskSpace, Store, StoreError};
 use certda_core::{AppId, AppState, BlobHeader, BlobId, CertificateKey, Timestamp};
 use std::collections::BTreeMap;
 
@@ -71,4 +71,29 @@ pub struct StoreStatistics {
     pub lacks_space: bool,
     /// Why appends are refused, if they are.
     pub write_error: Option<StoreError>,
+    pub(crate) data_directory: DirectoryStatistics,
+}
+
+/// The data directory or a segment directory, as of its last check.
+#[derive(Clone, Debug, Default)]
+pub struct DirectoryStatistics {
+    /// Empty for the data directory.
+    pub name: String,
+    pub is_retiring: bool,
+    /// Whether its segments count as lost. The figures below are then zero.
+    pub has_failed: bool,
+    /// Why it has failed, or why it cannot take or give up segments.
+    pub problem: Option<String>,
+    pub segment_count: u64,
+    pub stored_bytes: u64,
+    /// What it may still take.
+    pub writable_bytes: u64,
+    /// The size of its file system.
+    pub total_bytes: u64,
+}
+
+impl DirectoryStatistics {
+    pub(crate) fn set_space(&mut self, space: DiskSpace, writable_bytes: u64) {
+        (self.total_bytes, self.writable_bytes) = (space.total_bytes, writable_bytes);
+    }
 }

@@ -3,13 +3,12 @@
 //! Either an operator restored it, or the process stopped after it dropped the segment and before it
 //! removed the file. Only the records' timestamps tell which, so expiry decides as for any segment.
 
-use crate::disk::Disk;
+use crate::directories::SegmentFiles;
 use crate::envelope::read_version;
-use crate::error::allow_missing;
 use crate::index::Index;
 use crate::log::scanner::{ScannedRange, Scanner};
 use crate::log::segment::{
-    SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, decode_salt, format_segment_name, is_own_salt,
+    SEGMENT_HEADER_BYTES, SegmentInfo, compute_salt, decode_salt, is_own_salt,
 };
 use crate::log::writer::MAX_BACKLOG_RECORD_COUNT;
 use crate::log::{Location, RecordSummary, SegmentId};
@@ -20,13 +19,13 @@ use std::io;
 
 pub(crate) fn index_unlisted_segment(
     index: &mut Index,
-    disk: &dyn Disk,
+    files: &SegmentFiles,
     codec: &Codec,
     owner: Owner,
     mark: &mut Mark,
     segment_id: SegmentId,
 ) -> io::Result<()> {
-    let Some(file) = allow_missing(disk.open_file(&format_segment_name(segment_id)))? else {
+    let Some(file) = files.open_segment(segment_id)? else {
         return Ok(());
     };
     // A copy may not be on stable storage yet.
@@ -34,7 +33,8 @@ pub(crate) fn index_unlisted_segment(
     let segment_header = file.read_range(0, SEGMENT_HEADER_BYTES as usize)?;
     let salt = decode_salt(&segment_header, owner, segment_id)?
         .unwrap_or(compute_salt(&*file, segment_id)?);
-    let is_restored = mark.lock_loss.is_some() || !is_own_salt(&*file, segment_id, salt)?;
+    let is_restored = mark.lock_loss.is_some()
+        || !(files.is_placed(segment_id) || is_own_salt(&*file, segment_id, salt)?);
     index.add_segment(segment_id, SegmentInfo::new(salt, 0));
     let end = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
     let read_range = |offset, length| file.read_range(offset, length);
@@ -61,11 +61,11 @@ pub(crate) fn index_unlisted_segment(
         let summary = RecordSummary::from_record(&record, codec);
         index.index_record(&summary, location)?;
         if is_restored && read_version(&segment_header) == Some(1) {
-            convert_record(index, disk, codec, &summary)?;
+            convert_record(index, files, codec, &summary)?;
         }
         if index.tables.count_changes() as u64 > unsaved_count + MAX_BACKLOG_RECORD_COUNT {
-            let result =
-                (mark.save(disk)).and_then(|()| write_checkpoint_without(index, segment_id));
+            let result = (mark.save(&*files.data_disk))
+                .and_then(|()| write_checkpoint_without(index, segment_id));
             index.allow_full_disk(result)?;
             unsaved_count = index.tables.count_changes() as u64;
         }

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
+const MAX_SEGMENT_DIRECTORY_COUNT: usize = 64;
 const MAX_MONITORED_APP_COUNT: usize = 10_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,12 @@ pub struct ValidatorConfig {
     pub network: PathBuf,
     pub key: PathBuf,
     pub data_directory: PathBuf,
+    /// Further directories for closed segments, each marked by `--init-directory`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub segment_directories: Vec<PathBuf>,
+    /// Former segment directories, whose segments move to the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retiring_directories: Vec<PathBuf>,
     /// By default, all interfaces at the port that the network file gives: only those of IPv4 if
     /// it gives an IPv4 address, or if the host has no IPv6.
     pub listen: Option<SocketAddr>,
@@ -56,11 +63,20 @@ impl ValidatorConfig {
         }
         config.path = path.to_owned();
         let directory = path.parent().unwrap_or(Path::new(""));
+        let listed_fields = (config.segment_directories.iter_mut())
+            .map(|field| ("an entry of segment_directories", field))
+            .chain(
+                (config.retiring_directories.iter_mut())
+                    .map(|field| ("an entry of retiring_directories", field)),
+            );
         for (name, field) in [
             ("network", &mut config.network),
             ("key", &mut config.key),
             ("data_directory", &mut config.data_directory),
-        ] {
+        ]
+        .into_iter()
+        .chain(listed_fields)
+        {
             if field.as_os_str().is_empty() {
                 return Err(FileError::new(
                     path,
@@ -69,7 +85,23 @@ impl ValidatorConfig {
             }
             *field = directory.join(&*field);
         }
+        (config.check_directories()).map_err(|cause| FileError::new(path, cause))?;
         Ok(config)
+    }
+
+    fn check_directories(&self) -> Result<(), String> {
+        let count = self.segment_directories.len() + self.retiring_directories.len();
+        if count > MAX_SEGMENT_DIRECTORY_COUNT {
+            return Err(format!(
+                "segment_directories and retiring_directories have {count} entries, and the limit is {MAX_SEGMENT_DIRECTORY_COUNT}"
+            ));
+        }
+        let mut paths = BTreeSet::from([&self.data_directory]);
+        let mut others = (self.segment_directories.iter()).chain(&self.retiring_directories);
+        match others.find(|path| !paths.insert(path)) {
+            Some(path) => Err(format!("directory {} is listed twice", path.display())),
+            None => Ok(()),
+        }
     }
 }
 
@@ -147,6 +179,21 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         ValidatorConfig::read(file.path()).unwrap_err().cause
+    }
+
+    #[test]
+    fn a_directory_that_is_listed_twice_is_refused() {
+        let paths = "network = 'n'\nkey = 'k'\ndata_directory = '/data'\n";
+        for (lists, path) in [
+            ("segment_directories = ['/data/']", "/data/"),
+            (
+                "segment_directories = ['/a']\nretiring_directories = ['/a']",
+                "/a",
+            ),
+        ] {
+            let expected = format!("directory {path} is listed twice");
+            assert_eq!(read_error(&format!("{paths}{lists}")), expected);
+        }
     }
 
     #[test]

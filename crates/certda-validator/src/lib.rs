@@ -20,6 +20,7 @@ mod completion;
 mod config;
 mod delegations;
 mod deletion_limit;
+mod directories;
 mod disk_monitor;
 mod epochs;
 mod expiry;
@@ -56,7 +57,11 @@ mod validator;
 mod voting;
 
 pub use config::{Limits, ValidatorConfig};
+pub use directories::{DirectoryState, DirectoryStatus};
 pub use epochs::{NextKeySource, load_stored_amendments, wait_for_seat};
 pub use forced_recovery::ForcedRecoveryError;
-pub use process::{force_recovery, initialize_validator, run_validator, run_wrapped_validator};
+pub use process::{
+    force_recovery, initialize_segment_directory, initialize_validator, run_validator,
+    run_wrapped_validator,
+};
 pub use validator::{StartError, Validator, ValidatorSetup};

@@ -1,5 +1,6 @@
 //! The HTTP endpoint for metrics, health and readiness.
 
+use crate::directories::DirectoryStatus;
 use crate::validator::Validator;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -67,6 +68,13 @@ fn create_router(validator: Arc<Validator>) -> Router {
         .with_state(validator)
 }
 
+#[derive(serde::Serialize)]
+struct HealthReport {
+    #[serde(flatten)]
+    status: ValidatorStatus,
+    directories: Vec<DirectoryStatus>,
+}
+
 fn report_status(
     validator: &Validator,
     condition: fn(&ValidatorStatus) -> bool,
@@ -79,6 +87,9 @@ fn report_status(
         } else {
             StatusCode::SERVICE_UNAVAILABLE
         },
-        Json(status),
+        Json(HealthReport {
+            status,
+            directories: validator.list_directories(),
+        }),
     )
 }

@@ -12,10 +12,10 @@ use certda_net::{
     JobClass, Service, SharedEnvironment, create_following_pool, get_aborting_environment,
     limit_retained_memory, release_free_memory, wait_before_polling,
 };
-use certda_store::{Disk, Store, open_directory};
+use certda_store::{Disk, SegmentDirectory, Store, open_data_directory, open_directory};
 use futures::FutureExt;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
@@ -42,6 +42,28 @@ pub fn initialize_validator(config: &ValidatorConfig) -> Result<(), StartError> 
     )?)
 }
 
+/// Marks the existing directory `path`, so that the validator can tell it from an empty mount point.
+pub fn initialize_segment_directory(
+    config: &ValidatorConfig,
+    path: &Path,
+) -> Result<(), StartError> {
+    let (network, _, index) = read_identity(config)?;
+    let disk = (SegmentDirectory::from_path(path, false).open_disk)().map_err(Into::into);
+    disk.and_then(|disk| Store::initialize_segment_directory(&*disk, &network, index))
+        .map_err(StartError::SegmentDirectory)
+}
+
+fn open_disk(config: &ValidatorConfig) -> Result<Arc<dyn Disk>, StartError> {
+    let active = config.segment_directories.iter().map(|path| (path, false));
+    let retiring = config.retiring_directories.iter().map(|path| (path, true));
+    let directories = (active.chain(retiring))
+        .map(|(path, is_retiring)| SegmentDirectory::from_path(path, is_retiring));
+    Ok(open_data_directory(
+        &config.data_directory,
+        directories.collect(),
+    )?)
+}
+
 /// Serves until SIGTERM or SIGINT. `recover` states that the disk may be stale.
 pub fn run_validator(config: &ValidatorConfig, recover: bool) -> Result<(), StartError> {
     run_wrapped_validator(config, recover, |validator| validator)
@@ -57,7 +79,10 @@ pub fn run_wrapped_validator(
     let key_files = Arc::new(KeyFiles::new(config));
     let keys = key_files.read_current_keys()?;
     limit_retained_memory();
-    let disk = open_directory(&config.data_directory)?;
+    let disk = open_disk(config)?;
+    if !recover {
+        Store::check_data_directory(&*disk)?;
+    }
     let runtime = build_runtime(config.worker_threads).map_err(StartError::Runtime)?;
     let _context = runtime.enter();
     let mut terminate = signal(SignalKind::terminate()).map_err(StartError::Runtime)?;
@@ -138,7 +163,7 @@ pub fn force_recovery(
         transport: create_following_pool(network.clone(), None),
         environment: get_aborting_environment(),
         limits: config.limits,
-        disk: open_directory(&config.data_directory)?,
+        disk: open_disk(config)?,
         recover: false,
         keys: key_files.read_current_keys()?,
         next_keys: Some(Arc::new(key_files)),

@@ -45,6 +45,8 @@ pub enum StartError {
     StoredAmendment(#[from] AmendmentError),
     #[error("data directory: {0}")]
     Store(#[from] StoreError),
+    #[error("segment directory: {0}")]
+    SegmentDirectory(StoreError),
     #[error("address {address} in the network file has no port; set `listen`")]
     MissingPort { address: String },
     #[error("cannot listen on {address}: {cause}")]
@@ -219,6 +221,7 @@ impl Validator {
         environment.spawn(validator.clone().run_repair_requests());
         environment.spawn(validator.clone().run_account_sync());
         environment.spawn(validator.clone().run_governance());
+        validator.spawn_directory_tasks();
         let scheduled = validator.clone();
         environment.spawn(async move { scheduled.admission.run_scheduler_timer().await });
         Ok(validator)

@@ -3,7 +3,9 @@
 use super::deferred_index::DeferredIndex;
 use super::identity::RESERVED_BYTES;
 use super::lsm_index::{LsmIndex, is_tree_entry};
-use super::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, to_usize};
+use super::{
+    BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileIdentity, KeyValueIndex, SegmentDirectory, to_usize,
+};
 use crate::{StoreError, error::allow_missing};
 use bytes::Bytes;
 use rustix::io::Errno;
@@ -29,22 +31,39 @@ const STAT_BLOCK_BYTES: u64 = 512;
 
 /// The directory `path`, created if missing, and locked against other processes.
 pub fn open_directory(path: &Path) -> Result<Arc<dyn Disk>, StoreError> {
+    open_data_directory(path, Vec::new())
+}
+
+/// [`open_directory`], extended by `segment_directories`.
+pub fn open_data_directory(
+    path: &Path,
+    segment_directories: Vec<SegmentDirectory>,
+) -> Result<Arc<dyn Disk>, StoreError> {
     // lsm-tree resolves its default relative path even if it is given another, and panics if it cannot.
     std::env::current_dir().map_err(|error| {
         StoreError::Failed(format!("cannot resolve the working directory: {error}"))
     })?;
     let directory = create_directory(path).map_err(describe_error("open", path))?;
-    match directory.try_lock() {
-        Ok(()) => Ok(Arc::new(DirectoryDisk {
-            path: path.to_owned(),
-            directory,
-            segment_bytes: compute_segment_bytes(measure_space(path)?.total_bytes),
-        })),
-        Err(TryLockError::WouldBlock) => Err(StoreError::Failed(format!(
-            "data directory {} is in use by another process",
-            path.display()
-        ))),
-        Err(TryLockError::Error(error)) => Err(describe_error("lock", path)(error).into()),
+    let mut disk = DirectoryDisk::lock(path, directory, "data directory")?;
+    disk.segment_directories = segment_directories;
+    Ok(Arc::new(disk))
+}
+
+impl SegmentDirectory {
+    /// The directory is never created. Its lock also keeps two paths from naming one directory.
+    pub fn from_path(path: &Path, is_retiring: bool) -> Self {
+        let path = path.to_owned();
+        Self {
+            name: path.display().to_string(),
+            is_retiring,
+            open_disk: Arc::new(move || {
+                let directory = File::open(&path).map_err(describe_error("open", &path))?;
+                let mut disk = DirectoryDisk::lock(&path, directory, "segment directory")?;
+                let metadata = disk.directory.metadata()?;
+                disk.required_identity = Some((metadata.dev(), metadata.ino()));
+                Ok(Arc::new(disk))
+            }),
+        }
     }
 }
 
@@ -94,6 +113,9 @@ struct DirectoryDisk {
     segment_bytes: u32,
     path: PathBuf,
     directory: File,
+    /// The device and inode that `path` must still lead to.
+    required_identity: Option<(u64, u64)>,
+    segment_directories: Vec<SegmentDirectory>,
 }
 
 impl Drop for DirectoryDisk {
@@ -104,8 +126,37 @@ impl Drop for DirectoryDisk {
 }
 
 impl DirectoryDisk {
+    fn lock(path: &Path, directory: File, role: &str) -> io::Result<Self> {
+        match directory.try_lock() {
+            Ok(()) => Ok(Self {
+                path: path.to_owned(),
+                directory,
+                segment_bytes: compute_segment_bytes(measure_space(path)?.total_bytes),
+                required_identity: None,
+                segment_directories: Vec::new(),
+            }),
+            Err(TryLockError::WouldBlock) => Err(io::Error::other(format!(
+                "{role} {} is in use by another process",
+                path.display()
+            ))),
+            Err(TryLockError::Error(error)) => Err(describe_error("lock", path)(error)),
+        }
+    }
+
+    /// Fails once the path of a segment directory leads to another directory than the locked one.
+    fn resolve_path(&self) -> io::Result<&Path> {
+        if let Some(identity) = self.required_identity {
+            let metadata = fs::metadata(&self.path).map_err(describe_error("stat", &self.path))?;
+            if (metadata.dev(), metadata.ino()) != identity {
+                let message = format!("{} was unmounted or replaced", self.path.display());
+                return Err(io::Error::other(message));
+            }
+        }
+        Ok(&self.path)
+    }
+
     fn open_with(&self, name: &str, is_new: bool) -> io::Result<Box<dyn DiskFile>> {
-        let path = self.path.join(name);
+        let path = self.resolve_path()?.join(name);
         let file = File::options()
             .read(true)
             .write(true)
@@ -167,7 +218,8 @@ fn remove_tree_entries(path: &Path) -> io::Result<()> {
 
 impl Disk for DirectoryDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let entries = list_entries(&self.path).map_err(describe_error("list", &self.path))?;
+        let entries =
+            list_entries(self.resolve_path()?).map_err(describe_error("list", &self.path))?;
         let is_empty_index = |entry: &fs::DirEntry| {
             entry.file_name() == INDEX_DIRECTORY
                 && list_entries(&entry.path()).is_ok_and(|entries| entries.is_empty())
@@ -189,12 +241,12 @@ impl Disk for DirectoryDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        let path = self.path.join(from);
+        let path = self.resolve_path()?.join(from);
         fs::rename(&path, self.path.join(to)).map_err(describe_error("rename", &path))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
+        let path = self.resolve_path()?.join(name);
         fs::remove_file(&path).map_err(describe_error("remove", &path))
     }
 
@@ -223,6 +275,10 @@ impl Disk for DirectoryDisk {
         let path = self.path.join(INDEX_DIRECTORY);
         allow_missing(remove_tree_entries(&path)).map_err(describe_error("empty", &path))?;
         Ok(())
+    }
+
+    fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
+        self.segment_directories.clone()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{
     BLOCK_BYTES, Changes, Disk, DiskFile, DiskSpace, ExpiryFilter, FileIdentity, KeyValue,
-    KeyValueIndex, SECTOR_BYTES, to_usize,
+    KeyValueIndex, SECTOR_BYTES, SegmentDirectory, to_usize,
 };
 use crate::error::report_corrupt_index;
 use bytes::Bytes;
@@ -33,6 +33,8 @@ pub(super) struct DiskState {
     pub is_failing_reads: bool,
     /// A prefix of file names, and the bytes of those files that cannot be read.
     pub unreadable_range: Option<(String, Range<u64>)>,
+    /// Each with whether it is retiring.
+    pub segment_directories: Vec<(MemoryDisk, bool)>,
     pub lookup_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub space_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     /// With the epoch of the handle that set it. The next batch applies it, as a merge would.
@@ -155,6 +157,12 @@ impl MemoryDisk {
         Self::default()
     }
 
+    /// Sets the segment directories of later starts, each with whether it is retiring. No fault of this
+    /// disk affects them.
+    pub fn set_segment_directories(&self, directories: Vec<(Self, bool)>) {
+        self.state.lock().segment_directories = directories;
+    }
+
     fn create_handle(&self, state: &DiskState, inode: u64) -> MemoryHandle {
         MemoryHandle {
             state: self.state.clone(),
@@ -249,6 +257,17 @@ impl Disk for MemoryDisk {
         state.content.corrupt_keys.clear();
         state.content.index_bytes = 0;
         Ok(())
+    }
+
+    fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
+        let directories = self.state.lock().segment_directories.clone();
+        (directories.into_iter().zip(1..))
+            .map(|((disk, is_retiring), number)| SegmentDirectory {
+                name: format!("disk-{number}"),
+                is_retiring,
+                open_disk: Arc::new(move || Ok(Arc::new(disk.clone()))),
+            })
+            .collect()
     }
 }
 

@@ -47,6 +47,10 @@ impl MemoryDisk {
         let (disk, state) = (Self::new(), self.state.lock());
         disk.roll_back(&DiskSnapshot(state.content.clone()));
         disk.state.lock().last_inode = state.last_inode;
+        let directories = state.segment_directories.iter();
+        disk.set_segment_directories(Vec::from_iter(
+            directories.map(|(directory, is_retiring)| (directory.duplicate(), *is_retiring)),
+        ));
         disk
     }
 

@@ -10,7 +10,7 @@ mod memory_faults;
 mod merge_filter;
 mod table_check;
 
-pub use directory::open_directory;
+pub use directory::{open_data_directory, open_directory};
 pub use identity::FileIdentity;
 pub use memory::MemoryDisk;
 pub use memory_faults::DiskSnapshot;
@@ -35,6 +35,17 @@ pub struct DiskSpace {
     pub total_bytes: u64,
 }
 
+/// A further directory for closed segments.
+#[derive(Clone)]
+pub struct SegmentDirectory {
+    /// For the log and the metrics.
+    pub name: String,
+    /// Whether it gives up its segments instead of taking more.
+    pub is_retiring: bool,
+    /// Called again after each failure, since another disk may have been mounted.
+    pub open_disk: Arc<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>,
+}
+
 /// Files and an ordered key-value index: the real file system, or the simulation's.
 pub trait Disk: Send + Sync + 'static {
     /// Sorted names of everything on the disk, the index included.
@@ -51,6 +62,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens the index, or creates an empty one. At most one handle exists at a time.
     fn open_index(&self) -> io::Result<Arc<dyn KeyValueIndex>>;
     fn remove_index(&self) -> io::Result<()>;
+    /// Those that extend this data directory.
+    fn list_segment_directories(&self) -> Vec<SegmentDirectory> {
+        Vec::new()
+    }
 }
 
 pub trait DiskFile: Send + Sync {

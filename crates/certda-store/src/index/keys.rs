@@ -15,9 +15,11 @@ pub(crate) const SEGMENTS: u8 = b'g';
 const SUMMARIES: u8 = b'h';
 const STATE_FLOORS: u8 = b'i';
 pub(crate) const AGREEMENT_KEY: &[u8] = b"j";
+pub(crate) const LOG_ID_KEY: &[u8] = b"k";
 pub(crate) const CHANGED_LEAVES_KEY: &[u8] = b"l";
 pub(crate) const MISSING: u8 = b'm';
 pub(crate) const USAGE: u8 = b'n';
+pub(crate) const MOVED_SEGMENTS: u8 = b'p';
 pub(crate) const CHECKS_KEY: &[u8] = b"r";
 pub(crate) const CHECKPOINT_KEY: &[u8] = b"z";
 
@@ -81,6 +83,10 @@ pub(crate) fn encode_state_floor_key(app_id: AppId) -> Vec<u8> {
 /// `app_id` is empty for the start of the segment's keys.
 pub(crate) fn encode_segment_head_key(segment_id: SegmentId, app_id: &[u8]) -> Vec<u8> {
     build_key(SEGMENT_HEADS, &[&segment_id.to_be_bytes(), app_id])
+}
+
+pub(crate) fn encode_moved_segment_key(segment_id: SegmentId) -> Vec<u8> {
+    build_key(MOVED_SEGMENTS, &[&segment_id.to_be_bytes()])
 }
 
 pub(crate) fn encode_segment_key(segment_id: SegmentId) -> Vec<u8> {

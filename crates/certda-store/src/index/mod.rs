@@ -8,6 +8,7 @@ mod checks;
 mod cleanup;
 mod expiry_filter;
 pub(crate) mod keys;
+mod moved_segments;
 pub(crate) mod overlay;
 mod state_floors;
 mod summaries;
@@ -26,6 +27,7 @@ use crate::retention::{ExpiryClock, Retention};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certda_core::{AppId, AppState, Bucket, BucketSummary, Record, Timestamp, apply_to_apps};
 use checks::PendingChecks;
+use moved_segments::MovedSegment;
 use overlay::{Overlay, decode_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, ops::Range, sync::Arc};
@@ -64,6 +66,9 @@ pub(crate) struct Index {
     /// Where the pass over the damaged ranges resumes.
     pub recheck_position: (SegmentId, u32),
     pub segments: BTreeMap<SegmentId, SegmentInfo>,
+    moved_segments: BTreeMap<SegmentId, MovedSegment>,
+    /// Tells this log from another in the markers of segment directories. `None` if it never had one.
+    pub log_id: Option<u64>,
     pub apps: BTreeMap<AppId, Box<AppState>>,
     pub usage: UsageCounters,
     /// The checkpoint that `load` read covers every segment below this.
@@ -108,6 +113,8 @@ impl Index {
             checks: PendingChecks::default(),
             recheck_position: (0, 0),
             segments: BTreeMap::new(),
+            moved_segments: BTreeMap::new(),
+            log_id: None,
             apps: BTreeMap::new(),
             usage: UsageCounters::default(),
             loaded_segment_id: 0,
@@ -140,6 +147,7 @@ impl Index {
         };
         index.loaded_segment_id = index.progress.cursor.segment_id;
         index.load_checks()?;
+        index.load_moved_segments()?;
         index.usage = UsageCounters::load(&index.tables, index.progress.horizon)?;
         index.load_changed_leaves()?;
         index

@@ -64,12 +64,11 @@ pub(crate) fn replace_with_tombstone(disk: &dyn Disk, segment_id: SegmentId) -> 
     Ok(())
 }
 
-/// Removes the segment's file, or else its tombstone.
-pub(crate) fn remove_segment(disk: &dyn Disk, segment_id: SegmentId) -> io::Result<()> {
-    if allow_missing(disk.remove_file(&format_segment_name(segment_id)))?.is_none() {
-        allow_missing(disk.remove_file(&format_tombstone_name(segment_id)))?;
-    }
-    Ok(())
+/// Removes the segment's file, or else its tombstone. Returns whether either existed.
+pub(crate) fn remove_segment(disk: &dyn Disk, segment_id: SegmentId) -> io::Result<bool> {
+    let remove_file = |name: String| allow_missing(disk.remove_file(&name));
+    Ok(remove_file(format_segment_name(segment_id))?.is_some()
+        || remove_file(format_tombstone_name(segment_id))?.is_some())
 }
 
 /// Truncates a closed segment to the blocks that hold `min_length` bytes, if only zeros follow. Other bytes
@@ -226,6 +225,16 @@ impl SegmentInfo {
     pub fn find_damage(&self, offset: u32) -> Option<&Range<u32>> {
         let ranges = &self.damaged_ranges;
         ranges.get(ranges.partition_point(|range| range.end <= offset))
+    }
+
+    /// Whether one damaged range covers all frames from `offset` on.
+    pub fn is_damaged_from(&self, offset: u32) -> bool {
+        (self.find_damage(offset))
+            .is_some_and(|range| range.start <= offset && range.end >= self.length)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_damaged_from(SEGMENT_HEADER_BYTES)
     }
 
     pub fn is_intact(&self, location: Location) -> bool {

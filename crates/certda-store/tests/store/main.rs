@@ -8,6 +8,8 @@ mod concurrency;
 mod crash;
 mod damage;
 mod deferred_cleanup;
+mod directories;
+mod directory_crashes;
 mod expiry;
 mod fixture;
 mod index;

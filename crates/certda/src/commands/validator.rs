@@ -6,7 +6,9 @@ use crate::options::GlobalOptions;
 use crate::output::print_result;
 use anyhow::Result;
 use certda_core::ValidatorIndex;
-use certda_validator::{ValidatorConfig, force_recovery, initialize_validator};
+use certda_validator::{
+    ValidatorConfig, force_recovery, initialize_segment_directory, initialize_validator,
+};
 use serde_json::json;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -23,6 +25,10 @@ pub struct ValidatorArguments {
     // It exits so that it cannot stay in a service file, where it would hide every later disk loss.
     #[arg(long, conflicts_with = "recover")]
     init: bool,
+    /// Mark an existing directory for `segment_directories`, and exit. Mount its disk first
+    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(conflicts_with_all = ["recover", "init", "force_recovery_risking_forks"])]
+    init_directory: Option<PathBuf>,
     /// LAST RESORT when more than a third of the validators lost their disks: adopt the surviving
     /// peers' locks without a quorum, and exit. Read docs/runbooks.md first
     #[arg(long, conflicts_with_all = ["recover", "init"])]
@@ -39,6 +45,13 @@ pub fn run_validator(options: &GlobalOptions, arguments: ValidatorArguments) -> 
         let skipped_peers = arguments.skip_peers.into_iter().flatten();
         let merged_peers = force_recovery(&config, &skipped_peers.map(ValidatorIndex).collect())?;
         return print_result(options.json, &json!({"merged_peers": merged_peers}));
+    }
+    if let Some(path) = arguments.init_directory {
+        initialize_segment_directory(&config, &path)?;
+        return print_result(
+            options.json,
+            &json!({"initialized": path.to_string_lossy()}),
+        );
     }
     if !arguments.init {
         enable_log_queue()?;

@@ -36,6 +36,7 @@ mod returning_apps;
 mod revocations;
 mod saturation;
 mod scripted_responses;
+mod segment_directories;
 mod slow_links;
 mod slow_votes;
 mod state_relays;

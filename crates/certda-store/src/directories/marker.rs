@@ -1,0 +1,110 @@
+//! The file that tells a segment directory from an empty mount point, and from another validator's.
+
+use crate::disk::{BLOCK_BYTES, Disk};
+use crate::envelope::{seal_value, unseal_value};
+use crate::error::allow_missing;
+use crate::index::Index;
+use crate::log::SegmentId;
+use crate::mark::{Mark, Owner};
+use crate::{Store, StoreError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use certda_core::{Network, ValidatorIndex};
+use std::io;
+
+const MARKER_FILE: &str = "segment-directory";
+const TEMPORARY_MARKER_FILE: &str = "segment-directory.tmp";
+
+/// The log that last used a directory, and a segment that a checkpoint of that log had reached.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogStamp {
+    pub log_id: u64,
+    pub segment_id: SegmentId,
+}
+
+impl LogStamp {
+    /// False if the data directory of `index` was exchanged or rolled back.
+    pub fn matches(self, index: &Index) -> bool {
+        index.log_id == Some(self.log_id) && self.segment_id <= index.progress.cursor.segment_id
+    }
+}
+
+/// The stamp is `None` until a validator has used the directory.
+pub(super) fn read_marker(disk: &dyn Disk, owner: Owner) -> io::Result<Option<LogStamp>> {
+    let (found_owner, stamp) = decode_marker(disk)?;
+    match found_owner == owner {
+        true => Ok(stamp),
+        false => Err(io::Error::other(format!(
+            "it belongs to validator {} of network {}",
+            found_owner.validator, found_owner.network_id
+        ))),
+    }
+}
+
+fn decode_marker(disk: &dyn Disk) -> io::Result<(Owner, Option<LogStamp>)> {
+    let file = allow_missing(disk.open_file(MARKER_FILE))?;
+    let bytes = file.map(|file| file.read_range(0, BLOCK_BYTES));
+    let marker = unseal_value(&bytes.transpose()?.unwrap_or_default(), MARKER_FILE)?;
+    marker.ok_or_else(|| {
+        let message = format!(
+            "it has no intact `{MARKER_FILE}` file: mount its disk, or run `certda validator --init-directory` for a new one"
+        );
+        io::Error::new(io::ErrorKind::NotFound, message)
+    })
+}
+
+pub(super) fn write_marker(
+    disk: &dyn Disk,
+    owner: Owner,
+    stamp: Option<LogStamp>,
+) -> io::Result<()> {
+    let mut file = disk.create_file(TEMPORARY_MARKER_FILE)?;
+    file.write_blocks(0, &[&seal_value(&(owner, stamp))])?;
+    file.sync_all()?;
+    disk.rename_file(TEMPORARY_MARKER_FILE, MARKER_FILE)?;
+    disk.sync_directory()
+}
+
+pub(crate) fn is_directory_readable(disk: &dyn Disk, owner: Owner) -> bool {
+    read_marker(disk, owner).is_ok()
+}
+
+impl Store {
+    /// Marks `disk` as a segment directory of this validator. It keeps the segments that `disk` holds,
+    /// and changes nothing if `disk` is marked already.
+    pub fn initialize_segment_directory(
+        disk: &dyn Disk,
+        network: &Network,
+        validator: ValidatorIndex,
+    ) -> Result<(), StoreError> {
+        let owner = Owner {
+            network_id: network.id(),
+            validator,
+        };
+        match read_marker(disk, owner) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => return Ok(result.map(drop)?),
+        }
+        if Mark::load(disk, owner)?.was_stored() {
+            let message = "it is a data directory, and cannot also be a segment directory";
+            return Err(StoreError::Failed(message.into()));
+        }
+        Ok(write_marker(disk, owner, None)?)
+    }
+
+    /// Fails if `disk` has no format mark although one of its segment directories has been in use. That is
+    /// an empty mount point, unless the operator states that the disk was replaced.
+    pub fn check_data_directory(disk: &dyn Disk) -> Result<(), StoreError> {
+        for directory in disk.list_segment_directories() {
+            let marker = (directory.open_disk)().and_then(|disk| decode_marker(&*disk));
+            if let Ok((owner, Some(_))) = marker
+                && Mark::load(disk, owner).is_ok_and(|mark| !mark.was_stored())
+            {
+                return Err(StoreError::Failed(format!(
+                    "it has no format mark, but {} has been in use: mount its disk, or start once with --recover if that was replaced",
+                    directory.name
+                )));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+# Several disks
+
+## Problem
+
+3,000 apps need about 60 TB on each validator, and the store had one directory. A striped volume gives the space, but each failed disk then
+costs all 60 TB and every lock. The aim was that a disk costs only its own fragments, whether it fails, is unmounted, swapped or rolled back.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Start each segment on the emptiest disk | No copies. But the log's tail has locks, so the failure of any disk is a lock loss a share of the time, and its rollback is silent. Each disk's sync is in the votes' latency, a hard disk's too |
+| Fragments on the further disks, and all else in the data directory | Two syncs for a commit, and a replay that must match two torn tails: a lock whose fragment is missing |
+| One store for each disk, with blobs assigned by id | An added disk changes the assignment, and a commit syncs every disk |
+| **Commit to the data directory, and move closed segments away** | The write path and the replay are unchanged. Each moved byte is written twice and read once more |
+
+A segment moves only once a checkpoint covers it, so the index has all its locks. The file never changes afterwards, so a rollback can only
+remove files, and a listing shows that. The loss then takes the path of a deleted segment: damage, the sweep, the missing list, repair.
+
+The price is that the data directory's disk takes the whole ingest, as it does with one directory, and that its loss still loses the locks.
+
+## Decisions
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Where is a segment? | The listings say. The index only records that it *may* have moved, before the copy starts | A stored directory would break when two disks change their mount points |
+| Its name | The id and the salt | A new data directory uses the ids again. Reading 60,000 headers would take minutes on hard disks |
+| An empty mount point | A marker file that only `--init-directory` writes | A validator that marks a directory at first sight cannot tell a new disk from an absent one |
+| An exchanged data directory | Each marker has the log's id and latest checkpointed segment. A mismatch is a lock loss | With one directory, a rollback or a return to the original is silent |
+| When to move | While the target is no fuller than the data directory, within 2% | No directory needs to know another, and a slow or full one simply takes less. Moving everything would leave one of two equal disks empty |
+| Which segment | The oldest | The newest would copy half as much with two equal disks, but send the followers' reads to the slower one |
+| Retirement | Back to the data directory, from which the others take it | A direct move saves one copy, and needs two directories' workers to agree. The last directory needs this path anyway |
+| A file that the index does not know | Kept, and indexed by the next start. It is removed only if a checkpoint recorded its expiry, or an intact copy exists | After a rebuilt index, "unknown" does not mean "expired" |
+
+## Hazards
+
+| Hazard | Remedy |
+|---|---|
+| A check removes a fresh copy as a duplicate, and the transfer then removes the source | One lock for a directory's checks and transfers |
+| Two paths name one directory, so each sees the other's files as duplicates | A file lock on the directory |
+| A killed process leaves the copy's name unsynced, the next one removes the other copy, and the power fails | A directory is synced when it is opened |
+| A read looks a segment up just before it moves | It looks again after a missing file |
+| A stalled disk blocks a checkpoint | Its I/O is in a task of its own, and never under the index's lock |
+
+`tests/store/directory_crashes.rs` fails each write of a transfer in turn, on each of three disks, and then cuts the power.
+
+## What remains
+
+- Reads of a stalled directory occupy the read threads until it counts as failed, after 30 s. A directory that stalls at a start blocks the start.
+- A lost data directory makes the next start read every segment before it listens.
+- After a loss, the sweep visits the whole index, at up to 524,288 entries a second, before the validator is `ready`.
+- A segment that returns after repair has replaced its records keeps its space until it expires.
