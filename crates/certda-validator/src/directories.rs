@@ -112,7 +112,7 @@ impl Validator {
     }
 
     /// For the public status, whose length must not grow with the number of directories.
-    pub fn find_directory_warning(&self) -> Option<String> {
+    pub(crate) fn find_directory_warning(&self) -> Option<String> {
         let directories = self.store.get_directory_statistics();
         let mut problems = (directories.iter())
             .filter_map(|directory| Some((&directory.name, directory.problem.as_ref()?)));

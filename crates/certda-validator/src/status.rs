@@ -86,6 +86,7 @@ impl Validator {
             self.find_unreachable_peer_warning(),
             self.completion.find_undecided_warning(),
             self.find_disk_warning(),
+            self.find_directory_warning(),
         ];
         (warnings.into_iter().flatten()).reduce(|joined, warning| format!("{joined}. {warning}"))
     }

@@ -80,6 +80,7 @@ async fn every_segment_directory_fails_in_turn_and_each_validator_keeps_voting()
             get_directory_state(&world, index),
             Some(DirectoryState::Failed)
         );
+        assert!(get_status().unwrap().warning.unwrap().contains("disk-1"));
 
         initialize_directory(&world, index, &directory);
         post_segments(&world).await;
