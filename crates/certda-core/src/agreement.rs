@@ -16,7 +16,7 @@ use std::time::Duration;
 pub struct SeatReport {
     /// Whether it is `ready`, with no suspended app.
     pub is_ready: bool,
-    /// An upper bound of the difference between its clock and the deciding validator's.
+    /// The difference between its clock and the deciding validator's.
     pub clock_difference: Duration,
 }
 

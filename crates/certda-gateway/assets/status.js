@@ -103,6 +103,7 @@ function renderHeader() {
   const time = new Date(status.timestamp_ms).toLocaleTimeString("en-GB", { timeStyle: "long" });
   renderText("#time", `as of ${time}${isStale ? `, ${formatAge(ageMs)} old` : ""}`);
   renderText("#network .id", status.network_id);
+  renderText("#epoch", `epoch ${status.epoch}`);
   renderText("#version", `v${status.version}`);
 }
 
@@ -204,6 +205,22 @@ function renderValidators({ validators }) {
   patchChildren(findElement("#validator-details tbody"), listed.map(createValidatorRow));
 }
 
+function createAmendmentRow({ amendment_hash, attempt_ms, approved_by, locked_by }) {
+  const row = createElement("tr", "", [
+    createHexCell(amendment_hash),
+    createNumberCell(formatAge(status.timestamp_ms - attempt_ms)),
+    createNumberCell(`${approved_by.length} of ${status.quorum}`),
+    createNumberCell(String(locked_by.length)),
+    createElement("td", "details", approved_by.join(", ") || NO_VALUE),
+  ]);
+  return setKey(row, `${amendment_hash}-${attempt_ms}`);
+}
+
+function renderAmendments({ pending_amendments }) {
+  findElement("#amendments").hidden = pending_amendments.length === 0;
+  patchChildren(findElement("#amendments tbody"), pending_amendments.map(createAmendmentRow));
+}
+
 function createAppRow({ label, app_id, head, is_held, has_equivocated, is_revoked }) {
   const row = createElement("tr", "", [
     createForeignCell(label ?? NO_VALUE),
@@ -243,6 +260,7 @@ async function refreshStatus() {
     if (snapshot.timestamp_ms !== status?.timestamp_ms) measuredAtMs = performance.now() - snapshot.age_ms;
     [status, requestError] = [snapshot, undefined];
     renderSummary(status);
+    renderAmendments(status);
     renderValidators(status);
     renderApps(status);
   } catch (error) {

@@ -9,8 +9,8 @@ use crate::metrics::LatencySummary;
 use bytes::Bytes;
 use certda_client::{AppView, Client, Reader};
 use certda_core::{
-    AppId, BootId, Request, Response, ValidatorIndex, ValidatorState, ValidatorStatus,
-    to_milliseconds,
+    AgreementStatus, AppId, BootId, Epoch, Request, Response, ValidatorIndex, ValidatorState,
+    ValidatorStatus, list_pending_drafts, to_milliseconds,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -30,6 +30,10 @@ const MAX_TEXT_LENGTH: usize = 5000;
 #[derive(Serialize, ToSchema)]
 pub struct NetworkStatus {
     network_id: String,
+    /// The latest epoch that the gateway knows.
+    epoch: u16,
+    /// The drafts of the next amendment that validators report, with the most advanced one first.
+    pending_amendments: Vec<AmendmentEntry>,
     /// The time of the validators' figures, in milliseconds since the Unix epoch. Those of slow
     /// validators beyond the quorum may be older.
     timestamp_ms: u64,
@@ -50,6 +54,18 @@ pub struct NetworkStatus {
     failed_write_count: usize,
     write_latency: Option<LatencySummary>,
     read_latency: Option<LatencySummary>,
+}
+
+/// From the validators' own reports, which cannot be verified.
+#[derive(Serialize, ToSchema)]
+struct AmendmentEntry {
+    amendment_hash: String,
+    /// The time of the draft, in milliseconds since the Unix epoch.
+    attempt_ms: u64,
+    /// The validators whose operators have approved the draft. It needs `quorum` of them.
+    approved_by: Vec<u16>,
+    /// The validators that have seen a quorum's approvals.
+    locked_by: Vec<u16>,
 }
 
 /// A validator's own report, which cannot be verified.
@@ -74,6 +90,8 @@ struct ValidatorEntry {
     /// Rates are null until two snapshots have seen the same process.
     votes_per_second: Option<f64>,
     repaired_bytes_per_second: Option<f64>,
+    #[serde(skip)]
+    agreement: Option<(Epoch, AgreementStatus)>,
 }
 
 /// The current step of a validator that is not `ready`.
@@ -174,6 +192,8 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
         ));
         let status = NetworkStatus {
             network_id: client.network.id().to_string(),
+            epoch: client.network.epoch().0,
+            pending_amendments: list_amendments(client.network.epoch(), &validators),
             timestamp_ms: client.environment.now().0.saturating_sub(age_ms),
             age_ms,
             version: env!("CARGO_PKG_VERSION"),
@@ -192,6 +212,22 @@ pub async fn serve_status_refreshes(context: Arc<GatewayContext>) {
         tokio::time::sleep(SNAPSHOT_LIFETIME).await;
         context.status.snapshot.send_replace(None);
     }
+}
+
+fn list_amendments(epoch: Epoch, validators: &[ValidatorEntry]) -> Vec<AmendmentEntry> {
+    let reports = validators.iter().filter_map(|entry| {
+        let (report_epoch, report) = entry.agreement?;
+        (report_epoch == epoch).then_some((ValidatorIndex(entry.index), report))
+    });
+    let list_indexes = |seats: Vec<ValidatorIndex>| seats.into_iter().map(|seat| seat.0).collect();
+    (list_pending_drafts(reports).into_iter())
+        .map(|draft| AmendmentEntry {
+            amendment_hash: draft.id.amendment_hash.to_string(),
+            attempt_ms: draft.id.attempt.0,
+            approved_by: list_indexes(draft.approved_by),
+            locked_by: list_indexes(draft.locked_by),
+        })
+        .collect()
 }
 
 /// The age of the oldest of the `quorum` newest reports, so a slow minority cannot age a snapshot.
@@ -276,7 +312,7 @@ struct CounterSample {
 impl ValidatorMonitor {
     async fn query_status(self, client: Client) -> ValidatorEntry {
         let start = Instant::now();
-        let call = client.transport.call(self.index, &Request::GetStatus);
+        let call = client.call(self.index, &Request::GetStatus);
         let mut entry = ValidatorEntry {
             index: self.index.0,
             address: (client.network.get_latest().validators()[self.index.to_usize()].address)
@@ -299,6 +335,7 @@ impl ValidatorMonitor {
 
     fn record_status(&self, status: &ValidatorStatus, entry: &mut ValidatorEntry) {
         entry.state = Some(status.state);
+        entry.agreement = Some((status.epoch, status.agreement));
         entry.accepts_writes = status.accepts_writes;
         entry.warning = status.warning.as_deref().map(truncate_text);
         entry.version = Some(truncate_text(&status.version));

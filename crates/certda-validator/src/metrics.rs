@@ -368,6 +368,7 @@ impl Validator {
             registry.register(name, help, ConstGauge::new(value));
         }
         self.register_labelled_metrics(&mut registry);
+        self.register_governance_metrics(&mut registry);
         let mut text = String::new();
         // Writing to a `String` cannot fail.
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);

@@ -19,6 +19,8 @@ const MAX_PENDING_PER_SEQUENCE: usize = 5;
 pub struct AppView {
     /// The app's latest grant, or `None` if no answer has one.
     pub grant: Option<AppGrant>,
+    /// Whether an amendment has replaced the admin key without keeping `grant`, which revokes the app.
+    pub is_grant_discarded: bool,
     /// The app's latest delegation, or `None` if its own key signs.
     pub delegation: Option<Delegation>,
     /// The highest certificate in the answers. A header of `pending` may have one too.
@@ -40,7 +42,7 @@ impl AppView {
 
     /// Whether the app's latest grant is a revocation, so that validators refuse its writes.
     pub fn is_revoked(&self) -> bool {
-        self.grant.as_ref().is_some_and(AppGrant::is_revocation)
+        self.is_grant_discarded || self.grant.as_ref().is_some_and(AppGrant::is_revocation)
     }
 
     /// The number of certified states.
@@ -56,11 +58,11 @@ impl AppView {
         states: &[Claim<AppState>],
         spare_count: usize,
     ) -> Self {
-        let mut grants = select_claims(states, |state| &state.grant);
-        grants.sort_by(|(_, left), (_, right)| right.compare_rank(left));
-        let grant = verifier.find_valid(&grants, |network, grant| {
-            (grant.app_id == app_id && grant.verify(network).is_ok()).then(|| grant.clone())
-        });
+        let found =
+            verifier.find_highest_grant(app_id, select_claims(states, |state| &state.grant));
+        let is_grant_discarded =
+            (found.as_ref()).is_some_and(|(standing, _)| standing.is_discarded());
+        let grant = found.map(|(_, grant)| grant);
         let mut delegations = select_claims(states, |state| &state.delegation);
         delegations.sort_by_key(|(_, delegation)| Reverse(**delegation));
         let delegation = verifier.find_valid(&delegations, |network, delegation| {
@@ -69,6 +71,7 @@ impl AppView {
         let head = verifier.find_accepted_state(app_id, select_claims(states, |state| &state.head));
         let mut view = Self {
             grant,
+            is_grant_discarded,
             delegation,
             head,
             ..Self::default()

@@ -1,8 +1,12 @@
 //! Verifies what validators claim, at a cost that faulty ones cannot multiply.
 
 use crate::old_certificates::OldClaims;
-use certda_core::{AppId, Certificate, Network, StateProposal, ValidatorIndex, Verified};
+use certda_core::{
+    AppGrant, AppId, Certificate, Epoch, GrantStanding, Network, StateProposal, ValidatorIndex,
+    Verified,
+};
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -92,6 +96,26 @@ impl ClaimVerifier {
         self.find_valid(proposals, |network, proposal| {
             let proposal = proposal.clone().verify(network).ok()?;
             (proposal.header().app_id == app_id).then_some(proposal)
+        })
+    }
+
+    /// A correct validator may report a grant that an amendment has discarded.
+    pub fn find_highest_grant(
+        &mut self,
+        app_id: AppId,
+        mut grants: Vec<Claim<&AppGrant>>,
+    ) -> Option<(GrantStanding, AppGrant)> {
+        grants.sort_by(|(_, left), (_, right)| right.compare_rank(left));
+        if self.network.find_admin_epoch() != Epoch::FIRST {
+            let mut standings = HashMap::new();
+            grants.sort_by_cached_key(|(_, grant)| {
+                let find_standing = || grant.find_standing(&self.network).ok();
+                Reverse(*standings.entry(*grant).or_insert_with(find_standing))
+            });
+        }
+        self.find_valid(&grants, |network, grant| {
+            let standing = grant.find_standing(network).ok()?;
+            (grant.app_id == app_id).then(|| (standing, grant.clone()))
         })
     }
 

@@ -51,8 +51,8 @@ impl Validator {
             return self.finish_agreement_recovery().await.map(|()| true);
         }
         let status = state.create_status(self.network.epoch());
-        let is_open = |id: DraftId| id.attempt == state.current_attempt && status.lock != Some(id);
-        let approval = (state.approval.as_ref()).filter(|_| status.approval.is_some_and(is_open));
+        let is_open = (status.find_open_approval()).is_some_and(|id| status.lock != Some(id));
+        let approval = (state.approval.as_ref()).filter(|_| is_open);
         let lock = state.lock.as_ref().filter(|_| status.lock.is_some());
         // A new lock came from a peer that is collecting the commits.
         let is_lock_overdue = std::mem::replace(previous_lock, status.lock) == status.lock;

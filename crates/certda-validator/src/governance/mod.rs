@@ -4,13 +4,15 @@
 //! `certification` collects the two rounds of signatures, and `recovery` follows a loss of locks.
 
 mod certification;
+mod metrics;
 mod recovery;
 mod requests;
 
 use crate::validator::Validator;
 use certda_core::{
     AgreementError, AgreementState, AgreementStatus, EpochAnswers, PreparedAmendment, Record,
-    Refusal, Request, Response, SeatReport, ValidatorState, ValidatorStatus, Verified,
+    Refusal, Request, Response, SeatReport, ValidatorIndex, ValidatorState, ValidatorStatus,
+    Verified,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
@@ -43,6 +45,24 @@ impl Governance {
 
 fn is_seat_ready(status: &ValidatorStatus) -> bool {
     status.state == ValidatorState::Ready
+}
+
+/// Each of `answers` is a seat, whether it is ready, and the difference of its clock.
+fn insert_reports(
+    mut reports: EpochAnswers<SeatReport>,
+    answers: impl Iterator<Item = (ValidatorIndex, bool, Duration)>,
+) -> Result<EpochAnswers<SeatReport>, Refusal> {
+    for (seat, is_ready, clock_difference) in answers {
+        let report = SeatReport {
+            is_ready,
+            clock_difference,
+        };
+        (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
+            cause: error.to_string(),
+            is_temporary: true,
+        })?;
+    }
+    Ok(reports)
 }
 
 impl Validator {
@@ -90,7 +110,7 @@ impl Validator {
 
     /// Asks every seat for its readiness and its clock.
     async fn collect_seat_reports(&self) -> Result<EpochAnswers<SeatReport>, Refusal> {
-        let mut reports = EpochAnswers::new(&self.network);
+        let reports = EpochAnswers::new(&self.network);
         let query_seat = async |seat| {
             if seat == self.index {
                 return Some((seat, is_seat_ready(&self.get_status()), Duration::ZERO));
@@ -106,16 +126,6 @@ impl Validator {
         };
         let seats = reports.network().thresholds().validator_indexes();
         let answers = join_all(seats.map(query_seat)).await;
-        for (seat, is_ready, clock_difference) in answers.into_iter().flatten() {
-            let report = SeatReport {
-                is_ready,
-                clock_difference,
-            };
-            (reports.insert_answer(seat, report)).map_err(|error| Refusal::Agreement {
-                cause: error.to_string(),
-                is_temporary: true,
-            })?;
-        }
-        Ok(reports)
+        insert_reports(reports, answers.into_iter().flatten())
     }
 }

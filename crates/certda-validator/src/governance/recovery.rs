@@ -1,8 +1,12 @@
 //! After a loss of locks, the full pass restores the highest lock, and the validator withdraws (A6).
 
+use super::insert_reports;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{AgreementState, BootId, Refusal, Request, Response, Timestamp, ValidatorIndex};
+use certda_core::{
+    AgreementState, BootId, EpochAnswers, Refusal, Request, Response, Timestamp, ValidatorIndex,
+};
+use std::time::Duration;
 
 impl Validator {
     /// Completes the catch-up answer of `peer`, which came from `page_boot_id` and names only the
@@ -49,7 +53,11 @@ impl Validator {
     pub(super) async fn finish_agreement_recovery(&self) -> Result<(), Refusal> {
         let mut statuses = self.catch_up.subscribe();
         drop(statuses.wait_for(|status| !status.has_lost_locks).await);
-        let reports = self.collect_seat_reports().await?;
+        // A withdrawal needs only the clocks, which the monitor has compared during the full pass.
+        let clocks =
+            (self.list_clock_differences().into_iter()).chain([(self.index, Duration::ZERO)]);
+        let answers = clocks.map(|(seat, difference)| (seat, false, difference));
+        let reports = insert_reports(EpochAnswers::new(&self.network), answers)?;
         let environment = self.environment.clone();
         self.update_agreement(move |state| state.finish_recovery([], &reports, environment.now()))
             .await

@@ -2,11 +2,11 @@
 
 use crate::exit::ExitReason;
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{print_result, write_standard_output};
 use anyhow::Result;
 use bytesize::ByteSize;
 use certda_client::Reader;
-use certda_core::ValidatorStatus;
+use certda_core::{AmendmentHash, ValidatorStatus, list_pending_drafts};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ const DEFAULT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn run_status(options: &GlobalOptions) -> Result<()> {
     let timeout = options.timeout.unwrap_or(DEFAULT_STATUS_TIMEOUT);
     let client = options.create_client()?.with_timeout(timeout);
+    let statuses = Reader::new(client.clone()).get_validator_statuses().await;
     let network = client.network.get_latest();
-    let statuses = Reader::new(client).get_validator_statuses().await;
 
     let rows: Vec<Value> = (network.validators().iter().zip(&statuses).enumerate())
         .map(|(index, (validator, status))| {
@@ -32,6 +32,23 @@ pub async fn run_status(options: &GlobalOptions) -> Result<()> {
         .collect();
     print_result(options.json, &rows)?;
 
+    let reports = (network.thresholds().validator_indexes().zip(&statuses))
+        .filter_map(|(index, status)| Some((index, status.as_ref().ok()?.agreement)));
+    for draft in list_pending_drafts(reports)
+        .iter()
+        .filter(|_| !options.json)
+    {
+        let line = format!(
+            "pending amendment {}, attempt {}: {} of {} approvals, {} locks\n",
+            draft.id.amendment_hash,
+            draft.id.attempt,
+            draft.approved_by.len(),
+            network.thresholds().quorum(),
+            draft.locked_by.len()
+        );
+        write_standard_output(line.as_bytes())?;
+    }
+
     let voting_count = (statuses.iter().flatten())
         .filter(|status| status.accepts_writes)
         .count();
@@ -44,6 +61,10 @@ pub async fn run_status(options: &GlobalOptions) -> Result<()> {
     Ok(())
 }
 
+fn abbreviate_hash(hash: AmendmentHash) -> String {
+    hex::encode(&hash.0[..4])
+}
+
 /// The whole report for JSON, and the columns that fit a terminal otherwise.
 fn describe_status(status: &Result<ValidatorStatus, String>, is_json: bool) -> Value {
     match status {
@@ -51,6 +72,8 @@ fn describe_status(status: &Result<ValidatorStatus, String>, is_json: bool) -> V
         Ok(status) => json!({
             "state": status.state,
             "accepts_writes": status.accepts_writes,
+            "epoch": status.epoch,
+            "approved": status.agreement.find_open_approval().map(|id| abbreviate_hash(id.amendment_hash)),
             "version": status.version,
             "votes": status.vote_count,
             "stored": ByteSize(status.stored_bytes).to_string(),
@@ -65,6 +88,8 @@ fn describe_status(status: &Result<ValidatorStatus, String>, is_json: bool) -> V
         Err(cause) => json!({
             "state": "unreachable",
             "accepts_writes": false,
+            "epoch": null,
+            "approved": null,
             "version": null,
             "votes": null,
             "stored": null,
