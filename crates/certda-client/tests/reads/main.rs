@@ -6,6 +6,9 @@ mod app_usage;
 mod availability;
 mod blobs;
 mod clocks;
+#[path = "../support/epoch_transport.rs"]
+mod epoch_transport;
+mod epochs;
 mod heads;
 mod replay;
 mod scripted_network;

@@ -77,7 +77,9 @@ impl Cluster {
     /// Clusters with different values of `app_index` have different apps.
     pub fn with_app(mut parameters: Parameters, quota: Quota, app_index: u8) -> Arc<Self> {
         parameters.max_blob_bytes = MAX_BLOB_BYTES as u64;
+        let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
         let create_validator = |index| Validator {
+            network: network.clone(),
             keys: testing::create_validator_keys(u8::try_from(index).unwrap()),
             fault: None,
             round_trip: ROUND_TRIP,
@@ -97,7 +99,6 @@ impl Cluster {
             testing::create_admin_key(),
             Ed25519SecretKey::from_seed([101 + app_index; 32]),
         );
-        let network = testing::create_network(u8::try_from(ALL.len()).unwrap(), parameters);
         let label = String::new();
         // An app's first states are replacements, which could show no equivocation. This mark skips them.
         let round = WriterRound::sign(&key, network.id(), 0, Default::default());
@@ -390,8 +391,9 @@ impl Transport for Connection {
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let cluster = &self.cluster;
         let mut validator = cluster.get_validator(index.to_usize());
+        let network = validator.network.clone();
         if self.is_open.load(Ordering::Relaxed)
-            && let Some(result) = validator.handle_request(&cluster.network, request, cluster.now())
+            && let Some(result) = validator.handle_request(&network, request, cluster.now())
         {
             // A faulty validator answers first, which gives its answer the most weight.
             let mut delay = validator.round_trip / if validator.fault.is_some() { 2 } else { 1 };

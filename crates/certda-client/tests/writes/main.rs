@@ -8,6 +8,9 @@ mod clocks;
 mod cluster;
 mod congestion;
 mod dispersal;
+#[path = "../support/epoch_transport.rs"]
+mod epoch_transport;
+mod epochs;
 mod failover;
 mod fast_quorum;
 mod final_errors;

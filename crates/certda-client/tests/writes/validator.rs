@@ -28,6 +28,8 @@ pub enum Fault {
 }
 
 pub struct Validator {
+    /// The epoch in which it votes.
+    pub network: std::sync::Arc<Network>,
     pub keys: ValidatorKeys,
     pub fault: Option<Fault>,
     pub round_trip: Duration,
