@@ -1,5 +1,6 @@
 //! Gives every answer the epoch of its request (H2 of journal/epochs.md).
 
+use crate::RequestHeader;
 use certda_core::{Authentication, Epoch, Principal, Refusal, Request, SharedNetwork};
 
 /// Whether `request` is served only in the epoch that its sender names. The exceptions verify
@@ -21,6 +22,12 @@ pub fn check_request_epoch(request_epoch: u32, validator_epoch: Epoch) -> Result
             validator_epoch,
         }),
     }
+}
+
+/// Whether a one-way `request` is served although its epoch has ended. A certificate verifies itself
+/// and gets no answer that could be counted, and its writer would never learn of the refusal.
+pub fn is_late_submission(request: &Request, request_epoch: u32, validator_epoch: Epoch) -> bool {
+    matches!(request, Request::SubmitCertificate { .. }) && request_epoch < validator_epoch.0.into()
 }
 
 /// The epoch as one connection of a server sees it.
@@ -48,7 +55,7 @@ impl ConnectionEpoch {
     /// Refuses a request of another epoch, and a request behind the authentication of an earlier one.
     pub fn admit_request(
         &mut self,
-        request_epoch: u32,
+        header: &RequestHeader,
         request: Request,
     ) -> Result<Request, Refusal> {
         let epoch = self.get_latest();
@@ -59,8 +66,10 @@ impl ConnectionEpoch {
         {
             self.peer_epoch.get_or_insert(epoch);
         }
-        if is_bound_to_epoch(&request) {
-            check_request_epoch(request_epoch, epoch)?;
+        if is_bound_to_epoch(&request)
+            && !(header.is_one_way && is_late_submission(&request, header.epoch, epoch))
+        {
+            check_request_epoch(header.epoch, epoch)?;
         }
         match self
             .peer_epoch

@@ -300,7 +300,7 @@ impl ServerConnection {
             Input::Payload(permit) => Some(permit),
             _ => None,
         };
-        let request = request.and_then(|request| self.epoch.admit_request(header.epoch, request));
+        let request = request.and_then(|request| self.epoch.admit_request(&header, request));
         let authenticated_app = match &request {
             Ok(request @ Request::Authenticate(_)) => classify_request(request).1,
             _ => None,

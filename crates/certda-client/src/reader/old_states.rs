@@ -16,6 +16,9 @@ impl Reader {
         run: Vec<Certificate>,
         attempt: Attempt,
     ) -> Result<Vec<Verified<Certificate>>, Failure> {
+        if run.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut states = (self.verify_all_certificates(run).await).ok_or(Failure::InvalidAnswer)?;
         let network = self.client.network.get_latest();
         let Some(old_index) = states

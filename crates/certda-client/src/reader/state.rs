@@ -97,7 +97,17 @@ impl Reader {
                 continue;
             };
             let run = take_consecutive_states(&mut states, app_id, from, count);
-            if run.is_empty() {
+            let is_expired = (run.first()).is_some_and(|first| self.is_expired(first.timestamp));
+            let certificates = match self.accept_states(run, attempt).await {
+                Ok(certificates) => certificates,
+                // The other validators may have deleted this old state, and then none confirms it.
+                Err(Failure::NotServed) if is_expired => Vec::new(),
+                Err(failure) => {
+                    ranking.record_failure(validator, sent_at, failure);
+                    continue;
+                }
+            };
+            if certificates.is_empty() {
                 non_holders.insert(validator, sent_at);
                 let app_state = &states.app_state;
                 let expects_certificate = app_state.next_sequence() > from
@@ -112,13 +122,6 @@ impl Reader {
                 }
                 continue;
             }
-            let certificates = match self.accept_states(run, attempt).await {
-                Ok(certificates) => certificates,
-                Err(failure) => {
-                    ranking.record_failure(validator, sent_at, failure);
-                    continue;
-                }
-            };
             non_holders.remove(&validator);
             if certificates.len() < usize::from(count) {
                 non_holders.insert(validator, sent_at);

@@ -3,7 +3,7 @@
 
 use certda_client::Client;
 use certda_core::*;
-use certda_net::{CallError, SharedTransport, Transport, check_request_epoch};
+use certda_net::{CallError, SharedTransport, Transport, check_request_epoch, is_late_submission};
 use futures::future::{BoxFuture, FutureExt, pending};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -109,7 +109,11 @@ impl Transport for EpochTransport {
     }
 
     fn notify(&self, validator: ValidatorIndex, request: &Request) {
-        drop(self.call(validator, request));
+        let validator_epoch = self.seats.lock().networks[validator.to_usize()].epoch();
+        match is_late_submission(request, self.network.epoch().0.into(), validator_epoch) {
+            true => self.inner.notify(validator, request),
+            false => drop(self.call(validator, request)),
+        }
     }
 
     fn received_bytes(&self) -> u64 {

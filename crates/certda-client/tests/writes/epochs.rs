@@ -118,7 +118,7 @@ async fn a_change_at_any_step_of_a_takeover_keeps_the_signed_headers() {
             let (result, ()) = join(post_block(&writer, 100), change).await;
             assert_eq!(get_header(result).sequence, 3);
             let latency = started_at.elapsed();
-            if latency > 200*MILLISECOND { eprintln!("{latency:?} at {delay_ms} ms {receivers:?} {gap_ms}"); }
+            assert!(latency < 200 * MILLISECOND, "{latency:?} at {delay_ms} ms");
             epochs.cluster.assert_no_equivocation();
         }
     }

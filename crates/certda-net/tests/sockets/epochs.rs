@@ -1,7 +1,9 @@
 //! Pools and servers that each move to later epochs on their own.
 
 use crate::fixture::*;
-use certda_core::testing::{certify_amendment, create_replacement, replace_validators};
+use certda_core::testing::{
+    certify_amendment, certify_statement, create_replacement, replace_validators,
+};
 use certda_core::*;
 use certda_net::*;
 use std::future::pending;
@@ -203,5 +205,27 @@ async fn a_peer_must_authenticate_again_in_each_epoch() {
     )
     .await;
     assert_eq!(read_response(&mut stream).await, None);
+    assert!(service.sequences.lock().is_empty());
+}
+
+#[tokio::test]
+async fn only_a_one_way_submission_of_an_earlier_epoch_is_served() {
+    let (first, mut servers) = create_network();
+    let service = start_server(servers.remove(0), &first, &[0]);
+    let (_, pool) = create_pool(&first);
+    (service
+        .network
+        .publish_network(replace_validators(&first, &[])))
+    .unwrap();
+    let header = StateHeader::new_successor(AppId::ZERO, None, BlobId::ZERO, StateRoot::ZERO);
+    let certificate = certify_statement(&first, Subject::State(header), Timestamp(1));
+    let submission = Request::from_certificate(certificate.into_inner());
+    pool.notify(VALIDATOR, &create_numbered_request(1));
+    pool.notify(VALIDATOR, &submission);
+    assert_eq!(
+        pool.call(VALIDATOR, &submission).await,
+        create_refusal(0, 1)
+    );
+    assert_eq!(service.submission_count.load(SeqCst), 1);
     assert!(service.sequences.lock().is_empty());
 }

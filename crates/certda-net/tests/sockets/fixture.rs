@@ -122,6 +122,7 @@ pub struct TestService {
     pub admission_gate: Semaphore,
     pub held_count: AtomicUsize,
     pub released_count: AtomicUsize,
+    pub submission_count: AtomicUsize,
     pub is_overloaded: AtomicBool,
     permit_token: Arc<()>,
     session_token: Arc<()>,
@@ -138,6 +139,7 @@ impl TestService {
             admission_gate: Semaphore::new(1),
             held_count: AtomicUsize::new(0),
             released_count: AtomicUsize::new(0),
+            submission_count: AtomicUsize::new(0),
             permit_token: Arc::new(()),
             session_token: Arc::new(()),
             is_overloaded: AtomicBool::new(false),
@@ -199,6 +201,9 @@ impl TestSession {
                 service.held_count.fetch_add(1, SeqCst);
                 service.response_gate.acquire().await.unwrap().forget();
                 service.released_count.fetch_add(1, SeqCst);
+            }
+            Request::SubmitCertificate { .. } => {
+                service.submission_count.fetch_add(1, SeqCst);
             }
             Request::GetAmendments { after_epoch } => {
                 let page = service
