@@ -1,7 +1,7 @@
 //! The simulation's quick set. `certda-testkit simulate` runs any number of seeds.
 
 use certda_testkit::simulation::{
-    FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, run_seed, run_seeds,
+    FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, run_seed, run_seeds,
 };
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -113,6 +113,19 @@ fn seeds_that_once_failed_pass() {
 fn seeds_with_revocations_pass() {
     let counts = assert_seeds_pass((FIRST_REVOCATION_SEED..).take(48));
     for event in ["admin/revocation", "admin/grant", "app/revoked"] {
+        assert!(counts.contains_key(event), "no seed had the event {event}");
+    }
+}
+
+#[test]
+fn seeds_with_delegations_pass() {
+    let counts = assert_seeds_pass((FIRST_DELEGATION_SEED..).take(48));
+    for event in [
+        "app/delegation",
+        "app/key_replaced",
+        "thief/attack",
+        "thief/completion",
+    ] {
         assert!(counts.contains_key(event), "no seed had the event {event}");
     }
 }

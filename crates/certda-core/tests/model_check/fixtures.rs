@@ -3,11 +3,12 @@
 //! A header is named by its path from sequence 0: `"aa"` and `"ab"` both follow `"a"`.
 
 use certda_core::{
-    AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate,
-    Ed25519Signature, Epoch, Intent, IntentKind, Lock, LockKind, Locks, Mark, ProposalKind, Record,
-    SignedHeader, SignerBitmap, StateHeader, StateProposal, StateRoot, Subject, Timestamp,
-    Verified, WriterRound, remove_attestations,
+    AppId, AppState, Attestation, AttestedHeader, BlobId, BlsSignature, Certificate, Delegation,
+    Ed25519PublicKey, Ed25519Signature, Epoch, Intent, IntentKind, Lock, LockKind, Locks, Mark,
+    ProposalKind, Record, SignedHeader, SignerBitmap, StateHeader, StateProposal, StateRoot,
+    Subject, Timestamp, Verified, WriterRound, WriterSignature, remove_attestations,
 };
+use std::num::NonZeroU64;
 
 /// Its state root is the start of `path`, for traces.
 pub fn create_header(path: &str) -> StateHeader {
@@ -62,12 +63,27 @@ pub fn create_proposal(
     })
 }
 
-pub fn create_round(number: u8) -> WriterRound {
+/// A model's round or timestamp is this times the serial number of its key, plus the value itself.
+pub const KEY_STEP: u8 = 32;
+
+pub fn create_signature(round_or_timestamp: u8) -> WriterSignature {
+    let serial_number = NonZeroU64::new((round_or_timestamp / KEY_STEP).into());
+    WriterSignature {
+        value: Ed25519Signature::ZERO,
+        delegation: serial_number.map(|serial_number| Delegation {
+            serial_number,
+            writer_key: Ed25519PublicKey::ZERO,
+            signature: Ed25519Signature::ZERO,
+        }),
+    }
+}
+
+pub fn create_round(round: u8) -> WriterRound {
     WriterRound {
         app_id: AppId::ZERO,
-        number: number.into(),
+        number: (round % KEY_STEP).into(),
         nonce: (0, [0; 16]),
-        signature: Ed25519Signature::ZERO.into(),
+        signature: create_signature(round),
     }
 }
 

@@ -160,9 +160,13 @@ impl Message {
                 ..create_intent("a", round, false)
             })],
             Self::Proposal(signed) => {
-                let (path, timestamp) = (signed.path.as_str(), Timestamp(signed.timestamp.into()));
+                let timestamp = Timestamp((signed.timestamp % KEY_STEP).into());
+                let mut proposal =
+                    create_proposal(signed.path.as_str(), timestamp, signed.is_replacement)
+                        .into_inner();
+                proposal.signed_header.signature = create_signature(signed.timestamp);
                 vec![Record::Lock(Lock {
-                    proposal: create_proposal(path, timestamp, signed.is_replacement).into_inner(),
+                    proposal,
                     kind: LockKind::Own,
                 })]
             }

@@ -9,6 +9,7 @@ mod artifacts;
 mod batches;
 mod certificates;
 mod committee;
+mod delegations;
 mod epoch_formats;
 mod golden_vectors;
 mod network_file;

@@ -5,7 +5,9 @@ use super::honest_app::{HonestApp, derive_block};
 use super::process::{Host, Process};
 use super::request_filter::filter_requests;
 use certda_client::{ReadError, WriteError, Writer};
-use certda_core::{Certificate, Request, StateHeader, StateRoot, ValidatorIndex, Verified};
+use certda_core::{
+    AppSigner, Certificate, Request, StateHeader, StateRoot, ValidatorIndex, Verified,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -79,7 +81,7 @@ impl<'app> AppWriter<'app> {
             app.world.create_client(&process, None),
             move |validator, request| shared_reach.lock().is_delivered(validator, request),
         );
-        let writer = Writer::new(client, app.key.clone(), app.grant.clone())
+        let writer = Writer::new(client, app.get_signing_key(), app.grant.clone())
             .and_then(|writer| writer.with_fast_quorum(fast_quorum));
         Self {
             app,
@@ -98,6 +100,10 @@ impl<'app> AppWriter<'app> {
         validators: Vec<ValidatorIndex>,
     ) {
         self.reach.lock().failure = Some((is_first_lost, validators));
+    }
+
+    pub fn has_replaced_key(&self) -> bool {
+        self.writer.get_key_rank() < self.app.get_signing_key().get_key_rank()
     }
 
     pub async fn flush_requests(&self) {
@@ -273,6 +279,9 @@ impl<'app> AppWriter<'app> {
                 world.report_violation("honest_app_accused", error.to_string());
             }
             WriteError::Revoked if app.was_revoked() => world.count_event("app/revoked"),
+            WriteError::KeyReplaced if self.has_replaced_key() => {
+                world.count_event("app/key_replaced");
+            }
             error if error.is_retryable() => {}
             error => world.report_violation("P4_permanent_error", error.to_string()),
         }

@@ -2,6 +2,7 @@
 
 use super::admin::check_revocation;
 use super::honest_app::HonestApp;
+use super::key_changes::check_delegation;
 use super::ledger::Certifiable;
 use super::probe::{find_missing_blob, list_app_states, query_index};
 use super::process::Process;
@@ -33,6 +34,7 @@ pub(super) async fn check_healing(world: &Arc<World>, apps: &[HonestApp]) {
     );
     join_all(apps.iter().map(check_revocation)).await;
     join_all(apps.iter().map(HonestApp::check_progress)).await;
+    join_all(apps.iter().map(check_delegation)).await;
     let heads = wait_for_success(world, "healing_not_converged", async || {
         check_convergence(world).await
     });

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use certda_client::WriteError;
 use certda_core::{
     AppGrant, AppState, Ed25519SecretKey, Request, StateHeader, StateRoot, ValidatorIndex,
-    to_milliseconds,
+    WriterKey, to_milliseconds,
 };
 use futures::StreamExt;
 use futures::future::join;
@@ -42,6 +42,8 @@ pub(super) struct HonestApp {
     pub world: Arc<World>,
     pub key: Ed25519SecretKey,
     pub grant: AppGrant,
+    /// Its own key, and then the writer keys. A new writer takes the last.
+    pub signing_keys: Mutex<Vec<WriterKey>>,
     pub blocks: Mutex<Blocks>,
     /// Of the latest grant or revocation that the admin has signed.
     pub last_serial_number: AtomicU64,
@@ -74,6 +76,7 @@ impl HonestApp {
         }
         Self {
             world: world.clone(),
+            signing_keys: Mutex::new(vec![key.clone().into()]),
             key,
             grant,
             blocks: Mutex::default(),
@@ -109,6 +112,7 @@ impl HonestApp {
         let validators = Vec::from_iter(self.world.scenario.thresholds.validator_indexes());
         let mark = app.sign_mark(0, 0, replacement_end);
         while self.world.is_injecting_faults()
+            && !self.has_delegated()
             && app.send_mark(mark, &validators).await < self.world.scenario.thresholds.quorum()
         {
             sleep(Duration::from_millis(100)).await;
@@ -164,6 +168,10 @@ impl HonestApp {
         let post_until_failure = async {
             while world.is_injecting_faults() && !random.draw_chance(scenario.app_crash_probability)
             {
+                // The app restarts a writer with a replaced key, at once or a few bursts later.
+                if writer.has_replaced_key() && random.draw_chance(0.5) {
+                    break;
+                }
                 post_burst().await;
                 self.wait_for_next_burst().await;
             }
@@ -237,6 +245,15 @@ impl HonestApp {
                 world.count_event("app/wipe_during_takeover");
             }
         }
+    }
+
+    pub fn get_signing_key(&self) -> WriterKey {
+        let keys = self.signing_keys.lock();
+        keys.last().expect("the app's own key is the first").clone()
+    }
+
+    pub fn has_delegated(&self) -> bool {
+        self.signing_keys.lock().len() > 1
     }
 
     pub fn was_revoked(&self) -> bool {

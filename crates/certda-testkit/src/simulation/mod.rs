@@ -17,6 +17,7 @@ mod equivocator;
 mod faults;
 mod healing;
 mod honest_app;
+mod key_changes;
 mod ledger;
 mod observer;
 mod probe;
@@ -33,7 +34,7 @@ mod transport;
 mod world;
 
 use certda_core::to_milliseconds;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use honest_app::HonestApp;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -44,7 +45,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use world::World;
 
-pub use scenario::{FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED};
+pub use scenario::{FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
@@ -137,9 +138,14 @@ async fn run_phases(world: &Arc<World>) {
     if scenario.has_chain_attacker {
         actors.spawn(chain_attacks::run_chain_attacker(world.clone()));
     }
-    join(
+    join3(
         join_all(apps.iter().map(HonestApp::post_during_faults)),
         join_all(apps.iter().take(1).map(admin::revoke_during_faults)),
+        join_all(
+            apps.iter()
+                .take(1)
+                .map(key_changes::change_keys_during_faults),
+        ),
     )
     .await;
     actors.join_all().await;

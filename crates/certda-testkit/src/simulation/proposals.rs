@@ -27,6 +27,8 @@ pub(super) struct Proposals {
     honest_headers: BTreeMap<AppId, BTreeMap<u64, Vec<SentHeader>>>,
     /// Signatures of honest apps that were checked.
     checked: BTreeSet<(StateHeader, Timestamp, bool)>,
+    /// Those that a thief has signed with an honest app's replaced key.
+    stolen_headers: BTreeSet<StateHeader>,
     /// How many writers each honest app has started.
     writer_counts: BTreeMap<AppId, usize>,
     /// Every intent that was sent, even with an invalid signature.
@@ -47,6 +49,10 @@ impl Proposals {
 
     pub fn is_honest_app(&self, app_id: AppId) -> bool {
         self.honest_headers.contains_key(&app_id)
+    }
+
+    pub fn add_stolen_header(&mut self, header: StateHeader) {
+        self.stolen_headers.insert(header);
     }
 
     pub fn add_writer(&mut self, app_id: AppId) {
@@ -155,7 +161,9 @@ impl Proposals {
         let Some(headers) = self.honest_headers.get_mut(&header.app_id) else {
             return Ok(());
         };
-        if !(self.checked).insert((header, proposal.timestamp(), is_replacement)) {
+        if self.stolen_headers.contains(&header)
+            || !(self.checked).insert((header, proposal.timestamp(), is_replacement))
+        {
             return Ok(());
         }
         let previous = (header.sequence.checked_sub(1)).and_then(|index| headers.get(&index));

@@ -22,6 +22,8 @@ const CATCH_UP_LIARS: [ValidatorBehavior; 3] = [
 pub const FIRST_LONG_OUTAGE_SEED: u64 = 1_000_000;
 /// In each million seeds, those from this offset have revocations. Earlier seeds keep their scenarios.
 pub const FIRST_REVOCATION_SEED: u64 = 500_000;
+/// In each million seeds, those from this offset up to [`FIRST_REVOCATION_SEED`] have delegations.
+pub const FIRST_DELEGATION_SEED: u64 = 400_000;
 /// Longer than the 60 s that a recovering validator waits for holders, and than every retention.
 const MAX_LONG_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -60,6 +62,8 @@ pub(super) struct Scenario {
     pub writers: WriterScenario,
     /// The admin revokes the first honest app and admits it again, in turn.
     pub has_revocations: bool,
+    /// The first honest app replaces its writer key, and a thief uses the replaced ones.
+    pub has_delegations: bool,
 }
 
 /// How the honest apps use their writers.
@@ -153,6 +157,7 @@ impl Scenario {
             added_app_latency: random.choose_item(&[0, 0, 0, 75].map(Duration::from_millis)),
             writers: WriterScenario::draw(&Random::new(random.draw_seed())),
             has_revocations: false,
+            has_delegations: false,
         }
     }
 

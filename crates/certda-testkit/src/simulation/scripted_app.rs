@@ -7,9 +7,9 @@ use bytes::Bytes;
 use certda_client::Client;
 use certda_core::{
     AppGrant, BlobProposal, Certificate, Credential, Ed25519SecretKey, Fragment, Intent,
-    IntentKind, Mark, Principal, Proposal, ProposalBody, Request, Response, RoundPromise,
-    StateHeader, StateProposal, StateRoot, Subject, Timestamp, ValidatorIndex, VoteAggregator,
-    VoteMessage, WriterRound,
+    IntentKind, Mark, Proposal, ProposalBody, Request, Response, RoundPromise, StateHeader,
+    StateProposal, StateRoot, Subject, Timestamp, ValidatorIndex, VoteAggregator, VoteMessage,
+    WriterKey, WriterRound,
 };
 use certda_net::CallError;
 use futures::future::join_all;
@@ -31,7 +31,13 @@ pub(super) struct ScriptedApp {
     pub process: Arc<Process>,
     pub grant: AppGrant,
     pub client: Client,
+    /// The app's own.
+    #[cfg_attr(
+        not(test),
+        expect(dead_code, reason = "only tests sign grants and delegations")
+    )]
     pub key: Ed25519SecretKey,
+    pub signer: WriterKey,
 }
 
 /// Runs `run_attack` until the faults end. An attack may block its app's chain, so each has a new app.
@@ -52,19 +58,27 @@ pub(super) async fn repeat_attack<F: Future<Output = ()>>(
 }
 
 impl ScriptedApp {
-    pub fn new(world: &Arc<World>, host: Host, (key, grant): (Ed25519SecretKey, AppGrant)) -> Self {
+    pub fn new(world: &Arc<World>, host: Host, identity: (Ed25519SecretKey, AppGrant)) -> Self {
+        let signer = identity.0.clone().into();
+        Self::with_signer(world, host, identity, signer)
+    }
+
+    pub fn with_signer(
+        world: &Arc<World>,
+        host: Host,
+        (key, grant): (Ed25519SecretKey, AppGrant),
+        signer: WriterKey,
+    ) -> Self {
         let process = Process::start(world, host);
         let client = world.create_client(&process, None);
-        client.transport.add_credential(Credential {
-            principal: Principal::App(grant.clone()),
-            key: key.clone(),
-        });
+        (client.transport).add_credential(Credential::from_writer_key(&signer, grant.clone()));
         Self {
             world: world.clone(),
             process,
             grant,
             client,
             key,
+            signer,
         }
     }
 
@@ -136,14 +150,15 @@ impl ScriptedApp {
         is_replacement: bool,
     ) -> ProposalBody {
         let (network_id, header) = (self.world.network.id(), draft.header);
-        let state = StateProposal::sign(&self.key, network_id, header, timestamp, is_replacement);
+        let state =
+            StateProposal::sign(&self.signer, network_id, header, timestamp, is_replacement);
         self.world.ledger.lock().add_header(draft.header);
         self.record_signature(ProposalBody::State(state))
     }
 
     pub fn sign_blob(&self, draft: &Draft, timestamp: Timestamp) -> ProposalBody {
         let (network_id, blob_id) = (self.world.network.id(), draft.header.blob_id);
-        let blob = BlobProposal::sign(&self.key, network_id, blob_id, timestamp);
+        let blob = BlobProposal::sign(&self.signer, network_id, blob_id, timestamp);
         self.record_signature(ProposalBody::Blob(blob))
     }
 
@@ -222,7 +237,7 @@ impl ScriptedApp {
 
     pub fn sign_round(&self, number: u64) -> WriterRound {
         WriterRound::sign(
-            &self.key,
+            &self.signer,
             self.world.network.id(),
             number,
             Default::default(),
@@ -231,7 +246,13 @@ impl ScriptedApp {
 
     pub fn sign_mark(&self, round_number: u64, next_sequence: u64, replacement_end: u64) -> Mark {
         let (network_id, round) = (self.world.network.id(), self.sign_round(round_number));
-        Mark::sign(&self.key, network_id, round, next_sequence, replacement_end)
+        Mark::sign(
+            &self.signer,
+            network_id,
+            round,
+            next_sequence,
+            replacement_end,
+        )
     }
 
     /// Returns how many of `targets` accepted it.
@@ -267,7 +288,7 @@ impl ScriptedApp {
             is_replacement: true,
         };
         let (network_id, round) = (self.world.network.id(), self.sign_round(round_number));
-        let intent = Intent::sign(&self.key, network_id, round, draft.header, kind);
+        let intent = Intent::sign(&self.signer, network_id, round, draft.header, kind);
         let request = Request::ConfirmIntent(Box::new(intent));
         self.call_targets(targets, |_| request.clone()).await;
     }

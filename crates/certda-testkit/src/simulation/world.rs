@@ -7,7 +7,9 @@ use super::ledger::Ledger;
 use super::process::{Host, Process};
 use super::proposals::Proposals;
 use super::random::Random;
-use super::scenario::{FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, Scenario};
+use super::scenario::{
+    FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, Scenario,
+};
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
 use certda_client::Client;
@@ -69,6 +71,8 @@ impl World {
             scenario.lengthen_outages();
         }
         scenario.has_revocations = seed % FIRST_LONG_OUTAGE_SEED >= FIRST_REVOCATION_SEED;
+        scenario.has_delegations = (FIRST_DELEGATION_SEED..FIRST_REVOCATION_SEED)
+            .contains(&(seed % FIRST_LONG_OUTAGE_SEED));
         Self::from_scenario(scenario, random)
     }
 

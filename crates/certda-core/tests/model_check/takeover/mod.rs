@@ -15,6 +15,7 @@
 #[expect(dead_code, reason = "the model has no calls")]
 #[path = "../../../../certda-client/src/writer/chain.rs"]
 mod chain;
+mod delegations;
 mod faults;
 mod late_promise;
 mod limits;
@@ -88,6 +89,8 @@ enum Mutation {
     ReplacementRange,
     /// An upgraded network counts as a new one.
     UpgradeTime,
+    /// The thief of a replaced key does not wait for the next key's mark.
+    EarlyThief,
 }
 
 #[derive(Clone, Copy)]
@@ -101,6 +104,8 @@ struct Scenario {
     /// The different blocks for each sequence.
     content_count: u8,
     writer_count: usize,
+    /// The writers from this one on have a writer key.
+    first_delegated_index: Option<u8>,
     wipe_count: u8,
     restart_count: u8,
     /// How often the blobs of uncertified headers expire.
@@ -205,6 +210,7 @@ impl Takeovers {
             messages.extend(requests.map(|request| request.message));
         }
         messages.extend(state.list_certified().map(Message::Certificate));
+        messages.extend(self.list_stolen_messages(state));
         messages.sort_unstable();
         messages.dedup();
         messages

@@ -83,7 +83,8 @@ impl Takeovers {
     /// Returns the new block's header once it is certified.
     fn post_block(&mut self, mut nodes: Vec<Node>, app: App) -> Option<Path> {
         let mut posted = None;
-        for round in ROUNDS {
+        let key_offset = self.scenario.get_last_key_offset();
+        for round in ROUNDS.map(|number| key_offset + number) {
             let reports = Vec::from_iter(nodes.iter().map(|node| node.state));
             for node in &mut nodes {
                 node.state = self.table.apply_input(node.state, Input::Round(round))?;

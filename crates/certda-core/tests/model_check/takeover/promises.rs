@@ -23,7 +23,8 @@ struct Decisions {
     head: Option<Path>,
     /// Each with the sets of absent validators that prove its blob lost.
     successors: Vec<(Successor, Vec<IndexSet>)>,
-    replacement_ends: [u64; 2],
+    /// For each key, without and with a lost header.
+    replacement_ends: [[u64; 2]; 2],
     /// It matters only after a late promise.
     promise_count: Option<usize>,
 }
@@ -86,8 +87,12 @@ impl PromiseTable {
             head: head.map(Path::from_header),
             successors,
             promise_count: (self.scenario.has_late_promises).then(|| promises.promise_count()),
-            replacement_ends: [false, true]
-                .map(|is_lost| promises.compute_replacement_end(&create_round(0), 0, is_lost)),
+            replacement_ends: [0, self.scenario.get_last_key_offset()]
+                .map(create_round)
+                .map(|round| {
+                    [false, true]
+                        .map(|is_lost| promises.compute_replacement_end(&round, 0, is_lost))
+                }),
         }
     }
 
@@ -184,7 +189,8 @@ impl Takeovers {
         steps: &mut Steps,
     ) {
         let writer_index = state.writers.len();
-        let round = FIRST_ROUND + u8::try_from(writer_index).expect("the writers are few");
+        let round =
+            (self.scenario).get_round(u8::try_from(writer_index).expect("the writers are few"));
         let (mut next, mut reports) = (state.clone(), Vec::new());
         for index in list_indexes(promisers) {
             let id = &mut next.nodes[index].state;

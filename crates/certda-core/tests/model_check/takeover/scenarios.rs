@@ -14,6 +14,7 @@ pub const FOUR: Scenario = Scenario {
     chain_length: 1,
     content_count: 2,
     writer_count: 2,
+    first_delegated_index: None,
     wipe_count: 0,
     restart_count: 0,
     expiry_count: 0,

@@ -3,6 +3,7 @@
 use super::state::{IndexSet, LETTERS, get_blob_bit, list_index_sets, list_indexes};
 use super::writer::{Request, Writer, get_answer_bit};
 use super::*;
+use crate::fixtures::create_round;
 use certda_core::{Lock, LockKind};
 
 impl Takeovers {
@@ -301,7 +302,7 @@ impl Takeovers {
             let writer = self.writers.get_writer(state.writers[writer_index]);
             let can_answer = |node: &Node| {
                 let round = self.table.get_state(node.state).intents.round.as_ref();
-                round.is_none_or(|round| round.number <= writer.round.into())
+                round.is_none_or(|round| *round <= create_round(writer.round))
             };
             let open_bits: u16 = (writer.requests.iter())
                 .filter(|own| is_active && own.required_count.is_some())

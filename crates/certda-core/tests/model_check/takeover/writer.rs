@@ -5,7 +5,7 @@ use super::chain::{Chain, Event, Step};
 use super::promises::View;
 use super::state::{IndexSet, SEQUENCE_COUNT, list_indexes};
 use super::*;
-use crate::fixtures::{create_certificate, create_header, create_round};
+use crate::fixtures::{KEY_STEP, create_certificate, create_header, create_round};
 use certda_core::{AppId, Subject, Timestamp, ValidatorIndex, Verified};
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -272,7 +272,7 @@ impl Writer {
                     timestamp: if scenario.has_replacements() {
                         self.round
                     } else {
-                        FIRST_ROUND
+                        self.round / KEY_STEP * KEY_STEP + FIRST_ROUND
                     },
                     is_replacement: is_replacement && mutation != Some(Mutation::ReplacementRange),
                 };

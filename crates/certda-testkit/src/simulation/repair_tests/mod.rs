@@ -9,6 +9,7 @@ mod completion_limits;
 mod completion_load;
 mod completion_timestamps;
 mod debt_checks;
+mod delegations;
 mod dishonest_intents;
 mod encoding_reports;
 mod expired_ranges;

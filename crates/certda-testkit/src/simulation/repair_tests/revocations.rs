@@ -14,9 +14,10 @@ use certda_core::{
 use certda_net::CallError;
 
 const LIAR: ValidatorIndex = ValidatorIndex(3);
-const HONEST: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
+pub(super) const HONEST: [ValidatorIndex; 3] =
+    [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 
-async fn start_small_network(retention: Option<Duration>) -> Arc<World> {
+pub(super) async fn start_small_network(retention: Option<Duration>) -> Arc<World> {
     start_custom_network(4, &[(LIAR.0, ValidatorBehavior::Honest)], retention).await
 }
 
@@ -25,11 +26,11 @@ async fn publish_to(world: &Arc<World>, grant: AppGrant, targets: &[ValidatorInd
     assert!(publish_grant(&process, world, grant, targets).await);
 }
 
-async fn revoke_app(world: &Arc<World>, app_id: AppId) {
+pub(super) async fn revoke_app(world: &Arc<World>, app_id: AppId) {
     publish_to(world, sign_grant(world, app_id, 1, Quota::ZERO), &HONEST).await;
 }
 
-async fn admit_again(world: &Arc<World>, app_id: AppId) {
+pub(super) async fn admit_again(world: &Arc<World>, app_id: AppId) {
     publish_to(
         world,
         sign_grant(world, app_id, 2, Quota::default()),
@@ -43,7 +44,7 @@ fn create_claim(timestamp: Option<Timestamp>) -> Response {
 }
 
 /// The liar claims everything, and reports the locks of `proposals` without the revocation.
-async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalBody]) {
+pub(super) async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalBody]) {
     let create_lock = |body: &&ProposalBody| match body {
         ProposalBody::State(proposal) => Lock {
             proposal: proposal.clone(),
@@ -76,7 +77,7 @@ async fn script_accomplice(app: &ScriptedApp, proposals: &[&ProposalBody]) {
 }
 
 /// The liar neither claims nor votes.
-async fn script_silence(world: &Arc<World>) {
+pub(super) async fn script_silence(world: &Arc<World>) {
     script_responses(world, LIAR, |request| match request {
         Request::GetClaim { .. } => Some(create_claim(None)),
         Request::Complete(_) => Some(Response::Refused(Refusal::Overloaded)),
@@ -85,34 +86,42 @@ async fn script_silence(world: &Arc<World>) {
     sleep(Duration::from_secs(3)).await;
 }
 
-async fn certify_blob(app: &ScriptedApp, draft: &Draft) {
+pub(super) async fn certify_blob(app: &ScriptedApp, draft: &Draft) {
     let certificate = app.propose_blob(draft, &HONEST).await.unwrap();
     app.submit_certificate(&certificate, &HONEST).await;
 }
 
-async fn certify_state(app: &ScriptedApp, draft: &Draft, voters: &[ValidatorIndex]) -> Certificate {
+pub(super) async fn certify_state(
+    app: &ScriptedApp,
+    draft: &Draft,
+    voters: &[ValidatorIndex],
+) -> Certificate {
     let body = app.sign_header(draft, app.world.read_true_time());
     app.propose_body(&body, draft, voters).await.unwrap()
 }
 
 /// How many honest validators answer the liar's completion of `body`, which is at least 3 s old.
-async fn count_completion_votes(app: &ScriptedApp, body: &ProposalBody, draft: &Draft) -> usize {
+pub(super) async fn count_completion_votes(
+    app: &ScriptedApp,
+    body: &ProposalBody,
+    draft: &Draft,
+) -> usize {
     let (liar, now) = (connect_liar(&app.world), app.world.read_true_time());
     let send = |voter| send_completion(&liar, app, (body, draft), now, voter);
     let votes = join_all(HONEST.map(send)).await;
     votes.into_iter().filter(|has_voted| *has_voted).count()
 }
 
-fn read_overdue_time(world: &World) -> Timestamp {
+pub(super) fn read_overdue_time(world: &World) -> Timestamp {
     world.read_true_time() - Duration::from_secs(3)
 }
 
-async fn find_target_lock(world: &World, header: &StateHeader) -> Option<LockKind> {
+pub(super) async fn find_target_lock(world: &World, header: &StateHeader) -> Option<LockKind> {
     let state = query_app_state(world, TARGET, header.app_id).await?;
     Some(state.locks.find_lock(header)?.kind)
 }
 
-async fn wait_for_head(world: &World, header: &StateHeader) {
+pub(super) async fn wait_for_head(world: &World, header: &StateHeader) {
     wait_for_success(60, async || {
         let states = list_app_states(world, header.app_id).await;
         let heads = Vec::from_iter(states.iter().map(AppState::head_header));
@@ -347,7 +356,7 @@ async fn a_restart_keeps_no_lock_that_a_liar_offers() {
 }
 
 /// Wipes `TARGET`, and returns once it votes with an adopted lock on `header`.
-async fn recover_with_lock(world: &Arc<World>, header: &StateHeader) {
+pub(super) async fn recover_with_lock(world: &Arc<World>, header: &StateHeader) {
     wipe_target(world);
     wait_for_success(15, async || {
         let request = Request::ListApps { after: None };
