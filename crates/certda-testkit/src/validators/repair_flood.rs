@@ -1,7 +1,7 @@
 //! Makes its peers decode: claims to need every fragment, and requests repairs without a pause.
 
 use super::{ByzantineValidator, Exchange, ValidatorBehavior};
-use certda_core::{BlobId, FragmentIndex, List, Request, Response, ValidatorIndex};
+use certda_core::{BlobId, List, Request, Response, ValidatorIndex};
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,15 +33,10 @@ pub(super) async fn flood_peers(adversary: Arc<ByzantineValidator>) {
 }
 
 async fn flood_peer(adversary: &ByzantineValidator, peer: ValidatorIndex) {
-    let codec = adversary.client.network.codec();
-    let is_assigned = |blob_id: &BlobId| codec.locate_fragment(*blob_id, FragmentIndex(0)) == peer;
-    // Every second request has only blobs that an honest validator would ask this peer for.
-    for is_plausible in [false, true].into_iter().cycle() {
+    loop {
         let mut blob_ids: Vec<_> = adversary.recent_blob_ids.lock().iter().copied().collect();
-        blob_ids.retain(|blob_id| !is_plausible || is_assigned(blob_id));
         blob_ids.truncate(MAX_REQUESTED_COUNT);
-        let mut invented_ids = std::iter::repeat_with(|| BlobId(adversary.generate_seed()));
-        let invented_id = invented_ids.find(|blob_id| !is_plausible || is_assigned(blob_id));
+        let invented_id = [BlobId(adversary.generate_seed())];
         blob_ids.splice(blob_ids.len().min(1)..blob_ids.len().min(1), invented_id);
         let request = Request::RepairBlobs {
             blob_ids: List(blob_ids),

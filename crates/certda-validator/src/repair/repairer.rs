@@ -5,7 +5,6 @@
 
 use super::deliveries::{Deliveries, Delivery};
 use super::read_timeouts::ReadTimeouts;
-use super::repairer_selection::list_candidates;
 use super::requester::MAX_BATCHES_PER_REPAIRER;
 use super::share::{RepairShare, compute_fragment_cost};
 use crate::config::Limits;
@@ -102,7 +101,6 @@ impl Validator {
         mut blob_ids: Vec<BlobId>,
     ) -> Result<Response, Refusal> {
         blob_ids.truncate(MAX_BATCH_LENGTH);
-        self.check_candidacy(requester, &blob_ids)?;
         let _requester_permit = self.admit_requester(requester)?;
         let deliveries = &self.repair.repairer.deliveries;
         deliveries.wait_for_pending(requester, &blob_ids).await;
@@ -117,26 +115,6 @@ impl Validator {
         let attempted = (blob_ids.iter()).take_while(|blob_id| Some(**blob_id) != first_remaining);
         Ok(Response::Repaired {
             attempted_count: u16::try_from(attempted.count()).unwrap_or(u16::MAX),
-        })
-    }
-
-    /// Keeps a peer from having one blob decoded by every validator.
-    fn check_candidacy(
-        &self,
-        requester: ValidatorIndex,
-        blob_ids: &[BlobId],
-    ) -> Result<(), Refusal> {
-        let is_foreign = |blob_id: &&BlobId| {
-            requester != self.index
-                && !list_candidates(&self.network, **blob_id).contains(&self.index)
-        };
-        blob_ids.iter().find(is_foreign).map_or(Ok(()), |blob_id| {
-            Err(Refusal::MalformedRequest {
-                cause: format!(
-                    "validator {} is not a repairer of blob {blob_id}",
-                    self.index
-                ),
-            })
         })
     }
 

@@ -1,9 +1,10 @@
 //! Which validator is asked to repair a blob.
 //!
-//! The candidates depend on the blob id alone, so validators that lack the same blob ask the same
-//! repairer, which decodes it once, and the decoding is spread over all validators.
+//! The candidates depend on the blob's timestamp alone, so validators that lack the same blob ask the
+//! same repairer, which decodes it once. The blobs of a batch were then written at about the same time,
+//! and each holder reads their fragments from one part of its log.
 
-use certda_core::{BlobId, FragmentIndex, Network, Thresholds, ValidatorIndex, hash_with_domain};
+use certda_core::{Thresholds, Timestamp, ValidatorIndex, hash_with_domain};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -16,19 +17,25 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(60);
 const STALL_FACTOR: u32 = 5;
 const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
-/// The validators that may be asked for `blob_id`, the preferred one first.
+/// The blobs of this much time share their repairers. At the nominal load they fill about one batch.
+const TIME_SLOT_MS: u64 = 64;
+
+/// The validators that are asked for a blob which is kept from `timestamp`, the preferred one first.
 ///
-/// That is the holder of fragment 0. The blobs of its batches then have their systematic fragments
-/// on the same `k` validators, so a batch takes `k` requests instead of nearly `n`.
-pub(super) fn list_candidates(network: &Network, blob_id: BlobId) -> Vec<ValidatorIndex> {
-    let validator_count = network.thresholds().validator_count();
-    let mut candidates = vec![network.codec().locate_fragment(blob_id, FragmentIndex(0))];
-    for bytes in hash_with_domain("certda/v1/repairer", &blob_id)
-        .as_chunks()
-        .0
-    {
-        let index = usize::from(u16::from_le_bytes(*bytes)) % validator_count;
-        let candidate = ValidatorIndex(u16::try_from(index).unwrap_or(0));
+/// Consecutive time slots prefer consecutive validators, which balances even a short history. Each
+/// round of `n` slots starts at another one, so that periodic writes do not select a few.
+pub(super) fn list_candidates(thresholds: Thresholds, timestamp: Timestamp) -> Vec<ValidatorIndex> {
+    let (validator_count, slot) = (
+        thresholds.validator_count() as u64,
+        timestamp.0 / TIME_SLOT_MS,
+    );
+    let [byte_0, byte_1, ..] = hash_with_domain("certda/repairer-round", &(slot / validator_count));
+    let preferred = slot + u64::from(u16::from_le_bytes([byte_0, byte_1]));
+    let hash = hash_with_domain("certda/repairers", &slot);
+    let others = (hash.as_chunks().0.iter()).map(|bytes| u64::from(u16::from_le_bytes(*bytes)));
+    let mut candidates = Vec::new();
+    for draw in [preferred].into_iter().chain(others) {
+        let candidate = ValidatorIndex(u16::try_from(draw % validator_count).unwrap_or(0));
         if !candidates.contains(&candidate) {
             candidates.push(candidate);
         }
@@ -115,39 +122,34 @@ impl RepairerSelection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use certda_core::{Ed25519SecretKey, Parameters, ValidatorKeys};
 
-    fn create_network(validator_count: u8) -> Network {
-        let validators = (0..validator_count).map(|index| {
-            ValidatorKeys::from_seed([index; 32]).to_info(format!("validator-{index}.invalid:1"))
-        });
-        let admin_key = Ed25519SecretKey::from_seed([255; 32]).public_key();
-        Network::new(admin_key, Parameters::default(), validators.collect()).unwrap()
-    }
-
-    fn list_blob_ids() -> impl Iterator<Item = BlobId> {
-        (0..2000_u32).map(|index| BlobId(hash_with_domain("test", &index)))
+    /// One blob a second, as from apps that all write at the same moment.
+    fn list_timestamps() -> impl Iterator<Item = Timestamp> {
+        (0..2000).map(|second| Timestamp(1000 * second))
     }
 
     #[test]
-    fn the_preferred_repairer_holds_fragment_zero() {
-        let network = create_network(10);
-        for blob_id in list_blob_ids() {
-            let repairer = list_candidates(&network, blob_id)[0];
-            assert_eq!(network.codec().assign_fragment(blob_id, repairer).0, 0);
-        }
+    fn a_round_of_time_slots_prefers_every_validator_once() {
+        let thresholds = Thresholds::new(10).unwrap();
+        let timestamps = (30 * TIME_SLOT_MS..40 * TIME_SLOT_MS).map(Timestamp);
+        let mut preferred =
+            Vec::from_iter(timestamps.map(|timestamp| list_candidates(thresholds, timestamp)[0]));
+        preferred.dedup();
+        preferred.sort();
+        assert_eq!(preferred, Vec::from_iter(thresholds.validator_indexes()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn spreads_blobs_and_avoids_a_failed_repairer_until_its_suspension_ends() {
-        let network = create_network(10);
+        let thresholds = Thresholds::new(10).unwrap();
         let select_for_many_blobs = |selection: &RepairerSelection, failure_count| -> Vec<_> {
-            let candidates = list_blob_ids().map(|blob_id| list_candidates(&network, blob_id));
+            let candidates =
+                list_timestamps().map(|timestamp| list_candidates(thresholds, timestamp));
             candidates
                 .map(|candidates| selection.order_candidates(candidates, failure_count)[0])
                 .collect()
         };
-        let mut selection = RepairerSelection::new(network.thresholds(), ValidatorIndex(0));
+        let mut selection = RepairerSelection::new(thresholds, ValidatorIndex(0));
         let before = select_for_many_blobs(&selection, 0);
         for index in 1..10 {
             let count = before.iter().filter(|repairer| repairer.0 == index).count();

@@ -9,13 +9,13 @@ use super::repairer_selection::{RepairerSelection, list_candidates};
 use super::window::Window;
 use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{BlobId, List, Refusal, Request, Response, ValidatorIndex};
+use certda_core::{BlobId, List, Refusal, Request, Response, Timestamp, ValidatorIndex};
 use certda_net::{CallError, JobClass};
 use certda_store::MissingBlob;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -55,22 +55,25 @@ struct Schedule {
     selection: RepairerSelection,
     window: Window,
     queues: BTreeMap<ValidatorIndex, RepairerQueue>,
-    /// Queued or requested.
-    scheduled: BTreeSet<BlobId>,
+    /// The queued or requested blobs, with the timestamps that select their repairers.
+    scheduled: BTreeMap<BlobId, Timestamp>,
     failures: BTreeMap<BlobId, Failure>,
     /// The expired entries that the current sweep has passed.
     expired_count: u64,
 }
 
 impl Schedule {
-    /// Takes the next batch from the longest queue whose repairer has capacity for one.
+    /// Takes the next batch from the longest queue whose repairer has capacity for one. A partial batch
+    /// waits for further blobs while its repairer has another.
     fn take_batch(&mut self) -> Option<(ValidatorIndex, Vec<BlobId>)> {
-        let open = (self.queues.iter_mut()).filter(|(_, queue)| {
-            queue.batch_count < MAX_BATCHES_PER_REPAIRER && !queue.blob_ids.is_empty()
+        let batch_length = self.window.get_batch_length();
+        let open = (self.queues.iter_mut()).filter(|(_, queue)| match queue.batch_count {
+            0 => !queue.blob_ids.is_empty(),
+            count => count < MAX_BATCHES_PER_REPAIRER && queue.blob_ids.len() >= batch_length,
         });
         let (repairer, queue) = open.max_by_key(|(_, queue)| queue.blob_ids.len())?;
         queue.batch_count += 1;
-        let length = queue.blob_ids.len().min(self.window.get_batch_length());
+        let length = queue.blob_ids.len().min(batch_length);
         Some((*repairer, queue.blob_ids.drain(..length).collect()))
     }
 
@@ -115,7 +118,7 @@ impl Validator {
             selection: RepairerSelection::new(thresholds, self.index),
             window: Window::new(MAX_BATCHES_PER_REPAIRER * thresholds.validator_count()),
             queues: BTreeMap::new(),
-            scheduled: BTreeSet::new(),
+            scheduled: BTreeMap::new(),
             failures: BTreeMap::new(),
             expired_count: 0,
         };
@@ -209,7 +212,7 @@ impl Validator {
         let now = Instant::now();
         candidates.retain(|(blob_id, timestamp)| {
             !recent.contains(timestamp)
-                && !schedule.scheduled.contains(blob_id)
+                && !schedule.scheduled.contains_key(blob_id)
                 && schedule
                     .failures
                     .get(blob_id)
@@ -220,7 +223,7 @@ impl Validator {
         for (blob_id, need) in blob_ids.iter().zip(self.find_needs(&blob_ids).await?) {
             match need {
                 Some(need) if need.is_renewal => renewals.push((*blob_id, need.timestamp)),
-                Some(_) => self.enqueue_blob(schedule, *blob_id),
+                Some(need) => self.enqueue_blob(schedule, *blob_id, need.timestamp),
                 None => {}
             }
         }
@@ -229,12 +232,12 @@ impl Validator {
     }
 
     /// If the queues of all its repairers are full, the blob is left to the next sweep.
-    fn enqueue_blob(&self, schedule: &mut Schedule, blob_id: BlobId) {
+    fn enqueue_blob(&self, schedule: &mut Schedule, blob_id: BlobId, timestamp: Timestamp) {
         let failure = schedule.failures.get(&blob_id);
         let (repairers, max_length) = if self.limits.plain_repair {
             (vec![self.index], PAGE_LENGTH)
         } else {
-            let mut candidates = list_candidates(&self.network, blob_id);
+            let mut candidates = list_candidates(self.network.thresholds(), timestamp);
             candidates.retain(|candidate| {
                 (schedule.queues.get(candidate)).is_none_or(|queue| queue.stalled_count == 0)
             });
@@ -250,9 +253,8 @@ impl Validator {
         for repairer in repairers {
             let queue = schedule.queues.entry(repairer).or_default();
             if queue.blob_ids.len() < max_length {
-                queue
-                    .blob_ids
-                    .extend(schedule.scheduled.insert(blob_id).then_some(blob_id));
+                let is_new = schedule.scheduled.insert(blob_id, timestamp).is_none();
+                queue.blob_ids.extend(is_new.then_some(blob_id));
                 return;
             }
         }
@@ -371,10 +373,11 @@ impl Validator {
             reassigned.extend(queue.blob_ids.drain(..));
         }
         for blob_id in reassigned {
-            schedule.scheduled.remove(&blob_id);
             // This validator is the last resort, so what it fails at waits for the next sweep.
-            if is_success || repairer != self.index {
-                self.enqueue_blob(schedule, blob_id);
+            if let Some(timestamp) = schedule.scheduled.remove(&blob_id)
+                && (is_success || repairer != self.index)
+            {
+                self.enqueue_blob(schedule, blob_id, timestamp);
             }
         }
         for (blob_id, is_restored) in attempted.iter().zip(outcomes) {
