@@ -1,6 +1,5 @@
 //! The Merkle tree over a blob's fragments. BLAKE3 keys separate leaves from inner nodes.
 
-use super::narrow_to_u16;
 use crate::{FragmentIndex, MerkleHash};
 use blake3::hazmat::{self, HasherExt};
 use std::ops::Range;
@@ -148,74 +147,5 @@ impl MerkleTree {
         (0..compute_depth(width))
             .map(|level| self.nodes[(position >> level) ^ 1])
             .collect()
-    }
-}
-
-/// The nodes of a [`MerkleTree`] that some of its paths reveal.
-pub(super) struct PartialTree {
-    /// Laid out like [`MerkleTree::nodes`].
-    nodes: Vec<Option<MerkleHash>>,
-}
-
-impl PartialTree {
-    pub(super) fn new(leaf_count: usize) -> Self {
-        let width = leaf_count.next_power_of_two();
-        let mut nodes = vec![None; 2 * width];
-        nodes[width + leaf_count..].fill(Some(MerkleHash::ZERO));
-        Self { nodes }
-    }
-
-    fn locate_leaf(&self, index: FragmentIndex) -> usize {
-        self.nodes.len() / 2 + index.to_usize()
-    }
-
-    /// The positions of the nodes in the path of leaf `index`, from the leaf up.
-    fn locate_path(&self, index: FragmentIndex) -> impl Iterator<Item = usize> + use<> {
-        let position = self.locate_leaf(index);
-        (0..position.ilog2()).map(move |level| (position >> level) ^ 1)
-    }
-
-    pub(super) fn insert_leaf(&mut self, index: FragmentIndex, leaf: MerkleHash) {
-        let position = self.locate_leaf(index);
-        self.nodes[position] = Some(leaf);
-    }
-
-    pub(super) fn insert_path(
-        &mut self,
-        index: FragmentIndex,
-        leaf: MerkleHash,
-        path: &[MerkleHash],
-    ) {
-        self.insert_leaf(index, leaf);
-        for (position, sibling) in self.locate_path(index).zip(path) {
-            self.nodes[position] = Some(*sibling);
-        }
-    }
-
-    /// `index`, and the leaves without which its path cannot be computed.
-    pub(super) fn list_required_leaves(&self, index: FragmentIndex) -> Vec<FragmentIndex> {
-        let (mut leaves, mut positions) = (vec![index], Vec::from_iter(self.locate_path(index)));
-        while let Some(position) = positions.pop() {
-            match position.checked_sub(self.nodes.len() / 2) {
-                _ if self.nodes[position].is_some() => {}
-                Some(leaf_index) => leaves.push(FragmentIndex(narrow_to_u16(leaf_index))),
-                None => positions.extend([2 * position, 2 * position + 1]),
-            }
-        }
-        leaves
-    }
-
-    pub(super) fn compute_path(&self, index: FragmentIndex) -> Option<Vec<MerkleHash>> {
-        let positions = self.locate_path(index);
-        positions
-            .map(|position| self.compute_node(position))
-            .collect()
-    }
-
-    fn compute_node(&self, position: usize) -> Option<MerkleHash> {
-        self.nodes.get(position)?.or_else(|| {
-            let left = self.compute_node(2 * position)?;
-            Some(hash_node(left, self.compute_node(2 * position + 1)?))
-        })
     }
 }

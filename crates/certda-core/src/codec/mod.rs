@@ -14,7 +14,6 @@ mod merkle;
 mod range;
 mod reconstruct;
 mod reed_solomon;
-mod restore;
 mod verify;
 
 pub use encode::EncodedBlob;

@@ -70,7 +70,7 @@ impl Codec {
     }
 
     /// Returns exactly `k` fragments of one blob of this codec, in strictly ascending index order.
-    pub(super) fn select_fragments(
+    fn select_fragments(
         &self,
         mut fragments: Vec<VerifiedFragment>,
     ) -> Result<Vec<VerifiedFragment>, CodecError> {

@@ -23,8 +23,6 @@ pub(super) const BLOCK_BYTES: usize = SHARD_CHUNK_BYTES;
 /// The size of one coset of one stripe. A transform passes over it several times, so the two that
 /// are in use should stay in the L2 cache.
 const COSET_BYTES: usize = 256 << 10;
-/// The part of a sum that stays in the L1 cache while all its terms are added.
-const SUM_STRIPE_BYTES: usize = 16 << 10;
 
 /// The code for fragments of one length.
 pub(super) struct ReedSolomon {
@@ -123,7 +121,11 @@ impl ReedSolomon {
         output: &mut [u8],
     ) {
         let size = self.coset_size;
-        let known_points = self.list_known_points(fragments);
+        let known_points: Vec<usize> = fragments
+            .iter()
+            .map(|&(index, _)| self.convert_to_point(index))
+            .chain(self.data_count..size)
+            .collect();
         let compute_differences = |x: usize| known_points.iter().map(move |point| point ^ x);
         let terms: Vec<Term> = (known_points.iter().zip(fragments))
             .map(|(&point, &(_, data))| Term {
@@ -156,54 +158,6 @@ impl ReedSolomon {
                     .copy_from_slice(sum[point].as_flattened());
             }
         });
-    }
-
-    /// Returns the fragments with the indexes `targets`. `fragments` is as for `decode_data`.
-    ///
-    /// This evaluates the sum of `interpolate_points` term by term, which for a few targets is cheaper
-    /// than the transforms. Horner's rule over the ratios of the weights needs no copy of a term.
-    pub(super) fn interpolate_fragments(
-        &self,
-        fragments: &[(usize, &[u8])],
-        targets: impl Iterator<Item = usize>,
-    ) -> Vec<Bytes> {
-        let known_points = self.list_known_points(fragments);
-        let compute_log_vanishing =
-            |x: usize| compute_log_product(known_points.iter().map(|point| point ^ x));
-        let log_derivatives = Vec::from_iter(
-            (known_points[..fragments.len()].iter()).map(|point| compute_log_vanishing(*point)),
-        );
-        let interpolate = |target: usize| {
-            if let Some((_, data)) = fragments.iter().find(|(index, _)| *index == target) {
-                return Bytes::copy_from_slice(data);
-            }
-            let x = self.convert_to_point(target);
-            let log_scale = compute_log_vanishing(x);
-            let weights = known_points.iter().zip(&log_derivatives);
-            let log_weights = weights.map(|(point, log_derivative)| {
-                let log_difference = compute_log_product([point ^ x].into_iter());
-                subtract_logs(subtract_logs(log_scale, *log_derivative), log_difference)
-            });
-            let log_weights = Vec::from_iter(log_weights.chain([0]));
-            let mut output = vec![0; self.fragment_length];
-            for (stripe_index, stripe) in output.chunks_mut(SUM_STRIPE_BYTES).enumerate() {
-                let (sum, _) = stripe.as_chunks_mut::<BLOCK_BYTES>();
-                for ((_, data), [weight, next]) in fragments.iter().zip(log_weights.array_windows())
-                {
-                    let (term, _) = data[stripe_index * SUM_STRIPE_BYTES..].as_chunks();
-                    utils::xor(sum, &term[..sum.len()]);
-                    self.engine.mul(sum, subtract_logs(*weight, *next));
-                }
-            }
-            output.into()
-        };
-        targets.map(interpolate).collect()
-    }
-
-    /// The points of `fragments`, and then those where every codeword is zero.
-    fn list_known_points(&self, fragments: &[(usize, &[u8])]) -> Vec<usize> {
-        let points = (fragments.iter()).map(|&(index, _)| self.convert_to_point(index));
-        points.chain(self.data_count..self.coset_size).collect()
     }
 
     /// Sets `rows` to the coefficients of one coset's part of the sum in `interpolate_points`.
@@ -264,9 +218,4 @@ fn compute_log_product(factors: impl Iterator<Item = usize>) -> GfElement {
     // The table maps zero to `GF_MODULUS`, which the reduction removes.
     let sum: u32 = factors.map(|factor| u32::from(logarithms[factor])).sum();
     GfElement::try_from(sum % u32::from(GF_MODULUS)).expect("a residue is below GF_MODULUS")
-}
-
-/// The logarithm of a quotient.
-fn subtract_logs(dividend: GfElement, divisor: GfElement) -> GfElement {
-    (dividend.checked_sub(divisor)).unwrap_or_else(|| GF_MODULUS - (divisor - dividend))
 }

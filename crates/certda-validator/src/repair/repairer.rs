@@ -9,8 +9,12 @@ use super::requester::MAX_BATCHES_PER_REPAIRER;
 use super::share::{RepairShare, compute_fragment_cost};
 use crate::config::Limits;
 use crate::validator::Validator;
+use bytes::Bytes;
 use certda_client::{FetchOutcome, HolderPreference};
-use certda_core::{BlobId, Refusal, Response, ValidatorIndex};
+use certda_core::{
+    BlobId, Codec, Fragment, InvalidEncodingProof, Reconstruction, Refusal, Response,
+    ValidatorIndex, Verified, VerifiedFragment,
+};
 use certda_net::{JobClass, sleep_unless_zero};
 use certda_store::BlobStatus;
 use futures::future::join_all;
@@ -94,6 +98,33 @@ impl Repairer {
     }
 }
 
+/// For each recipient, its fragment of each valid blob.
+type FragmentLists = Vec<Vec<(BlobId, Fragment)>>;
+
+/// Also returns the proofs of the invalid encodings among `blobs`.
+fn decode_for_recipients(
+    codec: Codec,
+    blobs: Vec<Vec<VerifiedFragment>>,
+    recipients: &[ValidatorIndex],
+) -> (FragmentLists, Vec<Verified<InvalidEncodingProof>>) {
+    let (mut lists, mut proofs) = (vec![Vec::new(); recipients.len()], Vec::new());
+    for fragments in blobs {
+        match codec.reconstruct_blob(fragments) {
+            Ok(Reconstruction::Valid(blob)) => {
+                for (list, recipient) in lists.iter_mut().zip(recipients) {
+                    let mut fragment = blob.get_fragment(*recipient);
+                    // Copied, because a slice would keep the whole encoding in memory.
+                    fragment.data = Bytes::copy_from_slice(&fragment.data);
+                    list.push((blob.blob_id(), fragment));
+                }
+            }
+            Ok(Reconstruction::Invalid(proof)) => proofs.push(proof),
+            Err(error) => tracing::debug!(%error, "cannot decode a blob"),
+        }
+    }
+    (lists, proofs)
+}
+
 impl Validator {
     pub(crate) async fn repair_blobs(
         self: &Arc<Self>,
@@ -173,17 +204,6 @@ impl Validator {
             .map_err(|_| Refusal::Overloaded)
     }
 
-    /// Starts with every third validator from a random one on. That is about `k` of them, and so evenly
-    /// spread that their Merkle paths reveal nearly all of any other fragment's.
-    fn order_holders(&self) -> Vec<ValidatorIndex> {
-        let validator_count = self.network.thresholds().validator_count();
-        let mut holders = self.shuffle_peers();
-        holders.push(self.index);
-        let offset = validator_count - holders[0].to_usize();
-        holders.sort_by_key(|holder| (holder.to_usize() + offset) % validator_count % 3);
-        holders
-    }
-
     /// Handles a prefix of `blob_ids`, and returns the first blob after it.
     async fn decode_and_send(
         self: &Arc<Self>,
@@ -219,7 +239,7 @@ impl Validator {
         let factor = timeouts.map_or(1, |timeouts| timeouts.lock().get_factor(&blob_ids));
         let started_at = Instant::now();
         let preference = HolderPreference {
-            preferred: &self.order_holders(),
+            preferred: &[vec![self.index], self.shuffle_peers()].concat(),
             deprioritized: &recovering,
         };
         let outcomes = (self.reader.clone().with_job_class(JobClass::Background))
@@ -231,7 +251,7 @@ impl Validator {
         self.metrics.decoded_batches.inc();
         let first_remaining = blob_ids.get(outcomes.len()).copied();
         let (mut blobs, mut proof_certificates, mut max_size) = (Vec::new(), Vec::new(), 0);
-        for (blob_id, outcome) in blob_ids.into_iter().zip(outcomes) {
+        for outcome in outcomes {
             let (mut share_bytes, mut cost) = (MIN_BLOB_COST_BYTES, MIN_BLOB_COST_BYTES);
             match outcome {
                 FetchOutcome::Fragments(fragments) => {
@@ -243,7 +263,7 @@ impl Validator {
                     cost =
                         fragment_count * compute_fragment_cost(codec.compute_fragment_length(size));
                     max_size = max_size.max(size);
-                    blobs.push((blob_id, fragments));
+                    blobs.push(fragments);
                 }
                 FetchOutcome::InvalidEncoding(certificate) => proof_certificates.push(certificate),
                 FetchOutcome::NotFound | FetchOutcome::Unavailable { .. } => {}
@@ -252,18 +272,7 @@ impl Validator {
             repairer.share.lock().charge_bytes(cost);
         }
         self.metrics.decoded_blobs.inc_by(blobs.len() as u64);
-        let decode = move || {
-            let (mut fragment_lists, mut proofs) = (vec![Vec::new(); recipients.len()], Vec::new());
-            for (blob_id, fragments) in blobs {
-                match codec.restore_fragments(fragments, &recipients) {
-                    Ok(Ok(fragments)) => (fragment_lists.iter_mut().zip(fragments))
-                        .for_each(|(list, fragment)| list.push((blob_id, fragment))),
-                    Ok(Err(proof)) => proofs.push(proof),
-                    Err(error) => tracing::debug!(%blob_id, %error, "cannot decode a blob"),
-                }
-            }
-            (fragment_lists, proofs)
-        };
+        let decode = move || decode_for_recipients(codec, blobs, &recipients);
         let (fragment_lists, proofs) = self.run_decoding_job(max_size, decode).await;
         for (delivery, fragments) in deliveries.into_iter().zip(fragment_lists) {
             self.environment.spawn(delivery.send_fragments(fragments));
