@@ -5,8 +5,9 @@
 
 use crate::{
     Certificate, CertificateKey, Epoch, EpochAnswers, InvalidEncodingProof, Network, StateHeader,
-    Subject, ValidatorIndex, Verified,
+    Subject, Timestamp, ValidatorIndex, Verified,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 
 impl Network {
     /// Whether `epoch` precedes the previous one.
@@ -32,7 +33,7 @@ impl AcceptedCertificate {
         }
     }
 
-    /// Only for a certificate that this node accepted before it stored it, and for a forced recovery.
+    /// Only for a certificate that this node accepted before it stored it, or has built from fresh votes.
     pub fn new_unchecked(certificate: Verified<Certificate>) -> Self {
         Self(certificate)
     }
@@ -50,6 +51,55 @@ impl std::ops::Deref for AcceptedCertificate {
     }
 }
 
+/// What a validator asks its peers about an old certificate. A peer that stores a certificate with the
+/// same subject and timestamp confirms each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CertificateClaim {
+    Stored(CertificateKey),
+    /// So does one that has `header` as its head, from `timestamp` or later. A lock confirms nothing.
+    Head {
+        header: StateHeader,
+        timestamp: Timestamp,
+    },
+    /// So does one whose last expired state reaches the sequence of `header`. That proves no header.
+    Expired {
+        header: StateHeader,
+        timestamp: Timestamp,
+    },
+}
+
+impl CertificateClaim {
+    pub fn for_inventory(certificate: &Certificate) -> Self {
+        Self::Stored(CertificateKey::from_certificate(certificate))
+    }
+
+    pub fn for_head(certificate: &Certificate) -> Self {
+        match (certificate.subject, certificate.timestamp) {
+            (Subject::State(header), timestamp) => Self::Head { header, timestamp },
+            _ => Self::for_inventory(certificate),
+        }
+    }
+
+    pub fn for_expiry(certificate: &Certificate) -> Self {
+        match (certificate.subject, certificate.timestamp) {
+            (Subject::State(header), timestamp) => Self::Expired { header, timestamp },
+            _ => Self::for_inventory(certificate),
+        }
+    }
+
+    pub fn get_key(&self) -> CertificateKey {
+        match *self {
+            Self::Stored(key) => key,
+            Self::Head { header, timestamp } | Self::Expired { header, timestamp } => {
+                CertificateKey {
+                    timestamp,
+                    subject_hash: Subject::State(header).compute_hash(),
+                }
+            }
+        }
+    }
+}
+
 /// An old certificate with a valid signature. One that an app has sent is never confirmed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OldCertificate(Verified<Certificate>);
@@ -58,6 +108,20 @@ impl OldCertificate {
     /// What to ask the validators about.
     pub fn certificate(&self) -> &Certificate {
         &self.0
+    }
+
+    /// H5 and H8 among validators: `f + 1` answers confirm a [`CertificateClaim`] about this certificate.
+    pub fn confirm_claim<T>(
+        &self,
+        answers: &EpochAnswers<T>,
+        is_confirmation: impl Fn(&T) -> bool,
+    ) -> Option<AcceptedCertificate> {
+        self.accept_if(answers.is_confirmed(is_confirmation))
+    }
+
+    /// Only for a forced recovery.
+    pub fn accept_unchecked(self) -> AcceptedCertificate {
+        AcceptedCertificate(self.0)
     }
 
     /// H5: `f + 1` answers have this header as their head. `get_head` must not return a lock.

@@ -27,6 +27,13 @@ pub struct Attestation {
     pub signature: Ed25519Signature,
 }
 
+impl Attestation {
+    /// A seat's attestations of different epochs may be from different operators, of which one may lie.
+    fn has_same_signer(&self, other: &Self) -> bool {
+        (self.voter, self.epoch) == (other.voter, other.epoch)
+    }
+}
+
 impl BorshSerialize for Attestation {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.epoch {
@@ -121,15 +128,18 @@ impl AttestedHeader {
     }
 }
 
-/// Removes the attestations of `voter`, and the headers that have no other.
-pub fn remove_attestations(headers: &mut Vec<AttestedHeader>, voter: ValidatorIndex) {
+/// Removes the attestations that satisfy `is_removed`, and the headers that have no other.
+pub fn remove_attestations(
+    headers: &mut Vec<AttestedHeader>,
+    is_removed: impl Fn(&Attestation) -> bool,
+) {
     headers.retain_mut(|attested| {
-        attested.attestations.retain(|held| held.voter != voter);
+        attested.attestations.retain(|held| !is_removed(held));
         !attested.attestations.is_empty()
     });
 }
 
-/// For each sequence above an app's head, the latest known attestation of each validator.
+/// For each sequence above an app's head, the latest known attestation of each validator in each epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AttestedHeaders(BTreeMap<u64, Vec<AttestedHeader>>);
 
@@ -144,7 +154,9 @@ impl AttestedHeaders {
     pub fn is_new_attestation(&self, sequence: u64, attestation: &Attestation) -> bool {
         (self.get_at_sequence(sequence).iter())
             .flat_map(|held| &held.attestations)
-            .all(|held| held.voter != attestation.voter || held.timestamp < attestation.timestamp)
+            .all(|held| {
+                !held.has_same_signer(attestation) || held.timestamp < attestation.timestamp
+            })
     }
 
     pub(crate) fn insert_header(&mut self, attested: &AttestedHeader) {
@@ -154,7 +166,7 @@ impl AttestedHeaders {
                 continue;
             }
             let headers = self.0.entry(sequence).or_default();
-            remove_attestations(headers, attestation.voter);
+            remove_attestations(headers, |held| held.has_same_signer(attestation));
             match (headers.iter_mut())
                 .find(|held| held.proposal.signed_header == proposal.signed_header)
             {

@@ -3,10 +3,10 @@
 use crate::encoding::deserialize_list;
 use crate::{
     AppGrant, AppId, AppState, AppSummariesPage, AppUsage, AttestedHeader, Authentication,
-    BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateKey,
-    CertifiedAmendment, Codec, Completion, Delegation, Draft, DraftId, Epoch, Fragment, Intent,
-    Intents, Mark, PreparedAmendment, Proposal, Refusal, RoundPromise, SignatureHint, StateHeader,
-    Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
+    BlobHeader, BlobId, BlobProposal, BootId, Bucket, BucketSummary, Certificate, CertificateClaim,
+    CertificateKey, CertifiedAmendment, Codec, Completion, Delegation, Draft, DraftId, Epoch,
+    Fragment, Intent, Intents, Mark, PreparedAmendment, Proposal, Refusal, RoundPromise,
+    SignatureHint, StateHeader, Subject, Timestamp, ValidatorStatus, Vote, WriterRound,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -199,6 +199,11 @@ pub enum Request {
     },
     /// `Done`. A writer measures the queue in front of the validator with it. Needs no authentication.
     Ping,
+    /// `Done` once the validator is in the amendment's epoch, or a later one. Needs no authentication,
+    /// and is answered in any epoch.
+    SubmitAmendment(Box<CertifiedAmendment>),
+    /// `Confirmations`, with an item for each claim. Needs a validator's authentication.
+    ConfirmCertificates { claims: List<CertificateClaim> },
 }
 
 impl Request {
@@ -259,6 +264,8 @@ pub enum Response {
         upgraded_at: Timestamp,
         /// That of the lock which `GetAmendmentLock` returns.
         lock_attempt: Option<Timestamp>,
+        /// The apps of `page` for which this answer does not count (H6).
+        suspended_app_ids: List<AppId>,
     },
     AppSummaries(AppSummariesPage),
     Amendments(List<CertifiedAmendment>),
@@ -266,6 +273,7 @@ pub enum Response {
         boot_id: BootId,
         lock: Option<Box<PreparedAmendment>>,
     },
+    Confirmations(List<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

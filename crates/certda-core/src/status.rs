@@ -69,6 +69,8 @@ pub struct ValidatorStatus {
     pub resident_bytes: u64,
     pub epoch: Epoch,
     pub agreement: AgreementStatus,
+    /// The apps for which it neither votes nor counts, since its recovery met an unconfirmed head.
+    pub suspended_app_count: u64,
 }
 
 /// A validator's part in the choice of the next amendment.

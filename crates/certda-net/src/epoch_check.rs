@@ -8,7 +8,7 @@ use certda_core::{Authentication, Epoch, Principal, Refusal, Request, SharedNetw
 pub fn is_bound_to_epoch(request: &Request) -> bool {
     !matches!(
         request,
-        Request::Authenticate(_) | Request::GetAmendments { .. }
+        Request::Authenticate(_) | Request::GetAmendments { .. } | Request::SubmitAmendment(_)
     )
 }
 
@@ -31,7 +31,7 @@ pub fn is_late_submission(request: &Request, request_epoch: u32, validator_epoch
 }
 
 /// The epoch as one connection of a server sees it.
-pub(crate) struct ConnectionEpoch {
+pub struct ConnectionEpoch {
     /// `None` for a server that stays in epoch 0.
     network: Option<SharedNetwork>,
     /// The epoch in which the first validator's `Authenticate` arrived.

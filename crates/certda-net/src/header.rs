@@ -27,7 +27,9 @@ pub fn classify_request(request: &Request) -> (RequestClass, Option<AppId>) {
     use RequestClass::{Control, FinishWrite, Peer, Read, StartWrite};
     match request {
         Request::Authenticate(authentication) => (Control, authentication.principal.get_app_id()),
-        Request::SubmitGrant(_) | Request::SubmitDelegation { .. } => (Control, None),
+        Request::SubmitGrant(_)
+        | Request::SubmitAmendment(_)
+        | Request::SubmitDelegation { .. } => (Control, None),
         Request::PromiseRound(round) => (Control, Some(round.app_id)),
         Request::AcceptMark { mark, .. } => (Control, Some(mark.round.app_id)),
         Request::Prepare { intent, .. } => (StartWrite, Some(intent.header.app_id)),

@@ -46,7 +46,9 @@ pub use connection_table::Eviction;
 pub use cpu_times::CpuTimes;
 pub use deferred_polling::wait_before_polling;
 pub use environment::*;
-pub use epoch_check::{check_request_epoch, is_bound_to_epoch, is_late_submission};
+pub use epoch_check::{
+    ConnectionEpoch, check_request_epoch, is_bound_to_epoch, is_late_submission,
+};
 pub use frame::*;
 pub use header::*;
 pub use link::compute_max_queue_bytes;

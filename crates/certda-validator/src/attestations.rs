@@ -6,7 +6,7 @@
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AttestedHeader, List, Record, Refusal, Request, Response, remove_attestations,
+    AppId, AttestedHeader, Epoch, List, Record, Refusal, Request, Response, remove_attestations,
 };
 use certda_net::JobClass;
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -24,6 +24,7 @@ impl Validator {
         sequence: u64,
     ) -> Result<Response, Refusal> {
         self.check_has_locks()?;
+        self.check_not_suspended(app_id)?;
         let (mut headers, own_vote, now) = {
             let apps = self.log.lock_apps();
             let state = apps.get_state(app_id);
@@ -34,8 +35,10 @@ impl Validator {
                 self.environment.now(),
             )
         };
+        remove_attestations(&mut headers, |held| self.network.is_old_epoch(held.epoch));
         if let Some(proposal) = own_vote {
-            remove_attestations(&mut headers, self.index);
+            let own_signer = (self.index, self.network.epoch());
+            remove_attestations(&mut headers, |held| (held.voter, held.epoch) == own_signer);
             headers.push(AttestedHeader::sign(
                 &self.get_keys().identity_key,
                 &self.network,
@@ -105,7 +108,9 @@ impl Validator {
         mut headers: Vec<AttestedHeader>,
     ) -> Result<(), PeerError> {
         let counts = headers.iter().map(|attested| attested.attestations.len());
-        if counts.sum::<usize>() > self.network.thresholds().validator_count() {
+        // Each seat has one of the current epoch, and one of the previous.
+        let epoch_count = 1 + usize::from(self.network.epoch() > Epoch::FIRST);
+        if counts.sum::<usize>() > epoch_count * self.network.thresholds().validator_count() {
             return Err(PeerError::UnexpectedResponse);
         }
         {

@@ -5,7 +5,7 @@ use certda_core::{AppId, CatchUp, LockKind, Refusal, Timestamp};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Mutex;
@@ -114,7 +114,11 @@ impl Validator {
     }
 
     /// Clears the sign of lost locks. The delay of a full pass has elapsed since the last vote.
-    pub(crate) async fn finish_recovery(&self) -> Result<(), Refusal> {
+    pub(crate) async fn finish_recovery(
+        &self,
+        suspended_app_ids: &BTreeSet<AppId>,
+    ) -> Result<(), Refusal> {
+        self.set_suspended_apps(suspended_app_ids).await?;
         self.require_withdrawal().await?;
         self.log.write(&[]).await?;
         let parameters = self.network.parameters();
@@ -155,6 +159,8 @@ impl Validator {
         let merge_lock = Mutex::new(());
         let mut queries = FuturesUnordered::new();
         let mut queried_peers = BTreeSet::new();
+        // The apps for which each peer's latest answer does not count (H6).
+        let mut uncounted_apps = BTreeMap::new();
         let mut next_round_at = started_at;
         let mut round_pause = RESTART_ROUND_INTERVAL;
         while !rules.is_full_pass_complete() {
@@ -167,12 +173,16 @@ impl Validator {
                     (next_round_at, round_pause) = (Instant::now(), RESTART_ROUND_INTERVAL);
                     queries.clear();
                     queried_peers.clear();
+                    uncounted_apps.clear();
                 }
                 Some((round, peer, result)) = queries.next() => {
                     queried_peers.remove(&peer);
                     match result {
                         Ok(_) if self.network.epoch() != epoch => {}
-                        Ok(boot_id) => rules.handle_answer(round, peer, boot_id, started_at.elapsed()),
+                        Ok((boot_id, uncounted)) => {
+                            rules.handle_answer(round, peer, boot_id, started_at.elapsed());
+                            uncounted_apps.insert(peer, uncounted);
+                        }
                         Err(error) => tracing::debug!(%peer, %error, "catch-up query failed"),
                     }
                 }
@@ -195,7 +205,8 @@ impl Validator {
                             queries.push(async move {
                                 sleep_until(send_at).await;
                                 let result = match can_vote {
-                                    true => self.merge_uncovered_apps(peer, after, merge_lock).await,
+                                    true => (self.merge_uncovered_apps(peer, after, merge_lock).await)
+                                        .map(|boot_id| (boot_id, BTreeSet::new())),
                                     false => self.merge_peer_state(peer, kind, merge_lock).await,
                                 };
                                 (round, peer, result)
@@ -225,7 +236,9 @@ impl Validator {
         self.store_upgrade_time().await;
         if initial.has_lost_locks {
             let peer_count = thresholds.full_pass_peer_count();
+            let suspended_app_ids = BTreeSet::from_iter(uncounted_apps.into_values().flatten());
             let mut sequences = self.list_bound_sequences();
+            sequences.retain(|(app_id, _)| !suspended_app_ids.contains(app_id));
             loop {
                 sequences = self.collect_attestations(sequences, peer_count).await;
                 if sequences.is_empty() {
@@ -233,7 +246,7 @@ impl Validator {
                 }
                 sleep(round_pause).await;
             }
-            while let Err(refusal) = self.finish_recovery().await {
+            while let Err(refusal) = self.finish_recovery(&suspended_app_ids).await {
                 tracing::warn!(%refusal, "cannot record the end of the full pass");
                 sleep(MAX_FULL_PASS_ROUND_PAUSE).await;
             }

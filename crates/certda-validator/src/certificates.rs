@@ -1,15 +1,17 @@
 //! Verification and storage of certificates. Nothing unverified is stored, served or used for a vote (S6).
 
 use crate::admission::{AppAccount, ConnectionAccount};
+use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
 use crate::submission_queue::{Round, Submission, SubmissionQueue};
 use crate::tuning::{
     MAX_BATCH_JITTER, MAX_UNSAMPLED_IMPORT_LENGTH, MIN_BATCH_INTERVAL, PAIRING_COST,
-    PEER_COMPLETION_RATE, READER_TIMEOUT,
+    PEER_COMPLETION_RATE, POLL_COST, READER_TIMEOUT,
 };
 use crate::validator::Validator;
 use certda_core::{
-    AppId, Certificate, CertificateError, CertificateKey, Record, Refusal, SignatureHint,
-    ValidatorIndex, Verified, verify_all_certificates, verify_certificates,
+    AcceptedCertificate, AppId, Certificate, CertificateError, CertificateKey, Epoch,
+    OldCertificate, Record, Refusal, SignatureHint, ValidatorIndex, verify_all_certificates,
+    verify_certificates,
 };
 use certda_net::JobClass;
 use futures::future::join_all;
@@ -30,6 +32,13 @@ pub(crate) fn to_refusal(error: CertificateError) -> Refusal {
     Refusal::InvalidCertificate {
         cause: error.to_string(),
     }
+}
+
+/// Says nothing against the sender, whose certificate may be true.
+pub(crate) fn refuse_old_certificate(epoch: Epoch) -> Refusal {
+    let cause =
+        format!("a certificate of the old epoch {epoch} needs the confirmation of the validators");
+    Refusal::InvalidCertificate { cause }
 }
 
 impl Validator {
@@ -97,10 +106,17 @@ impl Validator {
                 .await;
         }
         completer.charge_cost(PAIRING_COST);
-        (self
+        let old = (self
             .import_certificates(JobClass::Background, vec![certificate])
             .await)
             .inspect_err(|_| completer.charge_cost(PEER_COMPLETION_RATE))?;
+        completer.charge_cost(POLL_COST * old.len() as u64);
+        let confirmations = self
+            .import_old_certificates(old, BLOCKING_CONFIRMATION_TIMEOUT)
+            .await?;
+        if let Some(unconfirmed) = confirmations.unconfirmed.first() {
+            return Err(refuse_old_certificate(unconfirmed.epoch));
+        }
         // The sync is inside the order, because the store's lookups see committed records only.
         let result = self.log.write(&[]).await;
         drop(order);
@@ -121,7 +137,10 @@ impl Validator {
             });
         };
         if (self.log.lock_apps().get_state(header.app_id)).is_new_head(&certificate) {
-            (self.import_certificates(JobClass::Background, vec![certificate])).await?;
+            let old = (self.import_certificates(JobClass::Background, vec![certificate])).await?;
+            if let Some(old) = old.first() {
+                return Err(refuse_old_certificate(old.certificate().epoch));
+            }
         }
         drop(slot);
         self.log.write(&[]).await
@@ -181,10 +200,14 @@ impl Validator {
         let (mut verified, mut replies) = (Vec::new(), Vec::new());
         for (result, (account, reply)) in results.into_iter().zip(senders) {
             match result {
-                Ok(certificate) => {
-                    verified.push(certificate);
-                    replies.extend(reply);
-                }
+                Ok(valid) => match AcceptedCertificate::from_recent(&self.network, valid) {
+                    Ok(certificate) => {
+                        verified.push(certificate);
+                        replies.extend(reply);
+                    }
+                    // No old certificate is taken from an app (H8). A true one arrives from the peers.
+                    Err(_) => drop(reply.map(|reply| reply.send(Err(Refusal::CatchingUp)))),
+                },
                 Err(error) => {
                     self.metrics.invalid_certificates.inc();
                     account.charge_invalid_certificate();
@@ -200,14 +223,15 @@ impl Validator {
         }
     }
 
-    /// Verifies and appends certificates from a peer: all of them, or none.
+    /// Verifies certificates from a peer, and fails unless all are valid. Appends the recent ones, and
+    /// returns the others for [`Self::import_old_certificates`].
     pub(crate) async fn import_certificates(
         &self,
         class: JobClass,
         mut certificates: Vec<Certificate>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<OldCertificate>, Refusal> {
         if certificates.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (network, seed) = (self.network.get_latest(), self.environment.generate_seed());
         self.count_batch(certificates.len());
@@ -223,7 +247,14 @@ impl Validator {
             self.metrics.invalid_certificates.inc();
             to_refusal(error)
         })?;
-        self.append_certificates(verified).await
+        let (mut recent, mut old) = (Vec::with_capacity(verified.len()), Vec::new());
+        for certificate in verified {
+            match AcceptedCertificate::from_recent(&self.network, certificate) {
+                Ok(accepted) => recent.push(accepted),
+                Err(unconfirmed) => old.push(unconfirmed),
+            }
+        }
+        self.append_certificates(recent).await.map(|()| old)
     }
 
     fn count_batch(&self, length: usize) {
@@ -234,10 +265,11 @@ impl Validator {
     /// The one way by which a certificate enters the log. It does not wait for the sync.
     pub(crate) async fn append_certificates(
         &self,
-        certificates: Vec<Verified<Certificate>>,
+        certificates: Vec<AcceptedCertificate>,
     ) -> Result<(), Refusal> {
         let unrecorded = certificates.iter().filter(|certificate| {
             self.is_own_epoch(certificate.epoch)
+                && !self.is_suspended(certificate.subject.app_id())
                 && (self.log.lock_app(certificate.subject.app_id()))
                     .is_unrecorded_vote(certificate, self.index)
         });
@@ -253,7 +285,7 @@ impl Validator {
                 .and_then(|vote| {
                     state.create_renewal(vote, &certificate, self.network.parameters())
                 });
-            let record = Record::Certificate(certificate.into_inner());
+            let record = Record::Certificate(certificate.into_verified().into_inner());
             let records = Vec::from_iter(renewal.into_iter().chain([record]));
             self.log.append(&mut state, &records)?;
         }

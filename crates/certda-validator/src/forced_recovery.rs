@@ -11,6 +11,7 @@ use certda_core::{BootId, CatchUp, LockKind, Refusal, ValidatorIndex};
 use certda_net::CallError;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -18,6 +19,8 @@ use tokio::time::sleep;
 pub enum ForcedRecoveryError {
     #[error("this validator has no sign of lost locks; start it normally")]
     NoLockLoss,
+    #[error("an amendment has given this validator's seat to another key")]
+    Retired,
     #[error("skipped peer {peer} is not an index below the validator count {validator_count}")]
     UnknownPeer {
         peer: ValidatorIndex,
@@ -51,7 +54,7 @@ impl Validator {
     /// start. Every peer outside `skipped_peers` must answer or report lost locks of its own.
     /// Returns the peers that answered.
     pub async fn force_recovery(
-        &self,
+        self: &Arc<Self>,
         skipped_peers: &BTreeSet<ValidatorIndex>,
     ) -> Result<Vec<ValidatorIndex>, ForcedRecoveryError> {
         let thresholds = self.network.thresholds();
@@ -67,11 +70,19 @@ impl Validator {
         if !self.catch_up.borrow().has_lost_locks {
             return Err(ForcedRecoveryError::NoLockLoss);
         }
+        // A peer that does not answer fails the next step, unless it is skipped.
+        let peers = self.shuffle_peers().into_iter();
+        join_all(peers.map(|peer| self.fetch_peer_amendments(peer))).await;
+        let epoch = self.network.epoch();
+        if self.is_retired() {
+            return Err(ForcedRecoveryError::Retired);
+        }
         // This round only reports a mistake before the wait.
         let survivor_count = self.merge_all_peers(skipped_peers).await?.len();
         if survivor_count >= thresholds.full_pass_peer_count() {
             return Err(ForcedRecoveryError::NotNeeded { survivor_count });
         }
+        self.trust_old_certificates();
         let delay = CatchUp::new(thresholds, self.network.parameters(), true).full_pass_delay();
         tracing::warn!(
             survivor_count,
@@ -84,10 +95,10 @@ impl Validator {
             return Err(ForcedRecoveryError::PeersChanged);
         }
         let unanswered = self.collect_attestations(self.list_bound_sequences(), survivors.len());
-        if !unanswered.await.is_empty() {
+        if !unanswered.await.is_empty() || self.network.epoch() != epoch {
             return Err(ForcedRecoveryError::PeersChanged);
         }
-        self.finish_recovery().await?;
+        self.finish_recovery(&BTreeSet::new()).await?;
         Ok(survivors.into_keys().collect())
     }
 
@@ -136,7 +147,7 @@ impl Validator {
         for (peer, result) in peers.iter().zip(join_all(queries).await) {
             match result {
                 _ if skipped_peers.contains(peer) => {}
-                Ok(boot_id) => drop(survivors.insert(*peer, boot_id)),
+                Ok((boot_id, _)) => drop(survivors.insert(*peer, boot_id)),
                 Err(PeerError::Call(CallError::Refused(Refusal::CatchingUp))) => {}
                 Err(error) => causes.push(format_cause(*peer, &error)),
             }

@@ -24,6 +24,7 @@ const CONCURRENT_APP_COUNT: usize = 16;
 impl Validator {
     pub(crate) fn read_intents(&self, app_id: AppId) -> Result<Response, Refusal> {
         self.check_has_locks()?;
+        self.check_not_suspended(app_id)?;
         let apps = self.log.lock_apps();
         let state = apps.get_state(app_id);
         Ok(Response::RoundPromise(Box::new(RoundPromise {
@@ -93,6 +94,8 @@ impl Validator {
         app_id: AppId,
         loss_counts: (u32, u64),
     ) -> Result<bool, Refusal> {
+        // The end of a suspension adopts further intents.
+        self.check_not_suspended(app_id)?;
         let mut intents = self
             .log
             .lock_apps()
@@ -158,7 +161,8 @@ impl Validator {
                 ..AppState::EMPTY
             };
             let reported = [(app_id, state)];
-            if self.merge_apps(&reported, LockKind::Restart).await.is_ok() {
+            let uncounted = self.merge_apps(&reported, LockKind::Restart).await;
+            if uncounted.is_ok_and(|app_ids| app_ids.is_empty()) {
                 for (intent, count) in intents.iter().zip(&mut remaining_counts) {
                     let is_absent = !reported[0].1.intents.contains_intent(intent);
                     *count = count.map(|count| count.saturating_sub(is_absent.into()));

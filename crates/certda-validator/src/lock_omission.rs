@@ -6,7 +6,8 @@
 
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppState, BootId, CatchUp, List, Record, Request, StateHeader, ValidatorIndex,
+    AppId, AppState, BootId, CatchUp, Certificate, List, Record, Request, StateHeader,
+    ValidatorIndex,
 };
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -42,13 +43,18 @@ impl Validator {
 
     /// Like a full pass, counts the peers that answer before and after one instant without a restart.
     async fn omit_locks(&self, app_id: AppId, mut headers: Vec<StateHeader>, loss_count: u32) {
+        let epoch = self.network.epoch();
         let first_answers = self.fetch_peer_states(app_id).await;
         let mut answers = self.fetch_peer_states(app_id).await;
         answers.retain(|process, _| first_answers.contains_key(process));
         let mut own = self.log.lock_app(app_id);
-        if self.catch_up.borrow().loss_count != loss_count {
+        if self.catch_up.borrow().loss_count != loss_count || self.network.epoch() != epoch {
             return;
         }
+        // H6: such a head may be a forgery, or hide a vote.
+        let is_unaccepted =
+            |head: &Certificate| own.is_new_head(head) && self.network.is_old_epoch(head.epoch);
+        answers.retain(|_, peer| !peer.head.as_ref().is_some_and(is_unaccepted));
         headers.retain(|header| {
             let refutations =
                 (answers.values()).filter(|peer| own.is_lock_refuted_by(header, peer));
@@ -70,9 +76,9 @@ impl Validator {
         let app_ids = List(vec![app_id]);
         let request = &Request::CatchUpApps { app_ids };
         let fetch_state = |peer| async move {
-            let page = self.fetch_apps_page(peer, request).await.ok()?;
+            let (page, suspended) = (self.fetch_page_with_suspensions(peer, request).await).ok()?;
             let state = page.apps.0.into_iter().next().map(|(_, state)| state);
-            Some(((peer, page.boot_id), state.unwrap_or_default()))
+            (suspended.is_empty()).then(|| ((peer, page.boot_id), state.unwrap_or_default()))
         };
         let answers = join_all(self.shuffle_peers().into_iter().map(fetch_state)).await;
         answers.into_iter().flatten().collect()

@@ -1,12 +1,14 @@
 //! Verifies and merges the heads, locks, rounds, marks and intents that one peer reports (S8, S18).
 
+use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
 use crate::peers::PeerError;
 use crate::validator::Validator;
 use certda_core::{
-    AppId, AppState, AppsPage, BootId, LockKind, Network, Record, Request, Response,
+    AppId, AppState, AppsPage, BootId, Epoch, LockKind, Network, Record, Request, Response,
     ValidatorIndex, WriterRound,
 };
 use certda_net::JobClass;
+use std::collections::BTreeSet;
 use tokio::sync::Mutex;
 
 /// The position in an answer of several pages, which must ascend and come from one process.
@@ -42,24 +44,26 @@ impl PageCursor {
 }
 
 impl Validator {
-    /// Merges the peer's apps durably, with locks of `kind`, and returns the boot id that they came from.
+    /// Merges the peer's apps durably, with locks of `kind`, and returns the boot id that they came from,
+    /// and the apps for which the answer does not count (H6).
     pub(crate) async fn merge_peer_state(
         &self,
         peer: ValidatorIndex,
         kind: LockKind,
         merge_lock: &Mutex<()>,
-    ) -> Result<BootId, PeerError> {
-        let mut cursor = PageCursor::new(None);
+    ) -> Result<(BootId, BTreeSet<AppId>), PeerError> {
+        let (mut cursor, mut uncounted) = (PageCursor::new(None), BTreeSet::new());
         loop {
             let request = Request::CatchUp {
                 after: cursor.after,
             };
-            let page = self.fetch_apps_page(peer, &request).await?;
+            let (page, suspended) = self.fetch_page_with_suspensions(peer, &request).await?;
             cursor.advance_past_page(page.boot_id, &page.apps.0, page.has_more)?;
-            self.merge_page(page.apps.0, kind, merge_lock).await?;
+            uncounted.extend(self.merge_page(page.apps.0, kind, merge_lock).await?);
+            uncounted.extend(suspended);
             if !page.has_more {
                 self.log.write(&[]).await?;
-                return Ok(page.boot_id);
+                return Ok((page.boot_id, uncounted));
             }
         }
     }
@@ -70,10 +74,10 @@ impl Validator {
         mut apps: Vec<(AppId, AppState)>,
         kind: LockKind,
         merge_lock: &Mutex<()>,
-    ) -> Result<(), PeerError> {
+    ) -> Result<Vec<AppId>, PeerError> {
         self.remove_known_apps(&mut apps, kind);
         if apps.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let _guard = merge_lock.lock().await;
         self.merge_apps(&apps, kind).await
@@ -85,11 +89,21 @@ impl Validator {
         peer: ValidatorIndex,
         request: &Request,
     ) -> Result<AppsPage, PeerError> {
+        Ok(self.fetch_page_with_suspensions(peer, request).await?.0)
+    }
+
+    /// Also returns the page's apps for which the peer is suspended.
+    pub(crate) async fn fetch_page_with_suspensions(
+        &self,
+        peer: ValidatorIndex,
+        request: &Request,
+    ) -> Result<(AppsPage, BTreeSet<AppId>), PeerError> {
         match self.call_peer(peer, request).await? {
             Response::AppsWithIntents {
                 mut page,
                 intents,
                 upgraded_at,
+                suspended_app_ids,
                 lock_attempt,
             } => {
                 (self.merge_amendment_lock(peer, page.boot_id, lock_attempt)).await?;
@@ -97,7 +111,14 @@ impl Validator {
                 for ((_, state), intents) in page.apps.0.iter_mut().zip(intents.0) {
                     state.intents = intents;
                 }
-                Ok(page)
+                // No head is old before epoch 2, so no correct peer is suspended.
+                let mut listed = BTreeSet::from_iter(suspended_app_ids.0);
+                if !listed.is_empty() && !self.network.is_old_epoch(Epoch::FIRST) {
+                    return Err(PeerError::UnexpectedResponse);
+                }
+                let app_ids = page.apps.0.iter().map(|(app_id, _)| *app_id);
+                let suspended = app_ids.filter(|app_id| listed.remove(app_id)).collect();
+                Ok((page, suspended))
             }
             _ => Err(PeerError::UnexpectedResponse),
         }
@@ -118,12 +139,13 @@ impl Validator {
         apps.shrink_to_fit();
     }
 
-    /// Verifies and adopts whatever `apps` adds to this validator's state.
+    /// Verifies and adopts whatever `apps` adds to this validator's state. Returns the apps whose heads
+    /// are not accepted, for which the answer does not count (H6).
     pub(crate) async fn merge_apps(
         &self,
         apps: &[(AppId, AppState)],
         kind: LockKind,
-    ) -> Result<(), PeerError> {
+    ) -> Result<Vec<AppId>, PeerError> {
         let new_heads = {
             let own = self.log.lock_apps();
             let heads = apps.iter().filter_map(|(_, state)| state.head.as_ref());
@@ -132,10 +154,10 @@ impl Validator {
                 .cloned()
                 .collect()
         };
-        self.import_certificates(JobClass::Compute, new_heads)
-            .await?;
+        let old_heads = (self.import_certificates(JobClass::Compute, new_heads)).await?;
+        (self.import_old_certificates(old_heads, BLOCKING_CONFIRMATION_TIMEOUT)).await?;
 
-        let mut additions = Vec::new();
+        let (mut additions, mut uncounted) = (Vec::new(), Vec::new());
         {
             let own_apps = self.log.lock_apps();
             for (app_id, state) in apps {
@@ -146,11 +168,18 @@ impl Validator {
                 if !is_admitted || added.iter().any(|record| record.app_id() != Some(*app_id)) {
                     return Err(PeerError::UnexpectedResponse);
                 }
+                if let Some(head) = state.head.as_ref().filter(|head| own.is_new_head(head)) {
+                    // The import has not compared the head of another app with this state.
+                    if head.subject.app_id() != *app_id {
+                        return Err(PeerError::UnexpectedResponse);
+                    }
+                    uncounted.push(*app_id);
+                }
                 additions.extend((!added.is_empty()).then_some((own.intents.round, added)));
             }
         }
         if additions.is_empty() {
-            return Ok(());
+            return Ok(uncounted);
         }
         let network = self.network.get_latest();
         let verify_records = move || {
@@ -160,7 +189,7 @@ impl Validator {
         let records = (self.environment.run_job(JobClass::Compute, verify_records)).await;
         let records = records.ok_or(PeerError::UnexpectedResponse)?.concat();
         self.log.append(&mut self.log.lock_apps(), &records)?;
-        Ok(())
+        Ok(uncounted)
     }
 }
 

@@ -107,7 +107,7 @@ impl Validator {
         count: u16,
     ) -> Result<Response, Refusal> {
         let count = count.min(u16::try_from(MAX_LIST_LENGTH).unwrap_or(u16::MAX));
-        let is_app_state_current = self.can_vote();
+        let is_app_state_current = self.can_vote() && !self.is_suspended(app_id);
         let was_compared = self.is_history_compared();
         let app_state = self.log.lock_app(app_id).create_report();
         // A head needs a quorum of answers, so it must not queue behind the slowest one's disk.
@@ -164,16 +164,19 @@ impl Validator {
                 intents.push(state.intents.clone());
             }
         }
+        let app_ids = page.iter().map(|(app_id, _)| *app_id);
+        let suspended_app_ids = Vec::from_iter(app_ids.filter(|app_id| self.is_suspended(*app_id)));
         let page = AppsPage {
             boot_id: self.boot_id,
             apps: List(page),
             has_more: remaining.next().is_some(),
-            is_current,
+            is_current: is_current && suspended_app_ids.is_empty(),
         };
         match has_intents {
             true => Response::AppsWithIntents {
                 page,
                 intents: List(intents),
+                suspended_app_ids: List(suspended_app_ids),
                 upgraded_at: self.upgrade_time.get_timestamp(),
                 lock_attempt: self.get_lock_attempt(),
             },

@@ -33,7 +33,7 @@ impl Validator {
         let repair_backlog = self.get_repair_backlog();
         let state = if !self.can_vote() {
             ValidatorState::CatchingUp
-        } else if is_restored {
+        } else if is_restored && !self.is_ready_delayed_by_suspension() {
             ValidatorState::Ready
         } else {
             ValidatorState::Repairing
@@ -51,6 +51,12 @@ impl Validator {
             warning: self.join_warnings(),
             recovery: match state {
                 ValidatorState::CatchingUp => self.describe_catch_up(),
+                ValidatorState::Repairing if is_restored => Some(RecoveryProgress {
+                    reason: "waiting for its peers to confirm the heads of suspended apps"
+                        .to_owned(),
+                    completed_count: 0,
+                    total_count: 0,
+                }),
                 ValidatorState::Repairing => Some(self.describe_repair(repair_backlog)),
                 ValidatorState::Ready => None,
             },
@@ -72,6 +78,7 @@ impl Validator {
             resident_bytes,
             epoch: self.network.epoch(),
             agreement: self.get_agreement_status(),
+            suspended_app_count: self.count_suspended_apps() as u64,
         }
     }
 
@@ -85,6 +92,7 @@ impl Validator {
             self.find_unreachable_self_warning(),
             self.find_unreachable_peer_warning(),
             self.completion.find_undecided_warning(),
+            self.find_suspension_warning(),
             self.find_disk_warning(),
             self.find_directory_warning(),
         ];

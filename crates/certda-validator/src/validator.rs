@@ -205,6 +205,7 @@ impl Validator {
         environment.spawn(validator.clone().run_group_commits());
         environment.spawn(validator.clone().run_catch_up());
         environment.spawn(validator.clone().run_amendment_discovery());
+        environment.spawn(validator.clone().run_suspension_checks());
         environment.spawn(validator.clone().run_intent_omission());
         environment.spawn(validator.clone().run_lock_omission());
         environment.spawn(validator.clone().run_background_verification());

@@ -181,7 +181,9 @@ impl Validator {
             // Peers adopt a lock only from an app that they can see was admitted.
             records.push(Record::Grant(account.grant.clone()));
         }
-        let decision = (self.check_can_vote()).and_then(|()| decide(state, &mut records));
+        let decision = (self.check_can_vote())
+            .and_then(|()| self.check_not_suspended(account.app_id))
+            .and_then(|()| decide(state, &mut records));
         encoded.extend(self.store.encode_records(&records));
         let has_records = !encoded.is_empty();
         let position = self.log.append_encoded(&mut guard, encoded, &records)?;

@@ -153,7 +153,7 @@ pub fn merge_attestations(state: &mut AppState, peer: &AppState, attestation: At
     for sequence in Vec::from_iter(state.locks.iter().map(|lock| lock.header().sequence)) {
         let mut headers = peer.attested.get_at_sequence(sequence).to_vec();
         if let Some(proposal) = peer.find_attestable_vote(sequence) {
-            remove_attestations(&mut headers, attestation.voter);
+            remove_attestations(&mut headers, |held| held.voter == attestation.voter);
             headers.push(AttestedHeader {
                 proposal: proposal.clone(),
                 attestations: vec![attestation],

@@ -171,6 +171,7 @@ fn every_message_encodes_to_its_vector_and_decodes_from_it() {
     );
     vectors.check_enum("Subject", &list_subjects());
     vectors.check_enum("FragmentAnswer", &list_fragment_answers());
+    vectors.check_enum("CertificateClaim", &list_certificate_claims());
     vectors.check_enum("ValidatorState", &list_validator_states());
     vectors.check_enum("ProposalKind", &list_proposal_kinds());
     vectors.check_enum("IntentKind", &list_intent_kinds());

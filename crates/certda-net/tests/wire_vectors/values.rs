@@ -219,6 +219,7 @@ pub fn create_status() -> ValidatorStatus {
         cpu_time_us: 9,
         resident_bytes: 10,
         epoch: Epoch(0x0102),
+        suspended_app_count: 3,
         agreement: AgreementStatus {
             current_attempt: LATER_TIMESTAMP,
             approval: Some(create_prepared_amendment().draft_id()),

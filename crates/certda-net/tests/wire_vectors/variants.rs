@@ -181,6 +181,10 @@ pub fn list_requests() -> Vec<Request> {
             timestamp: LATER_TIMESTAMP,
         },
         Request::Ping,
+        Request::SubmitAmendment(Box::new(create_amendment())),
+        Request::ConfirmCertificates {
+            claims: List(list_certificate_claims().into()),
+        },
     ]
 }
 
@@ -258,6 +262,7 @@ pub fn list_responses() -> Vec<Response> {
             intents: List(vec![create_intents()]),
             upgraded_at: TIMESTAMP,
             lock_attempt: Some(LATER_TIMESTAMP),
+            suspended_app_ids: List(vec![APP_ID]),
         },
         Response::AppSummaries(AppSummariesPage {
             boot_id: BOOT_ID,
@@ -275,6 +280,16 @@ pub fn list_responses() -> Vec<Response> {
             boot_id: BOOT_ID,
             lock: Some(Box::new(create_prepared_amendment())),
         },
+        Response::Confirmations(List(vec![true, false])),
+    ]
+}
+
+pub fn list_certificate_claims() -> [CertificateClaim; 3] {
+    let (header, timestamp) = (create_signed_header(1).header, LATER_TIMESTAMP);
+    [
+        CertificateClaim::Stored(CERTIFICATE_KEY),
+        CertificateClaim::Head { header, timestamp },
+        CertificateClaim::Expired { header, timestamp },
     ]
 }
 

@@ -49,7 +49,7 @@ pub fn run_validator(arguments: ValidatorArguments) -> Result<()> {
     .find(|(_, info)| info.identity_key == keys.identity_key.public_key())
     .with_context(|| format!("{} is no validator's key", config.key.display()))?;
     Ok(run_wrapped_validator(&config, false, |validator| {
-        let adversary = ByzantineValidator::new(validator, Client::new(network), keys, index);
+        let adversary = ByzantineValidator::new(validator, Client::new(network), index);
         let controlled = adversary.clone();
         match (arguments.control_file, arguments.behavior, arguments.after) {
             (Some(path), ..) => {

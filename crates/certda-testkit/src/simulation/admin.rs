@@ -30,7 +30,7 @@ pub(super) async fn publish_grant(
     targets: &[ValidatorIndex],
 ) -> bool {
     let (client, request) = (
-        world.create_client(process, None),
+        world.create_passive_client(process, world.epochs.network.clone()),
         Request::SubmitGrant(grant),
     );
     let submit = |target: &_| timeout(RESPONSE_TIMEOUT, client.transport.call(*target, &request));

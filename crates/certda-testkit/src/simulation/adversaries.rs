@@ -22,9 +22,8 @@ pub(super) fn wrap_validator(
     let Some(behaviors) = world.scenario.byzantine.get(&index) else {
         return validator;
     };
-    let keys = world.validator_keys[index.to_usize()].clone();
-    let adversary =
-        ByzantineValidator::new(validator, world.create_client(process, None), keys, index);
+    let client = world.create_passive_client(process, validator.get_network().clone());
+    let adversary = ByzantineValidator::new(validator, client, index);
     let behavior = world.random.choose_item(behaviors);
     world.count_event(&format!("validator/{behavior:?}"));
     adversary.set_behavior(behavior);
@@ -40,7 +39,8 @@ pub(super) async fn run_dishonest_app(world: Arc<World>) {
         history.record_operation(history.now(), Operation::Byzantine { validator });
     }
     let (key, grant) = world.admit_app("dishonest");
-    let app = DishonestApp::new(world.create_client(&process, None), key, grant, &history);
+    let client = world.create_passive_client(&process, world.epochs.network.clone());
+    let app = DishonestApp::new(client, key, grant, &history);
     let max_gap_ms = to_milliseconds(scenario.fault_duration) / (scenario.attacks.len() as u64 + 1);
     let run_attacks = async {
         for &behavior in &scenario.attacks {
@@ -57,7 +57,7 @@ pub(super) async fn run_dishonest_app(world: Arc<World>) {
     };
     let _ = tokio::time::timeout(scenario.fault_duration, process.run_task(run_attacks)).await;
     process.kill();
-    for violation in check_history(&world.network, &history.list_events()) {
+    for violation in check_history(&world.epochs.network, &history.list_events()) {
         world.report_violation("history_checker", format!("{violation:?}"));
     }
 }

@@ -1,18 +1,25 @@
 //! The validators' processes and disks, and the budget of `f` faulty validators.
 
 use super::disk_check::{check_ready_disk, is_undecided_after_outage};
+use super::epochs::KeyFiles;
+use super::leaked_keys::Forger;
 use super::probe::{check_signed_blobs, find_missing_blob};
 use super::process::Process;
 use super::transport::SimulatedTransport;
 use super::world::{START_TIME, World};
-use certda_core::{Network, Timestamp, ValidatorIndex, ValidatorState, ValidatorStatus};
+use certda_core::{
+    Network, SharedNetwork, Timestamp, ValidatorIndex, ValidatorKeys, ValidatorState,
+    ValidatorStatus,
+};
 use certda_net::Service;
 use certda_store::{DiskSnapshot, MemoryDisk, Store};
-use certda_validator::{Limits, Validator, ValidatorSetup};
+use certda_validator::{Limits, StartError, Validator, ValidatorSetup, wait_for_seat};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+/// Faults affect the wait for a seat only between two of these.
+const SEAT_WAIT_DURATION: Duration = Duration::from_secs(2);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why an honest validator counts among the `f`.
@@ -32,9 +39,16 @@ pub(super) struct RunningValidator {
     pub process: Arc<Process>,
     pub validator: Arc<Validator>,
     pub service: Arc<dyn Service>,
+    pub forger: Option<Arc<Forger>>,
 }
 
+/// One seat, and the machine of its latest operator.
 pub(super) struct Node {
+    pub address: String,
+    pub key_files: Arc<KeyFiles>,
+    pub network_file: Arc<Network>,
+    /// The validators of earlier operators, by address. Each runs until it has retired.
+    predecessors: Vec<(String, RunningValidator)>,
     pub disk: MemoryDisk,
     pub backup: Option<DiskSnapshot>,
     pub running: Option<RunningValidator>,
@@ -66,6 +80,32 @@ impl Node {
         self.starts_at = Instant::now() + downtime;
     }
 
+    /// The previous operator's validator keeps running if `address` is another one.
+    pub fn replace_operator(&mut self, address: String, keys: ValidatorKeys) {
+        let previous_address = std::mem::replace(&mut self.address, address);
+        if let Some(running) = self.running.take_if(|_| previous_address != self.address) {
+            let (process, validator) = (running.process.clone(), running.validator.clone());
+            running.process.spawn(async move {
+                validator.wait_for_retirement().await;
+                process.world.count_event("epoch/retired");
+                let mut cluster = process.world.cluster.lock();
+                let predecessors = &mut cluster.nodes[process.host].predecessors;
+                predecessors.retain(|(_, running)| !Arc::ptr_eq(&running.process, &process));
+                process.kill();
+            });
+            self.predecessors.push((previous_address, running));
+        }
+        self.stop_for(Duration::ZERO);
+        (self.disk, self.backup, self.recover) = (MemoryDisk::new(), None, false);
+        self.key_files = KeyFiles::new(keys);
+    }
+
+    /// The seat's validator, or else the latest predecessor that still runs.
+    pub fn find_any_process(&self) -> Option<RunningValidator> {
+        let predecessor = self.predecessors.last().map(|(_, running)| running);
+        self.running.as_ref().or(predecessor).cloned()
+    }
+
     pub fn get_loss(&self) -> Option<(Loss, Instant)> {
         self.loss
     }
@@ -80,11 +120,15 @@ impl Node {
 }
 
 impl Cluster {
-    pub fn new(network: &Network) -> Self {
-        let create_node = |index| {
+    pub fn new(network: &Arc<Network>, keys: &[ValidatorKeys]) -> Self {
+        let create_node = |index: ValidatorIndex| {
             let disk = MemoryDisk::new();
             Store::initialize(&disk, network, index).expect("an empty disk has no faults");
             Node {
+                address: network.validators()[index.to_usize()].address.clone(),
+                key_files: KeyFiles::new(keys[index.to_usize()].clone()),
+                network_file: network.clone(),
+                predecessors: Vec::new(),
                 disk,
                 backup: None,
                 running: None,
@@ -108,9 +152,14 @@ impl Cluster {
         &mut self.nodes[index.to_usize()]
     }
 
-    pub fn get_service(&self, index: ValidatorIndex) -> Option<(Arc<Process>, Arc<dyn Service>)> {
-        let running = self.nodes.get(index.to_usize())?.running.clone()?;
-        Some((running.process, running.service))
+    /// The validator of seat `index` that listens at `address`.
+    pub fn find_server(&self, index: ValidatorIndex, address: &str) -> Option<RunningValidator> {
+        let node = self.nodes.get(index.to_usize())?;
+        if node.address == address {
+            return node.running.clone();
+        }
+        let predecessor = (node.predecessors.iter()).find(|(listed, _)| listed == address);
+        predecessor.map(|(_, running)| running.clone())
     }
 
     pub fn has_ever_lost_data(&self, index: ValidatorIndex) -> bool {
@@ -141,6 +190,7 @@ impl Cluster {
     pub fn stop_all(&mut self) {
         for node in &mut self.nodes {
             node.stop_for(Duration::ZERO);
+            (node.predecessors.drain(..)).for_each(|(_, running)| running.process.kill());
         }
     }
 }
@@ -163,7 +213,11 @@ pub(super) async fn supervise_validator(world: Arc<World>, index: ValidatorIndex
             check_ready_disk(&world, index);
         }
         match (running, loss) {
-            (None, _) if starts_at <= Instant::now() => start_validator(&world, index),
+            (None, _) if starts_at <= Instant::now() => {
+                if let Err(StartError::UnknownKey) = try_start_validator(&world, index) {
+                    fetch_seat(&world, index).await;
+                }
+            }
             (Some(running), Some(loss)) => follow_recovery(&world, index, &running, loss).await,
             _ => {}
         }
@@ -171,32 +225,69 @@ pub(super) async fn supervise_validator(world: Arc<World>, index: ValidatorIndex
     }
 }
 
-pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
-    let (disk, recover, is_faulty) = {
+/// What a validator process does while its key has no seat in its network file.
+async fn fetch_seat(world: &Arc<World>, index: ValidatorIndex) {
+    let (network, key_files) = {
         let mut cluster = world.cluster.lock();
         let node = cluster.get_node(index);
-        (node.disk.clone(), node.recover, node.is_faulty())
+        (
+            SharedNetwork::new(node.network_file.clone()),
+            node.key_files.clone(),
+        )
+    };
+    let (process, keys) = (
+        Process::start(world, index.to_usize()),
+        key_files.current.lock().clone(),
+    );
+    let transport = SimulatedTransport::new(&process, network.clone(), None);
+    let wait = timeout(
+        SEAT_WAIT_DURATION,
+        wait_for_seat(&network, &*transport, &keys),
+    );
+    process.run_task(wait).await;
+    process.kill();
+    world.count_event("epoch/seat_wait");
+    world.cluster.lock().get_node(index).network_file = network.get_latest();
+}
+
+#[cfg(test)]
+pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
+    let _ = try_start_validator(world, index);
+}
+
+/// An injected disk fault may still be active. A permanent failure fails the healing phase.
+fn try_start_validator(world: &Arc<World>, index: ValidatorIndex) -> Result<(), StartError> {
+    let (disk, recover, is_faulty, key_files, network) = {
+        let mut cluster = world.cluster.lock();
+        let node = cluster.get_node(index);
+        (
+            node.disk.clone(),
+            node.recover,
+            node.is_faulty(),
+            node.key_files.clone(),
+            SharedNetwork::new(node.network_file.clone()),
+        )
     };
     let process = Process::start(world, index.to_usize());
     let limits = world.cluster.lock().limits;
+    let keys = key_files.current.lock().clone();
     let result = Validator::start(ValidatorSetup {
-        network: certda_core::SharedNetwork::new(world.network.clone()),
-        keys: world.validator_keys[index.to_usize()].clone(),
-        next_keys: None,
+        transport: SimulatedTransport::new(&process, network.clone(), None),
+        network,
+        keys,
+        next_keys: Some(key_files),
         disk: Arc::new(disk),
-        transport: SimulatedTransport::new(&process, None),
         environment: process.clone(),
         limits,
         recover,
     });
-    let validator = match result {
-        Ok(validator) => validator,
-        // An injected disk fault is still active. A permanent failure fails the healing phase.
-        Err(error) => return tracing::info!(%index, %error, "validator failed to start"),
-    };
+    let validator =
+        result.inspect_err(|error| tracing::info!(%index, %error, "validator failed to start"))?;
+    let is_forger = world.scenario.has_leaked_keys && !world.scenario.is_honest(index);
     tracing::info!(%index, "validator started");
     let running = RunningValidator {
         service: super::adversaries::wrap_validator(&process, index, validator.clone()),
+        forger: is_forger.then(|| Forger::start(&process, validator.clone(), index)),
         process,
         validator,
     };
@@ -212,6 +303,7 @@ pub(super) fn start_validator(world: &Arc<World>, index: ValidatorIndex) {
     let node = cluster.get_node(index);
     (node.first_start_after_loss).get_or_insert(running.process.started_at);
     (node.running, node.recover) = (Some(running), false);
+    Ok(())
 }
 
 /// Returns the validator's share of the budget once it has recovered.

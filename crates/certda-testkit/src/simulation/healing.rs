@@ -89,6 +89,7 @@ async fn check_readiness(world: &World) -> Result<(), String> {
         let is_ready = status.as_ref().is_some_and(|status| {
             (status.state, status.repair_backlog, &status.problem)
                 == (ValidatorState::Ready, 0, &None)
+                && status.epoch == world.epochs.network.epoch()
         });
         if !is_ready {
             return Err(format!("validator {index} has status {status:?}"));

@@ -1,13 +1,13 @@
 //! Every vote that left an honest validator, and what follows from them.
 //!
-//! A subject is *certifiable* once its honest votes at one timestamp, together with a vote of every
+//! A subject is *certifiable* once its honest votes at one timestamp and in one epoch, together with a vote of every
 //! Byzantine validator, are a quorum. The checks treat it as certified, whether or not anyone has
 //! built the certificate: an app may be hiding it. So they do with every ancestor of such a header.
 
 use super::acceptors::get_next_sequence;
 use super::scenario::Scenario;
 use certda_core::{
-    AppId, BlobId, RoundPromise, SignerBitmap, StateHeader, Subject, SubjectHash, Timestamp,
+    AppId, BlobId, Epoch, RoundPromise, SignerBitmap, StateHeader, Subject, SubjectHash, Timestamp,
     ValidatorIndex,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ObservedVote {
     pub validator: ValidatorIndex,
+    pub epoch: Epoch,
     pub subject: Subject,
     pub timestamp: Timestamp,
     /// The app's timestamp, which is earlier than `timestamp` in the completion of a state.
@@ -51,6 +52,8 @@ impl Certifiable {
     }
 }
 
+/// Each voter, and the app's timestamp in the request that it answered.
+type Voters = BTreeMap<ValidatorIndex, Timestamp>;
 type VoteKey = (ValidatorIndex, Subject, Timestamp);
 
 /// The name of a failed check, and its details.
@@ -71,8 +74,9 @@ pub(super) struct Ledger {
     /// How much older than a chained vote the votes for its ancestors may be.
     max_ancestor_age: Duration,
     slots: BTreeMap<(AppId, u64), Slot>,
-    /// Each voter, and the app's timestamp in the request that it answered.
-    voters: BTreeMap<(Subject, Timestamp), BTreeMap<ValidatorIndex, Timestamp>>,
+    epoch_voters: BTreeMap<(Subject, Timestamp, Epoch), Voters>,
+    /// Those of the epochs with enough of them, or else of the epoch of the last vote.
+    voters: BTreeMap<(Subject, Timestamp), Voters>,
     certifiable: Vec<Certifiable>,
     /// Every header that was sent to a validator.
     headers: BTreeMap<SubjectHash, StateHeader>,
@@ -202,8 +206,15 @@ impl Ledger {
     ) -> Result<(), Finding> {
         let key = (vote.subject, vote.timestamp);
         let voters = self.voters.entry(key).or_default();
-        let is_new = voters.insert(vote.validator, vote.signed_at).is_none();
-        let is_quorum = is_new && voters.len() == self.required_vote_count;
+        let epoch_voters = (self.epoch_voters.entry((key.0, key.1, vote.epoch))).or_default();
+        epoch_voters.insert(vote.validator, vote.signed_at);
+        let was_quorum = voters.len() >= self.required_vote_count;
+        if !was_quorum {
+            voters.clone_from(epoch_voters);
+        } else if epoch_voters.len() >= self.required_vote_count {
+            voters.extend(&*epoch_voters);
+        }
+        let is_quorum = !was_quorum && voters.len() >= self.required_vote_count;
         let entry = is_quorum.then(|| Certifiable {
             subject: vote.subject,
             vote_timestamp: vote.timestamp,
@@ -292,7 +303,9 @@ impl Ledger {
                     }
                     Statement::Omission(..) => continue,
                     Statement::Vote(vote) if vote.subject == entry.subject => {
+                        let voters = &self.voters[&(entry.subject, entry.vote_timestamp)];
                         let is_signer = vote.timestamp == entry.vote_timestamp
+                            && voters.contains_key(&vote.validator)
                             && !self.rolled_back_validators.contains(&vote.validator);
                         signers.extend(is_signer.then_some(vote.validator));
                         continue;

@@ -13,11 +13,13 @@ mod blocks;
 mod chain_attacks;
 mod cluster;
 mod disk_check;
+mod epochs;
 mod equivocator;
 mod faults;
 mod healing;
 mod honest_app;
 mod key_changes;
+mod leaked_keys;
 mod ledger;
 mod observer;
 mod probe;
@@ -45,7 +47,9 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use world::World;
 
-pub use scenario::{FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED};
+pub use scenario::{
+    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
@@ -129,6 +133,9 @@ async fn run_phases(world: &Arc<World>) {
     actors.spawn(faults::inject_random_faults(world.clone()));
     actors.spawn(read_checks::read_during_faults(world.clone()));
     actors.spawn(adversaries::run_dishonest_app(world.clone()));
+    if scenario.has_epoch_changes {
+        actors.spawn(epochs::change_epochs(world.clone()));
+    }
     if scenario.has_equivocator {
         actors.spawn(equivocator::run_equivocator(world.clone()));
     }

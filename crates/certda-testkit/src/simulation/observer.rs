@@ -6,7 +6,8 @@ use super::process::{Host, Process};
 use super::proposals::ProofRequest;
 use super::world::{START_TIME, World};
 use certda_core::{
-    ProposalBody, Refusal, Request, Response, SignerBitmap, Subject, Timestamp, ValidatorIndex,
+    Epoch, ProposalBody, Refusal, Request, Response, SignerBitmap, Subject, Timestamp,
+    ValidatorIndex,
 };
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ fn may_have_logged_vote(response: &Response) -> bool {
                     | Refusal::DiskFull
                     | Refusal::ShuttingDown
                     | Refusal::CatchingUp
+                    | Refusal::WrongEpoch { .. }
             )
     )
 }
@@ -67,6 +69,7 @@ impl World {
         server: &Process,
         validator: ValidatorIndex,
         client: Host,
+        epoch: Epoch,
         request: &Request,
     ) -> impl FnOnce(&Response) + Send + use<> {
         let description = tracing::enabled!(tracing::Level::TRACE).then(|| format!("{request:?}"));
@@ -84,6 +87,7 @@ impl World {
         );
         let create_vote = |body: &ProposalBody, timestamp| ObservedVote {
             validator,
+            epoch,
             subject: body.subject(),
             timestamp,
             signed_at: body.timestamp(),

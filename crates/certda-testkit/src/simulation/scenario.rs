@@ -24,6 +24,8 @@ pub const FIRST_LONG_OUTAGE_SEED: u64 = 1_000_000;
 pub const FIRST_REVOCATION_SEED: u64 = 500_000;
 /// In each million seeds, those from this offset up to [`FIRST_REVOCATION_SEED`] have delegations.
 pub const FIRST_DELEGATION_SEED: u64 = 400_000;
+/// In each million seeds, these have epoch changes. A quarter of them have revocations too.
+pub const EPOCH_CHANGE_SEEDS: std::ops::Range<u64> = 300_000..400_000;
 /// Longer than the 60 s that a recovering validator waits for holders, and than every retention.
 const MAX_LONG_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -64,6 +66,9 @@ pub(super) struct Scenario {
     pub has_revocations: bool,
     /// The first honest app replaces its writer key, and a thief uses the replaced ones.
     pub has_delegations: bool,
+    pub has_epoch_changes: bool,
+    /// The Byzantine validators hold every key of the old epochs.
+    pub has_leaked_keys: bool,
 }
 
 /// How the honest apps use their writers.
@@ -158,6 +163,8 @@ impl Scenario {
             writers: WriterScenario::draw(&Random::new(random.draw_seed())),
             has_revocations: false,
             has_delegations: false,
+            has_epoch_changes: false,
+            has_leaked_keys: false,
         }
     }
 

@@ -70,7 +70,7 @@ impl ScriptedApp {
         signer: WriterKey,
     ) -> Self {
         let process = Process::start(world, host);
-        let client = world.create_client(&process, None);
+        let client = world.create_passive_client(&process, world.epochs.network.clone());
         (client.transport).add_credential(Credential::from_writer_key(&signer, grant.clone()));
         Self {
             world: world.clone(),
@@ -319,8 +319,8 @@ impl ScriptedApp {
         timestamp: Timestamp,
         responses: impl IntoIterator<Item = (ValidatorIndex, Response)>,
     ) -> Option<Certificate> {
-        let world = &self.world;
-        let mut aggregator = VoteAggregator::new(world.network.clone(), subject, timestamp);
+        let (world, network) = (&self.world, self.client.network.get_latest());
+        let mut aggregator = VoteAggregator::new(network.clone(), subject, timestamp);
         for (voter, response) in responses {
             if let Response::Vote(vote) = response
                 && world.scenario.is_honest(voter)
@@ -331,9 +331,9 @@ impl ScriptedApp {
         if aggregator.vote_count() < world.ledger.lock().get_required_vote_count() {
             return None;
         }
-        let message = VoteMessage::new(&world.network, &subject, timestamp);
+        let message = VoteMessage::new(&network, &subject, timestamp);
         for accomplice in world.scenario.byzantine.keys() {
-            let key = &world.validator_keys[accomplice.to_usize()].vote_key;
+            let key = &world.epochs.get_keys(network.epoch(), *accomplice).vote_key;
             aggregator.add_vote(*accomplice, &message.sign(key));
         }
         Some(aggregator.build_certificate()?.into_inner())

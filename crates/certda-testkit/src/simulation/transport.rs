@@ -1,11 +1,18 @@
 //! Simulated connections, which keep the contracts of `Transport`, `Service` and `Session`.
 //!
 //! As with TCP, messages on one connection stay in order, a partition delays them, and they are
-//! lost only when the connection is reset. Every message is encoded and decoded.
+//! lost only when the connection is reset. Every message is encoded and decoded. As on real sockets, a
+//! connection is to one address and identity key, and each request names its epoch.
 
+use super::cluster::RunningValidator;
 use super::process::{Host, Process};
-use certda_core::{ChannelBinding, Credential, Request, Response, ValidatorIndex, decode, encode};
-use certda_net::{CallError, Service, Transport};
+use certda_core::{
+    ChannelBinding, Credential, Epoch, Principal, Request, Response, SharedNetwork, ValidatorIndex,
+    ValidatorInfo, decode, encode,
+};
+use certda_net::{
+    CallError, ConnectionEpoch, RequestHeader, Transport, check_request_epoch, is_bound_to_epoch,
+};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -21,12 +28,17 @@ const MAX_QUEUED_FRAMES: usize = 8192;
 struct Frame {
     /// `None` for a one-way request.
     request_id: Option<u64>,
+    /// That of the sender of a request.
+    epoch: Epoch,
     payload: Vec<u8>,
     arrives_at: Instant,
 }
 
 pub(super) struct SimulatedTransport {
     process: Arc<Process>,
+    network: SharedNetwork,
+    /// Unset for the connection of one `GetAmendments`, which accepts any identity key.
+    is_pinned: bool,
     /// If set, the other validators are unreachable.
     reachable_validators: Option<BTreeSet<ValidatorIndex>>,
     state: Arc<Mutex<State>>,
@@ -40,6 +52,7 @@ struct State {
 }
 
 struct Connection {
+    server_info: ValidatorInfo,
     binding: ChannelBinding,
     requests: mpsc::Sender<Frame>,
     next_request_id: u64,
@@ -47,17 +60,19 @@ struct Connection {
 }
 
 /// Closes the client's end when its task ends, which a kill of the process also causes.
-struct ConnectionGuard(Arc<Mutex<State>>, ValidatorIndex);
+struct ConnectionGuard(Arc<Mutex<State>>, ValidatorIndex, ChannelBinding);
 
 impl Drop for ConnectionGuard {
     fn drop(&mut self) {
-        self.0.lock().connections.remove(&self.1);
+        let is_own = |connection: &Connection| connection.binding == self.2;
+        (self.0.lock().connections).retain(|_, connection| !is_own(connection));
     }
 }
 
 fn create_frame(process: &Process, request_id: Option<u64>, payload: Vec<u8>) -> Frame {
     Frame {
         request_id,
+        epoch: Epoch::FIRST,
         payload,
         arrives_at: Instant::now() + process.world.draw_latency(),
     }
@@ -86,14 +101,25 @@ async fn receive_frame(
 impl SimulatedTransport {
     pub fn new(
         process: &Arc<Process>,
+        network: SharedNetwork,
         reachable_validators: Option<BTreeSet<ValidatorIndex>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             process: process.clone(),
+            network,
+            is_pinned: true,
             reachable_validators,
             state: Arc::default(),
             received_bytes: Arc::default(),
         })
+    }
+
+    /// The validator at the seat's address, and whether it has the seat's identity key.
+    fn find_server(&self, validator: ValidatorIndex) -> Option<(RunningValidator, bool)> {
+        let info = self.network.validators().get(validator.to_usize())?;
+        let server = (self.process.world.cluster.lock()).find_server(validator, &info.address)?;
+        let has_key = server.validator.get_keys().identity_key.public_key() == info.identity_key;
+        Some((server, has_key))
     }
 
     /// `None` if the validator is not running.
@@ -107,22 +133,25 @@ impl SimulatedTransport {
         if reachable.is_some_and(|reachable| !reachable.contains(&validator)) {
             return None;
         }
-        let (server, service) = world.cluster.lock().get_service(validator)?;
+        let (server, _) =
+            (self.find_server(validator)).filter(|(_, has_key)| *has_key || !self.is_pinned)?;
         let binding = world.random.draw_bytes();
         let (request_sender, requests) = mpsc::channel(MAX_QUEUED_FRAMES);
         let (response_sender, mut responses) = mpsc::channel(MAX_QUEUED_FRAMES);
         let server_end = ServerEnd {
-            process: server.clone(),
+            server: server.clone(),
             validator,
             client: client.host,
             responses: response_sender,
         };
-        server.spawn(server_end.serve_connection(service, binding, requests));
+        server
+            .process
+            .spawn(server_end.serve_connection(binding, requests));
 
-        let guard = ConnectionGuard(self.state.clone(), validator);
+        let guard = ConnectionGuard(self.state.clone(), validator, binding);
         let received_bytes = self.received_bytes.clone();
         self.process.spawn(async move {
-            let (state, source) = (&guard.0, validator.to_usize());
+            let (state, source) = (&guard.0, guard.1.to_usize());
             while let Some(Frame {
                 request_id: Some(request_id),
                 payload,
@@ -131,6 +160,7 @@ impl SimulatedTransport {
             {
                 received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 let call = (state.lock().connections.get_mut(&validator))
+                    .filter(|connection| connection.binding == binding)
                     .and_then(|connection| connection.calls.remove(&request_id));
                 // Only a Byzantine validator's response fails to decode.
                 if let (Some(call), Ok(response)) = (call, decode(&payload)) {
@@ -140,6 +170,7 @@ impl SimulatedTransport {
             drop(guard);
         });
         let connection = Connection {
+            server_info: self.network.validators()[validator.to_usize()].clone(),
             binding,
             requests: request_sender,
             next_request_id: 0,
@@ -168,7 +199,11 @@ impl SimulatedTransport {
     ) {
         (self.process.world).observe_request(self.process.host, validator, request);
         let state = &mut *self.state.lock();
-        if !state.connections.contains_key(&validator) {
+        let seat_info = self.network.validators().get(validator.to_usize());
+        if (state.connections.get(&validator))
+            .is_none_or(|open| Some(&open.server_info) != seat_info)
+        {
+            state.connections.remove(&validator);
             let connection = self.open_connection(validator, &state.credentials);
             (state.connections).extend(connection.map(|connection| (validator, connection)));
         }
@@ -177,7 +212,10 @@ impl SimulatedTransport {
         };
         connection.next_request_id += 1;
         let request_id = call.as_ref().map(|_| connection.next_request_id);
-        let frame = create_frame(&self.process, request_id, encode(request));
+        let frame = Frame {
+            epoch: self.network.epoch(),
+            ..create_frame(&self.process, request_id, encode(request))
+        };
         if connection.requests.try_send(frame).is_ok() {
             connection.calls.extend(request_id.zip(call));
         }
@@ -190,6 +228,9 @@ impl Transport for SimulatedTransport {
         for connection in state.connections.values() {
             self.send_authentication(connection, &credential);
         }
+        // A rotation replaces the validator's credential.
+        let is_validator = |held: &Credential| matches!(held.principal, Principal::Validator(_));
+        (state.credentials).retain(|held| !(is_validator(held) && is_validator(&credential)));
         state.credentials.push(credential);
     }
 
@@ -199,10 +240,22 @@ impl Transport for SimulatedTransport {
         request: &Request,
     ) -> BoxFuture<'static, Result<Response, CallError>> {
         let (sender, receiver) = oneshot::channel();
-        self.send_request(validator, request, Some(sender));
+        let needs_own_connection = matches!(request, Request::GetAmendments { .. })
+            && self.network.epoch() < self.process.world.epochs.network.epoch();
+        let unpinned = needs_own_connection.then(|| Self {
+            process: self.process.clone(),
+            network: self.network.clone(),
+            is_pinned: false,
+            reachable_validators: self.reachable_validators.clone(),
+            state: Arc::default(),
+            received_bytes: self.received_bytes.clone(),
+        });
+        (unpinned.as_ref().unwrap_or(self)).send_request(validator, request, Some(sender));
         let world = self.process.world.clone();
         Box::pin(async move {
-            match receiver.await {
+            let response = receiver.await;
+            unpinned.inspect(|unpinned| unpinned.state.lock().connections.clear());
+            match response {
                 Ok(Response::Refused(refusal)) => Err(refusal.into()),
                 Ok(response) => Ok(response),
                 Err(_) => {
@@ -225,24 +278,20 @@ impl Transport for SimulatedTransport {
 
 #[derive(Clone)]
 struct ServerEnd {
-    process: Arc<Process>,
+    server: RunningValidator,
     validator: ValidatorIndex,
     client: Host,
     responses: mpsc::Sender<Frame>,
 }
 
 impl ServerEnd {
-    async fn serve_connection(
-        self,
-        service: Arc<dyn Service>,
-        binding: ChannelBinding,
-        mut requests: mpsc::Receiver<Frame>,
-    ) {
-        let (process, world) = (&self.process, &self.process.world);
+    async fn serve_connection(self, binding: ChannelBinding, mut requests: mpsc::Receiver<Frame>) {
+        let (process, world) = (&self.server.process, &self.server.process.world);
+        let mut epoch = ConnectionEpoch::new(Some(self.server.validator.get_network().clone()));
         // The handshake needs both directions.
         world.wait_for_link(process.host, self.client).await;
         let source = IpAddr::V6(Ipv6Addr::from_bits((self.client as u128) << 64));
-        let session = service.open_session(source, binding);
+        let session = self.server.service.clone().open_session(source, binding);
         while let Some(frame) = receive_frame(process, self.client, &mut requests).await {
             let request_id = frame.request_id;
             let Ok(request) = decode::<Request>(&frame.payload) else {
@@ -256,13 +305,36 @@ impl ServerEnd {
                     break;
                 }
             };
-            let observer = world.begin_request(process, self.validator, self.client, &request);
+            let header = RequestHeader {
+                is_one_way: request_id.is_none(),
+                epoch: frame.epoch.0.into(),
+                ..RequestHeader::new(0, metadata.class)
+            };
+            let request = match epoch.admit_request(&header, request) {
+                Ok(request) => request,
+                Err(refusal) => {
+                    self.send_response(request_id, &Response::Refused(refusal));
+                    match epoch.has_outdated_peer() {
+                        true => break,
+                        false => continue,
+                    }
+                }
+            };
+            let observer =
+                world.begin_request(process, self.validator, self.client, frame.epoch, &request);
+            let is_bound = is_bound_to_epoch(&request);
+            let forger = (self.server.forger.clone()).map(|forger| (forger, request.clone()));
             let response = session
                 .clone()
                 .handle_request(request, request_id.is_none());
             let server_end = self.clone();
             let mut task = Box::pin(async move {
-                let response = response.await;
+                let mut response = response.await;
+                forger.inspect(|(forger, request)| forger.edit_response(request, &mut response));
+                let server_epoch = server_end.server.validator.get_network().epoch();
+                if is_bound && let Err(refusal) = check_request_epoch(header.epoch, server_epoch) {
+                    response = Response::Refused(refusal);
+                }
                 observer(&response);
                 server_end.send_response(request_id, &response);
                 drop(permit);
@@ -277,7 +349,7 @@ impl ServerEnd {
 
     fn send_response(&self, request_id: Option<u64>, response: &Response) {
         if request_id.is_some() {
-            let frame = create_frame(&self.process, request_id, encode(response));
+            let frame = create_frame(&self.server.process, request_id, encode(response));
             let _ = self.responses.try_send(frame);
         }
     }

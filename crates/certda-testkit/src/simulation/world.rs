@@ -3,19 +3,21 @@
 use super::Violation;
 use super::acceptors::Acceptors;
 use super::cluster::Cluster;
+use super::epochs::Epochs;
 use super::ledger::Ledger;
 use super::process::{Host, Process};
 use super::proposals::Proposals;
 use super::random::Random;
 use super::scenario::{
-    FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED, Scenario,
+    EPOCH_CHANGE_SEEDS, FIRST_DELEGATION_SEED, FIRST_LONG_OUTAGE_SEED, FIRST_REVOCATION_SEED,
+    Scenario,
 };
 use super::transport::SimulatedTransport;
 use borsh::BorshSerialize;
-use certda_client::Client;
+use certda_client::{Client, EpochFollower};
 use certda_core::{
-    AppGrant, Ed25519SecretKey, Network, Quota, StateHeader, Timestamp, ValidatorIndex,
-    ValidatorKeys, encode, hash_with_domain,
+    AppGrant, Ed25519SecretKey, Epoch, Network, Quota, SharedNetwork, StateHeader, Timestamp,
+    ValidatorIndex, ValidatorKeys, encode, hash_with_domain,
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,8 +32,10 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) struct World {
     pub scenario: Scenario,
     pub random: Random,
+    /// This and the keys are those of epoch 0.
     pub network: Arc<Network>,
     pub validator_keys: Vec<ValidatorKeys>,
+    pub epochs: Epochs,
     pub started_at: Instant,
     pub cluster: Mutex<Cluster>,
     pub ledger: Mutex<Ledger>,
@@ -73,6 +77,10 @@ impl World {
         scenario.has_revocations = seed % FIRST_LONG_OUTAGE_SEED >= FIRST_REVOCATION_SEED;
         scenario.has_delegations = (FIRST_DELEGATION_SEED..FIRST_REVOCATION_SEED)
             .contains(&(seed % FIRST_LONG_OUTAGE_SEED));
+        if EPOCH_CHANGE_SEEDS.contains(&(seed % FIRST_LONG_OUTAGE_SEED)) {
+            (scenario.has_epoch_changes, scenario.has_revocations) = (true, seed % 4 == 3);
+            scenario.has_leaked_keys = random.draw_chance(0.6);
+        }
         Self::from_scenario(scenario, random)
     }
 
@@ -90,7 +98,8 @@ impl World {
         );
         let network = Arc::new(network.expect("every scenario has valid parameters"));
         let world = Self {
-            cluster: Mutex::new(Cluster::new(&network)),
+            cluster: Mutex::new(Cluster::new(&network, &validator_keys)),
+            epochs: Epochs::new(network.clone(), validator_keys.clone()),
             ledger: Mutex::new(Ledger::new(&scenario)),
             proposals: Mutex::default(),
             acceptors: Mutex::default(),
@@ -287,16 +296,42 @@ impl World {
         true
     }
 
+    /// The network file of the first epoch, or of the latest.
+    pub fn draw_network_file(&self) -> Arc<Network> {
+        let latest = self.epochs.network.get_latest();
+        match latest.epoch() > Epoch::FIRST && self.random.draw_chance(0.5) {
+            true => self.network.clone(),
+            false => latest,
+        }
+    }
+
+    /// A client that fetches the amendments itself. One that reaches few validators starts with all of them.
     pub fn create_client(
         &self,
         process: &Arc<Process>,
         reachable_validators: Option<BTreeSet<ValidatorIndex>>,
     ) -> Client {
+        let network = SharedNetwork::new(match reachable_validators {
+            Some(_) => self.epochs.network.get_latest(),
+            None => self.draw_network_file(),
+        });
         Client {
-            network: certda_core::SharedNetwork::new(self.network.clone()),
-            transport: SimulatedTransport::new(process, reachable_validators),
+            transport: SimulatedTransport::new(process, network.clone(), reachable_validators),
+            follower: match self.scenario.has_epoch_changes {
+                true => EpochFollower::default(),
+                false => EpochFollower::disabled(),
+            },
+            ..self.create_passive_client(process, network)
+        }
+    }
+
+    /// A client whose epoch is that of `network`, which another party advances.
+    pub fn create_passive_client(&self, process: &Arc<Process>, network: SharedNetwork) -> Client {
+        Client {
+            transport: SimulatedTransport::new(process, network.clone(), None),
+            network,
             environment: process.clone(),
-            follower: certda_client::EpochFollower::disabled(),
+            follower: EpochFollower::disabled(),
             congestion_window: Default::default(),
             timeout: CLIENT_TIMEOUT,
         }

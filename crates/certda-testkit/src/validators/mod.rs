@@ -29,7 +29,7 @@ use certda_client::Client;
 use certda_core::{
     AppId, AppState, AppSummariesPage, AppSummary, AppsPage, BlobId, Certificate, ChannelBinding,
     Credential, Intents, List, Principal, ProposalBody, Refusal, Request, Response, Statement,
-    Subject, Timestamp, ValidatorIndex, ValidatorKeys, VoteMessage, WriterRound,
+    Subject, Timestamp, ValidatorIndex, VoteMessage, WriterRound,
 };
 use certda_net::{ClientProgress, ConnectionOwner, Eviction, Permit, Service, Session};
 use certda_validator::Validator;
@@ -47,7 +47,6 @@ const RECENT_BLOB_COUNT: usize = 1024;
 pub struct ByzantineValidator {
     validator: Arc<Validator>,
     client: Client,
-    keys: ValidatorKeys,
     index: ValidatorIndex,
     behavior: watch::Sender<ValidatorBehavior>,
     /// The blobs of the latest proposals.
@@ -63,16 +62,10 @@ pub struct ByzantineValidator {
 
 impl ByzantineValidator {
     /// Starts as [`ValidatorBehavior::Honest`]. `client` carries the adversary's own requests.
-    pub fn new(
-        validator: Arc<Validator>,
-        client: Client,
-        keys: ValidatorKeys,
-        index: ValidatorIndex,
-    ) -> Arc<Self> {
+    pub fn new(validator: Arc<Validator>, client: Client, index: ValidatorIndex) -> Arc<Self> {
         Arc::new(Self {
             validator,
             client,
-            keys,
             index,
             behavior: watch::Sender::new(ValidatorBehavior::Honest),
             recent_blob_ids: Mutex::default(),
@@ -101,7 +94,7 @@ impl ByzantineValidator {
     fn add_peer_credential(&self) {
         self.client.transport.add_credential(Credential {
             principal: Principal::Validator(self.index),
-            key: self.keys.identity_key.clone(),
+            key: self.validator.get_keys().identity_key.clone(),
         });
     }
 
@@ -111,8 +104,8 @@ impl ByzantineValidator {
     }
 
     fn sign_vote(&self, subject: &impl Statement, timestamp: Timestamp) -> Response {
-        let message = VoteMessage::new(&self.client.network.get_latest(), subject, timestamp);
-        Response::Vote(message.sign(&self.keys.vote_key))
+        let message = VoteMessage::new(self.validator.get_network(), subject, timestamp);
+        Response::Vote(message.sign(&self.validator.get_keys().vote_key))
     }
 
     fn generate_seed(&self) -> [u8; 32] {
@@ -232,6 +225,7 @@ pub(crate) fn omit_intents(page: AppsPage) -> Response {
         intents,
         upgraded_at,
         lock_attempt: None,
+        suspended_app_ids: List(Vec::new()),
     }
 }
 

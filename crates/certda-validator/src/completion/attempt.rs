@@ -9,9 +9,9 @@ use crate::tuning::{
 };
 use crate::validator::Validator;
 use certda_core::{
-    BlobHeader, BlobId, BlobProposal, Certificate, Completion, EncodedBlob, Proposal, ProposalBody,
-    Receipt, Reconstruction, Refusal, Request, Response, Statement, Timestamp, ValidatorIndex,
-    Verified, VoteAggregator,
+    AcceptedCertificate, BlobHeader, BlobId, BlobProposal, Certificate, Completion, EncodedBlob,
+    Proposal, ProposalBody, Receipt, Reconstruction, Refusal, Request, Response, Statement,
+    Timestamp, ValidatorIndex, Verified, VoteAggregator,
 };
 use certda_net::{CallError, JobClass};
 use certda_store::BlobStatus;
@@ -166,7 +166,11 @@ impl Validator {
             self.metrics.completions.inc();
             self.broadcast_certificate(Certificate::clone(certificate));
         }
-        self.append_certificates(certificates).await?;
+        // The epoch may have changed since their votes, which were then of the current one.
+        let accepted = certificates
+            .into_iter()
+            .map(AcceptedCertificate::new_unchecked);
+        self.append_certificates(accepted.collect()).await?;
         self.log.write(&[]).await
     }
 
@@ -285,9 +289,13 @@ impl Validator {
             receipts: None,
         };
         if let ProposalBody::State(state) = body {
+            let position = self.locate_header(state.header()).await?;
+            if let Position::Pending(_) = position {
+                self.prove_pending_chain(state, now).await;
+            }
             if let Position::Pending(Some(neighbor))
             | Position::Ancestor(neighbor)
-            | Position::Certified(neighbor) = self.locate_header(state.header()).await?
+            | Position::Certified(neighbor) = position
             {
                 self.broadcast_certificate(neighbor);
             }

@@ -4,16 +4,17 @@ use super::Completer;
 use super::attempt::RetrievedBlob;
 use super::goals::{list_ancestors, list_descendants};
 use super::voter::Position;
-use crate::certificates::to_refusal;
+use crate::certificates::{refuse_old_certificate, to_refusal};
+use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
 use crate::tuning::{
     COMPLETION_CALL_TIMEOUT, CONCURRENT_COMPLETION_COUNT, MAX_BATCHES_DURATION,
     MAX_COMPLETION_BATCH_LENGTH, MAX_PROVEN_ANCESTOR_COUNT, MIN_COMPLETION_AGE,
-    MIN_STATE_VOTE_INTERVAL, PAIRING_COST, POLL_GRACE_PERIOD, SMALL_BLOB_BYTES,
+    MIN_STATE_VOTE_INTERVAL, PAIRING_COST, POLL_COST, POLL_GRACE_PERIOD, SMALL_BLOB_BYTES,
 };
 use crate::validator::Validator;
 use certda_core::{
-    Certificate, List, ProposalBody, Reconstruction, Refusal, Request, Response, StateHeader,
-    StateProposal, SubjectHash, ValidatorIndex,
+    AcceptedCertificate, Certificate, CertificateClaim, List, ProposalBody, Reconstruction,
+    Refusal, Request, Response, StateHeader, StateProposal, SubjectHash, ValidatorIndex,
 };
 use certda_net::JobClass;
 use futures::future::{join_all, try_join_all};
@@ -154,7 +155,7 @@ impl Validator {
         Ok(uploads.into_iter().map_while(|upload| upload).collect())
     }
 
-    async fn prove_ancestors(&self, ancestors: &[StateProposal]) {
+    pub(super) async fn prove_ancestors(&self, ancestors: &[StateProposal]) {
         let headers = List(ancestors.iter().map(|state| *state.header()).collect());
         let (thresholds, request) = (
             self.network.thresholds(),
@@ -180,7 +181,17 @@ impl Validator {
         completer.charge_cost(PAIRING_COST);
         let network = self.network.get_latest();
         let verify = move || certificate.verify(&network);
-        (self.environment.run_job(JobClass::Background, verify).await).map_err(to_refusal)?;
+        let verified = self.environment.run_job(JobClass::Background, verify).await;
+        if let Err(old) =
+            AcceptedCertificate::from_recent(&self.network, verified.map_err(to_refusal)?)
+        {
+            completer.charge_cost(POLL_COST);
+            let (epoch, timeout) = (old.certificate().epoch, BLOCKING_CONFIRMATION_TIMEOUT);
+            let poll = self.confirm_certificates(vec![old], CertificateClaim::for_head, timeout);
+            if poll.await.accepted.is_empty() {
+                return Err(refuse_old_certificate(epoch));
+            }
+        }
         let hashes = [header.compute_hash(), header.previous_header_hash];
         completer.proven_ancestors.add_hashes(hashes);
         Ok(())
@@ -195,9 +206,18 @@ impl Validator {
         let completer = self.completion.get_completer(peer)?;
         drop(completer.certificate_order.lock().await);
         completer.reserve_cost(1 + (headers.len() / MAX_PROVEN_ANCESTOR_COUNT) as u64)?;
+        // A completer that lacks this validator's head sends its pending headers beyond that too.
+        let app_id = headers.first().ok_or(Refusal::WrongPredecessor)?.app_id;
+        let next_sequence = self.log.lock_app(app_id).next_sequence();
+        let pending = headers
+            .iter()
+            .take_while(|header| header.sequence >= next_sequence);
+        let headers = &headers[pending.count()..];
         let highest = headers.first().ok_or(Refusal::WrongPredecessor)?;
-        if !matches!(self.locate_header(highest).await?, Position::Ancestor(_))
-            || !(headers.windows(2)).all(|pair| pair[0].is_successor_of(Some(&pair[1])))
+        if !matches!(
+            self.locate_header(highest).await?,
+            Position::Ancestor(_) | Position::Certified(_)
+        ) || !(headers.windows(2)).all(|pair| pair[0].is_successor_of(Some(&pair[1])))
         {
             return Err(Refusal::WrongPredecessor);
         }

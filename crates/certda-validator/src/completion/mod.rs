@@ -12,6 +12,7 @@ mod claims;
 mod driver;
 mod ended_keys;
 mod goals;
+mod old_certificates;
 mod proof_renewal;
 mod reopening;
 mod replays;
@@ -211,7 +212,11 @@ pub(crate) fn is_kept_from(
 }
 
 /// Whether a stored certificate, of the blob or of its proof, makes repair keep it from `timestamp`.
-fn is_covered(parameters: &Parameters, status: &BlobStatus, timestamp: Timestamp) -> bool {
+pub(crate) fn is_covered(
+    parameters: &Parameters,
+    status: &BlobStatus,
+    timestamp: Timestamp,
+) -> bool {
     is_kept_from(parameters, get_covered_timestamp(status), timestamp)
 }
 

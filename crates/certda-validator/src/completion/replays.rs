@@ -3,6 +3,7 @@
 //! A validator that missed a write cannot tell its replay from a completion. So before a completion
 //! causes debt, it asks its peers for the certificate. With that, the blob is left to repair.
 
+use crate::epochs::BLOCKING_CONFIRMATION_TIMEOUT;
 use crate::tuning::COMPLETION_CALL_TIMEOUT;
 use crate::validator::Validator;
 use certda_core::{
@@ -46,7 +47,13 @@ impl Validator {
                 certificates.pop_if(|found| CertificateKey::from_certificate(found) == key)
             {
                 let import = self.import_certificates(JobClass::Background, vec![certificate]);
-                if import.await.is_ok() {
+                if let Ok(old) = import.await
+                    && (self
+                        .import_old_certificates(old, BLOCKING_CONFIRMATION_TIMEOUT)
+                        .await?)
+                        .unconfirmed
+                        .is_empty()
+                {
                     return self.log.write(&[]).await.map(|()| true);
                 }
             }

@@ -91,7 +91,9 @@ impl Validator {
         let status = self.read_blob_status(subject.blob_id()).await?;
         let mut outdated = None;
         let is_ancestor = match subject.state_header() {
-            None if is_covered(self.network.parameters(), &status, signed_at) => {
+            None if is_covered(self.network.parameters(), &status, signed_at)
+                && !(self.has_old_coverage(completer, subject.blob_id(), &status)).await? =>
+            {
                 return Ok(Response::Done);
             }
             None => false,
@@ -105,6 +107,7 @@ impl Validator {
                     outdated = Some(latest);
                     true
                 }
+                Position::Certified(latest) if self.network.is_old_epoch(latest.epoch) => true,
                 Position::Certified(_) => return Ok(Response::Done),
             },
         };
@@ -358,12 +361,13 @@ impl Validator {
 
     async fn verify_receipts(&self, receipts: Receipts, expected: Receipt) -> Result<(), Refusal> {
         let network = self.network.get_latest();
-        let verify = move || receipts.subject == expected && receipts.verify(&network).is_ok();
+        let is_expected = receipts.subject == expected && receipts.epoch == network.epoch();
+        let verify = move || is_expected && receipts.verify(&network).is_ok();
         let is_valid = self.environment.run_job(JobClass::Compute, verify).await;
         is_valid
             .then_some(())
             .ok_or_else(|| Refusal::InvalidCertificate {
-                cause: format!("the receipts are not a quorum's for {expected:?}"),
+                cause: format!("the receipts are not a quorum's of this epoch for {expected:?}"),
             })
     }
 

@@ -4,26 +4,32 @@
 //! fetches missed amendments, and `peer_transport` keeps the answers of two epochs apart. `confirmation`
 //! checks old certificates with the peers, and `suspension` handles the heads that they do not confirm.
 
+mod confirmation;
 mod discovery;
 mod peer_transport;
 mod retirement;
 mod seat;
+mod suspension;
 
+pub(crate) use confirmation::BLOCKING_CONFIRMATION_TIMEOUT;
 pub use discovery::wait_for_seat;
 pub(crate) use peer_transport::PeerTransport;
 pub use seat::{NextKeySource, load_stored_amendments};
 pub(crate) use seat::{Seat, find_seat};
 
+use crate::admission::ConnectionAccount;
 use crate::validator::Validator;
 use certda_core::{
-    AmendmentError, CertifiedAmendment, Credential, Epoch, Network, Principal, Refusal,
-    ValidatorKeys,
+    AmendmentError, CertifiedAmendment, Credential, Epoch, Network, Principal, Refusal, Request,
+    Response, SharedNetwork, ValidatorKeys,
 };
 use certda_net::JobClass;
 use certda_store::{EpochFile, Store};
 use discovery::EpochHints;
 use parking_lot::RwLock;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use suspension::Suspensions;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
@@ -35,6 +41,8 @@ pub(crate) struct Epochs {
     /// What the epoch file must hold. Locked from before a write until its effect is published.
     file: Arc<Mutex<EpochFile>>,
     status: watch::Sender<EpochStatus>,
+    suspensions: Suspensions,
+    trusts_old_certificates: AtomicBool,
     pub hints: Arc<EpochHints>,
 }
 
@@ -57,6 +65,8 @@ impl Epochs {
                 entered_at: None,
                 is_retired: file.is_retired,
             }),
+            suspensions: Suspensions::new(file.suspended_app_ids.clone()),
+            trusts_old_certificates: AtomicBool::new(false),
             file: Arc::new(Mutex::new(file)),
             hints: Arc::default(),
         }
@@ -74,6 +84,10 @@ fn to_refusal(error: AmendmentError) -> Refusal {
 }
 
 impl Validator {
+    pub fn get_network(&self) -> &SharedNetwork {
+        &self.network
+    }
+
     /// The keys of the current epoch. A retired validator keeps its last ones.
     pub fn get_keys(&self) -> Arc<ValidatorKeys> {
         self.epochs.keys.read().clone()
@@ -102,13 +116,30 @@ impl Validator {
         epoch >= self.epochs.first_seat_epoch && !self.network.is_old_epoch(epoch)
     }
 
-    /// Enters the epoch of an amendment that this validator has just seen certified.
+    /// Enters the epoch of an amendment that this validator has just seen certified. It is sent
+    /// first, so that all validators sync it at the same time and writes pause only briefly.
     pub async fn adopt_certified_amendment(
         self: &Arc<Self>,
         certified: CertifiedAmendment,
     ) -> Result<(), Refusal> {
+        let request = Request::SubmitAmendment(Box::new(certified.clone()));
+        for peer in self.shuffle_peers() {
+            self.transport.notify(peer, &request);
+        }
         self.enter_epoch(self.verify_amendments(vec![certified]).await?)
             .await
+    }
+
+    /// Anyone may submit an amendment, so its check costs `connection` what a relayed state does.
+    pub(crate) async fn accept_amendment(
+        self: &Arc<Self>,
+        connection: &ConnectionAccount,
+        certified: CertifiedAmendment,
+    ) -> Result<Response, Refusal> {
+        let slot = self.admission.admit_relay(connection).await?;
+        let later = self.verify_amendments(vec![certified]).await?;
+        drop(slot);
+        self.enter_epoch(later).await.map(|()| Response::Done)
     }
 
     /// The latest network, with `amendments` applied.

@@ -1,7 +1,9 @@
 //! A validator that has lost its seat hands out the amendments, and then stops (H1).
 
+use crate::peers::PeerError;
 use crate::validator::Validator;
-use certda_core::{Request, ValidatorIndex};
+use certda_core::{Epoch, Refusal, Request, ValidatorIndex};
+use certda_net::CallError;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -25,8 +27,20 @@ impl Validator {
     /// Returns once the validator of `seat` is in this one's epoch, or a later one.
     async fn deliver_amendments(&self, seat: ValidatorIndex) {
         loop {
-            if self.call_peer(seat, &Request::GetStatus).await.is_ok() {
-                return;
+            match self.call_peer(seat, &Request::GetStatus).await {
+                Ok(_) => return,
+                Err(PeerError::Call(CallError::Refused(Refusal::WrongEpoch {
+                    validator_epoch,
+                    ..
+                }))) => {
+                    let epoch = Epoch(u16::try_from(validator_epoch).unwrap_or(u16::MAX));
+                    let Some(next) = self.network.list_amendments(epoch).next().cloned() else {
+                        return;
+                    };
+                    let request = Request::SubmitAmendment(Box::new(next));
+                    let _ = self.call_peer(seat, &request).await;
+                }
+                Err(_) => {}
             }
             sleep(RETRY_DELAY).await;
         }

@@ -8,6 +8,7 @@
 //! no sign. So it compares a second time, with peers that have resolved all their earlier votes (S11).
 //! Peers can add votes to a forgotten one for one vote window, so `ready` needs a comparison after that.
 
+use super::certificate_sync::ExchangeResult;
 use super::expired_states::GaplessApps;
 use super::progress::{Comparison, Stage};
 use crate::completion::AwaitedVotes;
@@ -50,6 +51,9 @@ pub(crate) struct FullComparison {
     gapless_apps: GaplessApps,
     /// An earlier pass has fetched the history, so this one expects to find nothing, and yields to writes.
     is_background: bool,
+    /// A peer counts even if it lists an unconfirmed certificate. The completion that confirms it may
+    /// wait for this pass, and a later pass follows before any denial.
+    allows_unconfirmed: bool,
 }
 
 impl Validator {
@@ -220,6 +224,7 @@ impl Validator {
         (self.repair.progress).start_pass(peers, remaining_count, awaited.is_some());
         let pass = &FullComparison {
             is_background,
+            allows_unconfirmed: awaited.is_none(),
             ..FullComparison::default()
         };
         let mut exchanges = FuturesUnordered::new();
@@ -322,7 +327,7 @@ impl Validator {
             true => self.get_submission_range(),
             false => NO_TIMESTAMPS,
         };
-        let is_complete = self
+        let result = self
             .fetch_missing_certificates(
                 peer,
                 NO_TIMESTAMPS,
@@ -331,6 +336,8 @@ impl Validator {
                 FULL_EXCHANGE_DURATION,
             )
             .await?;
+        let is_complete = result == ExchangeResult::Complete
+            || (result == ExchangeResult::Unconfirmed && pass.allows_unconfirmed);
         if is_complete {
             self.fetch_expired_states(peer, &pass.gapless_apps).await?;
         }
@@ -352,10 +359,10 @@ impl Validator {
         let skipped = self.get_submission_range();
         let paused = &self.repair.paused_exchanges;
         let mut stack = paused.lock().remove(&peer).unwrap_or_default();
-        let is_complete = self
+        let result = self
             .fetch_missing_certificates(peer, skipped, NO_TIMESTAMPS, &mut stack, EXCHANGE_DURATION)
             .await?;
         paused.lock().insert(peer, stack);
-        Ok(is_complete)
+        Ok(result == ExchangeResult::Complete)
     }
 }

@@ -5,7 +5,7 @@
 //! first one that does not ends its exchange.
 
 use super::leases::Lease;
-use crate::peers::PeerError;
+use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::tuning::SUBMISSION_POLL_INTERVAL;
 use crate::validator::Validator;
 use certda_core::{
@@ -33,6 +33,17 @@ struct PendingKeys {
     /// Those in `delayed_range`. Their apps probably submit them, and a fetch would verify them twice.
     delayed: Vec<CertificateKey>,
     delayed_range: Range<Timestamp>,
+    /// The peer has listed an old certificate that is needed, and that too few others confirm (H8).
+    has_unconfirmed: bool,
+}
+
+/// How far an exchange has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ExchangeResult {
+    Paused,
+    /// It has reached the end, but a needed old certificate is unconfirmed.
+    Unconfirmed,
+    Complete,
 }
 
 impl Validator {
@@ -42,7 +53,7 @@ impl Validator {
     }
 
     /// Covers every unexpired timestamp outside `skipped`, however far ahead of the clock.
-    /// Returns whether it reached the end, rather than leaving buckets in `stack` after `max_duration`.
+    /// After `max_duration` it pauses, and leaves buckets in `stack`.
     /// It starts with those buckets, or else at the root. Apps get time to submit those in `delayed_range`.
     pub(super) async fn fetch_missing_certificates(
         &self,
@@ -51,13 +62,14 @@ impl Validator {
         delayed_range: Range<Timestamp>,
         stack: &mut Vec<BucketSummary>,
         max_duration: Duration,
-    ) -> Result<bool, PeerError> {
+    ) -> Result<ExchangeResult, PeerError> {
         let deadline = Instant::now() + max_duration;
         let oldest = self.get_expiry_cutoff().timestamp;
         let mut pending = PendingKeys {
             deferred: Vec::new(),
             delayed: Vec::new(),
             delayed_range,
+            has_unconfirmed: false,
         };
         if stack.is_empty() {
             *stack = self.find_differing_children(peer, Bucket::ROOT).await?;
@@ -88,11 +100,14 @@ impl Validator {
                 stack.extend(self.find_differing_children(peer, bucket).await?);
             }
             if Instant::now() > deadline && !stack.is_empty() {
-                return Ok(false);
+                return Ok(ExchangeResult::Paused);
             }
         }
         self.fetch_pending(peer, &mut pending).await?;
-        Ok(true)
+        Ok(match pending.has_unconfirmed {
+            true => ExchangeResult::Unconfirmed,
+            false => ExchangeResult::Complete,
+        })
     }
 
     /// Empties `pending`.
@@ -108,7 +123,7 @@ impl Validator {
             delayed = self.select_missing_keys(delayed).await?;
         }
         pending.deferred.extend(delayed);
-        self.fetch_deferred(peer, &mut pending.deferred).await
+        self.fetch_deferred(peer, pending).await
     }
 
     /// The peer's children of `parent` that differ from this validator's, the oldest last.
@@ -173,7 +188,7 @@ impl Validator {
                 .delayed
                 .extend(missing_keys.extract_if(.., is_delayed));
             let lease = self.repair.leases.acquire_lease(&mut missing_keys, false);
-            self.fetch_certificates(peer, lease).await?;
+            pending.has_unconfirmed |= self.fetch_certificates(peer, lease).await?;
             pending.deferred.extend(missing_keys);
             if pending.deferred.len() + pending.delayed.len() > MAX_DEFERRED_COUNT {
                 self.fetch_pending(peer, pending).await?;
@@ -184,14 +199,14 @@ impl Validator {
         }
     }
 
-    /// Empties `deferred`: waits for the exchanges that leased the keys, and fetches what they did not.
+    /// Empties `pending.deferred`: waits for the exchanges that leased the keys, and fetches what they did not.
     async fn fetch_deferred(
         &self,
         peer: ValidatorIndex,
-        deferred: &mut Vec<CertificateKey>,
+        pending: &mut PendingKeys,
     ) -> Result<(), PeerError> {
         let deadline = Instant::now() + LEASE_TIMEOUT;
-        for keys in std::mem::take(deferred).chunks(MAX_LIST_LENGTH) {
+        for keys in std::mem::take(&mut pending.deferred).chunks(MAX_LIST_LENGTH) {
             let mut keys = keys.to_vec();
             keys.sort_unstable();
             keys.dedup();
@@ -199,7 +214,7 @@ impl Validator {
                 keys = self.select_missing_keys(keys).await?;
                 let is_forced = Instant::now() >= deadline;
                 let lease = self.repair.leases.acquire_lease(&mut keys, is_forced);
-                self.fetch_certificates(peer, lease).await?;
+                pending.has_unconfirmed |= self.fetch_certificates(peer, lease).await?;
                 if !keys.is_empty() {
                     sleep(LEASE_POLL_INTERVAL).await;
                 }
@@ -208,13 +223,14 @@ impl Validator {
         Ok(())
     }
 
+    /// Returns whether a needed one is old and unconfirmed.
     async fn fetch_certificates(
         &self,
         peer: ValidatorIndex,
         mut lease: Lease<'_>,
-    ) -> Result<(), PeerError> {
+    ) -> Result<bool, PeerError> {
         if lease.keys.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let request = Request::GetCertificates {
             keys: List(lease.keys.clone()),
@@ -239,19 +255,23 @@ impl Validator {
         let missing = (certificates.into_iter().zip(&received_keys))
             .filter(|(_, key)| missing_keys.binary_search(key).is_ok())
             .map(|(certificate, _)| certificate);
-        self.import_certificates(JobClass::Background, missing.collect())
-            .await?;
+        let old = (self.import_certificates(JobClass::Background, missing.collect())).await?;
         drop(permit);
+        let confirmations = self.import_old_certificates(old, PEER_TIMEOUT).await?;
         if missing_keys.len() >= MIN_HISTORY_IMPORT_LENGTH {
             *self.repair.history_imported_at.lock() = Some(Instant::now());
         }
         self.log.write(&[]).await?;
         self.metrics
             .repaired_certificates
-            .inc_by(missing_keys.len() as u64);
-        (received_keys == lease.keys)
-            .then_some(())
-            .ok_or(PeerError::UnexpectedResponse)
+            .inc_by((missing_keys.len() - confirmations.unconfirmed.len()) as u64);
+        if received_keys != lease.keys {
+            return Err(PeerError::UnexpectedResponse);
+        }
+        if confirmations.is_inconclusive {
+            return Err(PeerError::Timeout(PEER_TIMEOUT));
+        }
+        Ok((self.is_any_certificate_needed(confirmations.unconfirmed)).await?)
     }
 
     async fn select_missing_keys(

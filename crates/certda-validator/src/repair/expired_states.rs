@@ -1,9 +1,11 @@
 //! Fetches the certificates that show which states have expired. They are in no inventory, and
 //! without them a reader cannot tell an expired state from a lost one (S7).
 
-use crate::peers::PeerError;
+use crate::peers::{PEER_TIMEOUT, PeerError};
 use crate::validator::Validator;
-use certda_core::{AppId, Request, Response, ValidatorIndex};
+use certda_core::{
+    AcceptedCertificate, AppId, CertificateClaim, Request, Response, ValidatorIndex,
+};
 use certda_net::JobClass;
 use certda_store::Store;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -87,12 +89,24 @@ impl Validator {
             return Ok(());
         };
         let network = self.network.get_latest();
-        let record = self.run_on_store(JobClass::Background, move |store| {
-            let state = certificate.verify(&network).ok();
-            state
-                .map(|state| store.record_expired_state(&state))
-                .transpose()
-        });
-        record.await?.ok_or(PeerError::UnexpectedResponse)
+        let verify = move || certificate.verify(&network);
+        let verified = self.environment.run_job(JobClass::Background, verify).await;
+        let verified = verified.map_err(|_| PeerError::UnexpectedResponse)?;
+        let accepted = match AcceptedCertificate::from_recent(&self.network, verified) {
+            Ok(accepted) => Some(accepted),
+            Err(old) => {
+                let poll = self.confirm_certificates(
+                    vec![old],
+                    CertificateClaim::for_expiry,
+                    PEER_TIMEOUT,
+                );
+                poll.await.accepted.pop()
+            }
+        };
+        let Some(state) = accepted else {
+            return Ok(());
+        };
+        let record = move |store: &Store| store.record_expired_state(&state);
+        Ok(self.run_on_store(JobClass::Background, record).await?)
     }
 }

@@ -299,6 +299,7 @@ impl Validator {
                 }
                 Ok(Response::Certificates(List(mut certificates))) => (certificates.pop())
                     .filter(is_adequate)
+                    .filter(|certificate| !self.network.is_old_epoch(certificate.epoch))
                     .and_then(|certificate| certificate.verify(&self.network).ok()),
                 _ => None,
             };

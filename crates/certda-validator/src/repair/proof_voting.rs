@@ -85,6 +85,8 @@ impl Validator {
         let blob_id = self.network.codec().compute_blob_id(&header);
         *state.proposed.lock() = Some(blob_id);
         let (obligation, certificate) = self.find_obligation(blob_id).await?;
+        // The proposer may not accept an old certificate (H1).
+        let certificate = certificate.filter(|stored| !self.network.is_old_epoch(stored.epoch));
         if obligation.is_none() || certificate.is_some() {
             let proven_at = certificate.as_ref().map(|proof| proof.timestamp);
             if !self.admit_proof(proposer, header, proven_at).await? {

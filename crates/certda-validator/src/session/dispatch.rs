@@ -69,6 +69,9 @@ impl ValidatorSession {
                 validator.admission.wait_for_penalty(&self.connection).await;
                 validator.accept_delegation(*grant, *delegation).await
             }
+            Request::SubmitAmendment(certified) => {
+                (validator.accept_amendment(&self.connection, *certified)).await
+            }
             Request::RelayState(certificate) => {
                 (validator.accept_relayed_state(&self.connection, certificate)).await?;
                 Ok(Response::Done)
@@ -256,6 +259,9 @@ impl ValidatorSession {
                         ref delegation,
                         ref subject,
                     } => (validator.read_claim(grant, delegation.as_deref(), subject)).await,
+                    Request::ConfirmCertificates { ref claims } => {
+                        validator.read_confirmations(claims.0.clone()).await
+                    }
                     Request::GetAdmission { blob_id } => validator.read_admission(blob_id).await,
                     Request::GetUnsignedVote { app_id, blob_id } => {
                         let timestamp = validator.find_unsigned_vote(app_id, blob_id);

@@ -212,6 +212,7 @@ impl Transport for Host {
             intents,
             upgraded_at,
             lock_attempt: None,
+            suspended_app_ids: List(Vec::new()),
         }))
         .boxed()
     }

@@ -66,7 +66,13 @@ impl Fixture {
         let world = &self.app.world;
         let server = Process::start(world, validator.to_usize());
         world.observe_request(LIAR.to_usize(), validator, request);
-        world.begin_request(&server, validator, LIAR.to_usize(), request)(response);
+        world.begin_request(
+            &server,
+            validator,
+            LIAR.to_usize(),
+            certda_core::Epoch::FIRST,
+            request,
+        )(response);
         world.take_results().0.map(|violation| violation.check)
     }
 

@@ -1,0 +1,204 @@
+//! Old certificates, whose keys may have leaked, count only if `f + 1` peers confirm them (H5, H8).
+//!
+//! One of those peers is correct, and has accepted the certificate while it was recent, or by this rule.
+
+use crate::completion::is_covered;
+use crate::validator::Validator;
+use certda_core::{
+    AcceptedCertificate, Certificate, CertificateClaim, EpochAnswers, List, MAX_LIST_LENGTH,
+    OldCertificate, Refusal, Request, Response,
+};
+use certda_net::JobClass;
+use certda_store::{Store, StoreError};
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// Bounds a poll that other work waits for. Anti-entropy repeats it with a longer timeout.
+pub(crate) const BLOCKING_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this wait for the first `f + 1` peers, all others are asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+
+/// What one poll has shown.
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    pub accepted: Vec<AcceptedCertificate>,
+    pub unconfirmed: Vec<Certificate>,
+    /// Fewer than `2f` peers have answered, and some certificates are unconfirmed.
+    pub is_inconclusive: bool,
+}
+
+fn is_claim_stored(store: &Store, claim: &CertificateClaim) -> Result<bool, StoreError> {
+    if store.contains_certificate(&claim.get_key())? {
+        return Ok(true);
+    }
+    let CertificateClaim::Expired { header, .. } = claim else {
+        return Ok(false);
+    };
+    let last_expired = store.read_last_expired(header.app_id)?;
+    let last_sequence = last_expired.and_then(|last| Some(last.subject.state_header()?.sequence));
+    Ok(last_sequence >= Some(header.sequence))
+}
+
+impl Validator {
+    pub(crate) async fn read_confirmations(
+        &self,
+        claims: Vec<CertificateClaim>,
+    ) -> Result<Response, Refusal> {
+        let heads = Vec::from_iter(claims.iter().map(|claim| match claim {
+            CertificateClaim::Head { header, timestamp } => {
+                let state = self.log.lock_app(header.app_id);
+                let head = (state.head.as_ref()).filter(|_| state.head_header() == Some(header));
+                head.is_some_and(|head| head.timestamp >= *timestamp)
+            }
+            _ => false,
+        }));
+        let read = move |store: &Store| {
+            (claims.iter().zip(heads))
+                .map(|(claim, is_head)| Ok(is_head || is_claim_stored(store, claim)?))
+                .collect()
+        };
+        let confirmations = self.run_on_store(JobClass::Read, read).await?;
+        Ok(Response::Confirmations(List(confirmations)))
+    }
+
+    /// A forced recovery may have fewer than `f + 1` survivors.
+    pub(crate) fn trust_old_certificates(&self) {
+        (self.epochs.trusts_old_certificates).store(true, Ordering::SeqCst);
+    }
+
+    /// Appends those of `certificates` that the peers confirm within `timeout`, without a sync. In the
+    /// result, `accepted` is empty.
+    pub(crate) async fn import_old_certificates(
+        &self,
+        certificates: Vec<OldCertificate>,
+        timeout: Duration,
+    ) -> Result<Confirmations, Refusal> {
+        if certificates.is_empty() {
+            return Ok(Confirmations::default());
+        }
+        let create_claim = |certificate: &Certificate| {
+            let app_id = certificate.subject.app_id();
+            match self.log.lock_app(app_id).is_new_head(certificate) {
+                true => CertificateClaim::for_head(certificate),
+                false => CertificateClaim::for_inventory(certificate),
+            }
+        };
+        let mut result = (self.confirm_certificates(certificates, create_claim, timeout)).await;
+        (self.append_certificates(std::mem::take(&mut result.accepted))).await?;
+        Ok(result)
+    }
+
+    pub(crate) async fn confirm_certificates(
+        &self,
+        certificates: Vec<OldCertificate>,
+        create_claim: impl Fn(&Certificate) -> CertificateClaim,
+        timeout: Duration,
+    ) -> Confirmations {
+        let mut result = Confirmations::default();
+        if self.epochs.trusts_old_certificates.load(Ordering::SeqCst) {
+            let accepted = certificates
+                .into_iter()
+                .map(OldCertificate::accept_unchecked);
+            result.accepted.extend(accepted);
+            return result;
+        }
+        for chunk in certificates.chunks(MAX_LIST_LENGTH) {
+            let claims = chunk.iter().map(|old| create_claim(old.certificate()));
+            let answers = self.poll_claims(claims.collect(), timeout).await;
+            let is_short = answers.answers().len() < self.network.thresholds().restart_peer_count();
+            for (index, old) in chunk.iter().enumerate() {
+                match old.confirm_claim(&answers, |confirmations| confirmations[index]) {
+                    Some(accepted) => result.accepted.push(accepted),
+                    None => {
+                        result.unconfirmed.push(old.certificate().clone());
+                        result.is_inconclusive |= is_short;
+                    }
+                }
+            }
+        }
+        result
+    }
+
+    /// Asks `f + 1` peers, and another one for each that does not confirm every claim. Each answer has
+    /// an item for each claim.
+    async fn poll_claims(
+        &self,
+        claims: Vec<CertificateClaim>,
+        timeout: Duration,
+    ) -> EpochAnswers<Vec<bool>> {
+        let (mut answers, started_at) = (EpochAnswers::new(&self.network), Instant::now());
+        let required_count = self.network.thresholds().max_faulty() + 1;
+        let mut missing_counts = vec![required_count; claims.len()];
+        let request = Request::ConfirmCertificates {
+            claims: List(claims),
+        };
+        let ask_peer = |peer| {
+            let response = self.transport.call(peer, &request);
+            async move { (peer, response.await) }
+        };
+        let mut peers = self.shuffle_peers().into_iter();
+        let mut calls = FuturesUnordered::new();
+        while let Some(&missing_count) = missing_counts.iter().max().filter(|count| **count > 0) {
+            let added_count = missing_count.saturating_sub(calls.len());
+            calls.extend(peers.by_ref().take(added_count).map(ask_peer));
+            tokio::select! {
+                biased;
+                answer = calls.next() => match answer {
+                    Some((peer, Ok(Response::Confirmations(List(confirmations)))))
+                        if confirmations.len() == missing_counts.len() =>
+                    {
+                        for (count, is_confirmed) in missing_counts.iter_mut().zip(&confirmations) {
+                            *count = count.saturating_sub((*is_confirmed).into());
+                        }
+                        if answers.insert_answer(peer, confirmations).is_err() {
+                            break;
+                        }
+                    }
+                    Some(_) => {}
+                    None => break,
+                },
+                () = sleep_until(started_at + HEDGE_DELAY), if peers.len() > 0 => {
+                    calls.extend(peers.by_ref().map(ask_peer));
+                }
+                () = sleep_until(started_at + timeout) => break,
+            }
+        }
+        answers
+    }
+
+    /// Whether a peer that lists one of the `unconfirmed` certificates may have data that this validator
+    /// must restore. A true one is confirmed or superseded once its other signers have completed it.
+    pub(crate) async fn is_any_certificate_needed(
+        &self,
+        mut unconfirmed: Vec<Certificate>,
+    ) -> Result<bool, Refusal> {
+        unconfirmed.retain(|certificate| {
+            let state = self.log.lock_app(certificate.subject.app_id());
+            !state.is_new_head(certificate) && !self.is_expired(certificate.timestamp)
+        });
+        if unconfirmed.is_empty() {
+            return Ok(false);
+        }
+        let parameters = *self.network.parameters();
+        let find_needed = move |store: &Store| {
+            for certificate in unconfirmed {
+                let status = store.get_blob_status(certificate.subject.blob_id())?;
+                // With a retention, the stored certificate of a state can expire before this one.
+                let state = certificate.subject.state_header();
+                let lacks_state = match state.filter(|_| parameters.retention.is_none()) {
+                    Some(header) => {
+                        (store.read_states(header.app_id, header.sequence, 1)?).is_empty()
+                    }
+                    None => false,
+                };
+                if lacks_state || !is_covered(&parameters, &status, certificate.timestamp) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.run_on_store(JobClass::Read, find_needed).await
+    }
+}
